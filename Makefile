@@ -1,0 +1,35 @@
+# Entry points. Each one first installs the Debian packages that it needs, if they are missing.
+BUILD_DIRECTORY ?= build
+JOB_COUNT ?= $(shell nproc)
+# Value of -fsanitize. Use it with a separate BUILD_DIRECTORY.
+SANITIZER ?=
+BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+
+.PHONY: all configure demo test lint format clean
+
+all: configure
+	$(BUILD) --target ridge
+
+configure:
+	@scripts/install-packages build
+	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
+	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DRIDGE_SANITIZER=$(SANITIZER)
+
+demo: all
+	scripts/demo $(BUILD_DIRECTORY)/ridge
+
+test: configure
+	@scripts/install-packages test
+	$(BUILD)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error
+
+lint: configure
+	@scripts/install-packages lint
+	scripts/lint $(BUILD_DIRECTORY)
+
+format:
+	@scripts/install-packages lint
+	git ls-files -z --cached --others --exclude-standard '*.cc' '*.h' '*.c' | xargs -0 clang-format-19 -i
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

@@ -1,0 +1,216 @@
+#pragma once
+
+// Serializes plain structs in the Protocol Buffers wire format. A field's number is its position in the
+// struct, starting at 1, so fields of stored and sent structs may be appended but never removed or
+// reordered. Unknown fields are skipped. Zero and empty fields are omitted and decode as zero or empty.
+//
+// Field types: bool, integers, enumerations, Duration, WallTime, std::string, std::array<char, N>, structs,
+// std::optional and vectors of these, and ByteChain. A ByteChain is bulk data: the message holds only its
+// length, and its bytes travel as an attachment, without a copy.
+
+#include <array>
+#include <boost/pfr/core.hpp>
+#include <optional>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "base/assertion.h"
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ridge {
+namespace codec_internal {
+
+template <typename T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+template <typename T>
+concept CharArray = std::same_as<T, std::array<char, sizeof(T)>>;
+template <typename T>
+concept Repeated = !std::same_as<T, std::string> && requires(T values) { values.emplace_back(); };
+template <typename T>
+concept Scalar =
+    std::is_integral_v<T> || std::is_enum_v<T> || std::same_as<T, Duration> || std::same_as<T, WallTime>;
+
+template <Scalar T>
+uint64_t to_varint(T value) {
+  if constexpr (std::same_as<T, WallTime>)
+    return to_varint(value.time_since_epoch());
+  else if constexpr (std::same_as<T, Duration>)
+    return to_varint(value.count());
+  else
+    return static_cast<uint64_t>(value);
+}
+
+template <Scalar T>
+T from_varint(uint64_t value) {
+  if constexpr (std::same_as<T, WallTime>)
+    return WallTime(from_varint<Duration>(value));
+  else
+    return static_cast<T>(value);
+}
+
+class Encoder {
+ public:
+  explicit Encoder(ByteChain* attachments) : attachments_(attachments) {}
+
+  template <typename Message>
+  void write_fields(protozero::pbf_writer& writer, const Message& message) {
+    protozero::pbf_tag_type tag = 0;
+    boost::pfr::for_each_field(message, [&](const auto& field) { write_field(writer, ++tag, field); });
+  }
+
+ private:
+  template <typename T>
+  void write_field(protozero::pbf_writer& writer, protozero::pbf_tag_type tag, const T& field) {
+    if constexpr (Optional<T>) {
+      if (field) write_value(writer, tag, *field, true);
+    } else if constexpr (Repeated<T>) {
+      for (const auto& element : field) write_value(writer, tag, element, true);
+    } else {
+      write_value(writer, tag, field, false);
+    }
+  }
+
+  template <typename T>
+  void write_value(protozero::pbf_writer& writer, protozero::pbf_tag_type tag, const T& value,
+                   bool is_required) {
+    if constexpr (Scalar<T>) {
+      if (is_required || value != T{}) writer.add_uint64(tag, to_varint(value));
+    } else if constexpr (std::same_as<T, std::string> || CharArray<T>) {
+      if (is_required || !value.empty()) writer.add_bytes(tag, value.data(), value.size());
+    } else if constexpr (std::same_as<T, ByteChain>) {
+      RIDGE_ASSERT(attachments_ != nullptr);
+      write_value(writer, tag, value.size(), is_required);
+      attachments_->append(value);
+    } else {
+      const size_t previous_size = output.size();
+      {
+        protozero::pbf_writer nested_writer(writer, tag);
+        write_fields(nested_writer, value);
+      }
+      // protozero removes an empty nested message.
+      if (is_required && output.size() == previous_size) writer.add_bytes(tag, "", 0);
+    }
+  }
+
+  ByteChain* attachments_;
+
+ public:
+  std::string output;
+};
+
+// Throws std::exception on malformed input; decode() converts it to an Error.
+class Decoder {
+ public:
+  Decoder(size_t input_size, Bytes attachments)
+      : attachments_(std::move(attachments)), memory_budget_(kMiB + input_size * kMaxExpansionFactor) {}
+
+  template <typename Message>
+  void read_fields(protozero::pbf_reader reader, Message& message) {
+    bool has_field = reader.next();
+    protozero::pbf_tag_type tag = 0;
+    boost::pfr::for_each_field(message, [&](auto& field) {
+      ++tag;
+      if constexpr (Scalar<std::remove_reference_t<decltype(field)>>)
+        field = {};
+      else if constexpr (std::same_as<decltype(field), std::string&>)
+        field.clear();
+      else if constexpr (std::is_aggregate_v<std::remove_reference_t<decltype(field)>>)
+        clear_struct(field);
+      for (; has_field && reader.tag() == tag; has_field = reader.next()) read_field(reader, field);
+    });
+    for (; has_field; has_field = reader.next()) {
+      if (reader.tag() <= tag) throw std::invalid_argument("fields are out of order");
+      reader.skip();
+    }
+  }
+
+ private:
+  // Bounds the memory that a message of many empty elements can claim.
+  static constexpr size_t kMaxExpansionFactor = 32;
+
+  // Overrides default member initializers, because an omitted field means zero.
+  template <typename T>
+  void clear_struct(T& value) {
+    if constexpr (CharArray<T>)
+      value = {};
+    else
+      read_fields(protozero::pbf_reader(), value);
+  }
+
+  template <typename T>
+  void read_field(protozero::pbf_reader& reader, T& field) {
+    if constexpr (Optional<T>) {
+      read_value(reader, field.emplace());
+    } else if constexpr (Repeated<T>) {
+      if (memory_budget_ < sizeof(typename T::value_type)) throw std::length_error("too many elements");
+      memory_budget_ -= sizeof(typename T::value_type);
+      read_value(reader, field.emplace_back());
+    } else {
+      read_value(reader, field);
+    }
+  }
+
+  template <typename T>
+  void read_value(protozero::pbf_reader& reader, T& value) {
+    constexpr auto kWireType = Scalar<T> || std::same_as<T, ByteChain>
+                                   ? protozero::pbf_wire_type::varint
+                                   : protozero::pbf_wire_type::length_delimited;
+    if (reader.wire_type() != kWireType) throw std::invalid_argument("a field has the wrong wire type");
+    if constexpr (Scalar<T>) {
+      const uint64_t varint = reader.get_uint64();
+      value = from_varint<T>(varint);
+      if (to_varint(value) != varint) throw std::out_of_range("an integer is too large for its field");
+    } else if constexpr (std::same_as<T, std::string>) {
+      value = reader.get_string();
+    } else if constexpr (CharArray<T>) {
+      const protozero::data_view view = reader.get_view();
+      if (view.size() != value.size()) throw std::length_error("a fixed-size field has the wrong length");
+      std::copy_n(view.data(), view.size(), value.data());
+    } else if constexpr (std::same_as<T, ByteChain>) {
+      const uint64_t length = reader.get_uint64();
+      if (length > attachments_.size() - attachment_offset_)
+        throw std::length_error("an attachment is truncated");
+      value = attachments_.slice(std::exchange(attachment_offset_, attachment_offset_ + length), length);
+    } else {
+      read_fields(reader.get_message(), value);
+    }
+  }
+
+  Bytes attachments_;
+  size_t attachment_offset_ = 0;
+  size_t memory_budget_;
+};
+
+}  // namespace codec_internal
+
+// Appends the contents of ByteChain fields to `attachments`, which may be null if there are none.
+template <typename Message>
+std::string encode(const Message& message, ByteChain* attachments = nullptr) {
+  codec_internal::Encoder encoder(attachments);
+  encoder.output.reserve(128);
+  protozero::pbf_writer writer(encoder.output);
+  encoder.write_fields(writer, message);
+  return std::move(encoder.output);
+}
+
+// Safe on any input. Enumeration values are not validated. ByteChain fields become slices of `attachments`.
+template <typename Message>
+Result<Message> decode(std::string_view input, Bytes attachments = {}) {
+  try {
+    Message message{};
+    codec_internal::Decoder(input.size(), std::move(attachments))
+        .read_fields(protozero::pbf_reader(input.data(), input.size()), message);
+    return message;
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kProtocol, "malformed message of {} bytes: {}", input.size(),
+                      exception.what());
+  }
+}
+
+}  // namespace ridge

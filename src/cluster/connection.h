@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "layout/cluster_map.h"
+#include "rpc/client.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+struct ConnectionOptions {
+  std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
+  Key key;
+  TransportOptions transport;
+  // How long connect() waits for the root group.
+  Duration connect_timeout = 10s;
+  // How long call_shard() waits for a shard's leader.
+  Duration shard_timeout = 60s;
+};
+
+// Routes requests to shard leaders and targets, and keeps a copy of the cluster map up to date. Clients,
+// storage servers and metadata threads each have one. Cancel all calls before destroying it.
+class ClusterConnection {
+ public:
+  // Returns once it has a map, or an error that names the addresses and the cause.
+  static Task<Result<std::unique_ptr<ClusterConnection>>> connect(ConnectionOptions options);
+  ~ClusterConnection();
+
+  // Never null. Copy the pointer to use one version across a suspension.
+  const std::shared_ptr<const ClusterMap>& get_map() const;
+  // Returns once the map is at least at `minimum_epoch`. Concurrent calls share one request.
+  Task<Status> require_map_epoch(uint64_t minimum_epoch);
+  // Returns once the map is as new as the root group's was at the time of the call.
+  Task<Status> refresh_map();
+  // Returns once the map is newer than `known_epoch`.
+  Task<> wait_for_map_change(uint64_t known_epoch);
+
+  // Sends the request to the shard's leader. After kNotLeader, kBusy or a transport error it sends the same
+  // bytes again, until `shard_timeout` has passed, so the request must be idempotent or carry a sequence
+  // number.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_shard(ShardId shard_id, const Request& request) {
+    return RpcClient::decode_reply<typename Request::Reply>(
+        call_shard_encoded(shard_id, Request::kMethod, encode_message(request)));
+  }
+
+  // Sends the request once. The message of an error names the server. A target that its server does not have
+  // is kUnreachable.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_target(TargetId target_id, const Request& request,
+                                                    CallOptions options = {}) {
+    return RpcClient::decode_reply<typename Request::Reply>(
+        call_target_encoded(target_id, Request::kMethod, encode_message(request), options));
+  }
+
+  RpcClient& get_rpc_client();
+
+ private:
+  class Implementation;
+  explicit ClusterConnection(std::unique_ptr<Implementation> implementation);
+
+  Task<Result<ReceivedMessage>> call_shard_encoded(ShardId shard_id, MethodId method, EncodedMessage request);
+  Task<Result<ReceivedMessage>> call_target_encoded(TargetId target_id, MethodId method,
+                                                    EncodedMessage request, CallOptions options);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,149 @@
+#pragma once
+
+// The stored form of one chunk of a file. All ranges here are relative to the start of the chunk.
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "layout/policy.h"
+#include "layout/ranges.h"
+
+namespace ridge {
+
+inline constexpr uint64_t kChunkSize = 8 * kMiB;
+// The most ranges in one layer that a client may commit.
+inline constexpr size_t kMaxLayerRangeCount = 4096;
+
+using ChunkIndex = uint64_t;
+// A value of a file's data_generation.
+using Generation = uint64_t;
+
+struct BlobRef {
+  TargetId target_id{};
+  BlobId blob_id{};
+  uint32_t checksum = 0;    // CRC32C of the whole blob, taken by its first writer.
+  bool is_missing = false;  // The target reported that it has no intact blob with this id.
+
+  bool operator==(const BlobRef&) const = default;
+};
+
+using BlobList = absl::InlinedVector<BlobRef, 1>;
+
+// Reed-Solomon units over the data units of the layer that contains it, each `unit_size` bytes long.
+struct Parity {
+  MirrorId mirror_id{};
+  // get_unit_set_id() of the data units. Each parity blob has it in its header too.
+  uint64_t unit_set_id = 0;
+  BlobList units;
+
+  bool operator==(const Parity&) const = default;
+};
+
+// What `ranges` contained at `generation`. Their bytes are concatenated and cut into units of `unit_size`;
+// the last unit may be shorter. A client's write adds a layer, and resync folds a copy into one layer.
+struct Layer {
+  Generation generation = 0;
+  RangeList ranges;
+  uint32_t unit_size = 0;
+  BlobList units;
+  std::optional<Parity> parity;
+
+  bool operator==(const Layer&) const = default;
+};
+
+// One data mirror's contents of the chunk. A byte in `data_ranges` comes from the newest layer that has it.
+// Every other byte is zero. A mirror without a copy holds zeros, as of generation 0.
+struct ChunkCopy {
+  MirrorId mirror_id{};
+  Generation generation = 0;  // The copy is current if this equals the chunk's generation.
+  RangeList data_ranges;
+  std::vector<Layer> layers;  // Oldest first.
+
+  bool operator==(const ChunkCopy&) const = default;
+};
+
+// Derived when the chunk is stored, from the layout and the cluster map of that moment. Targets that are only
+// down do not count as damage here.
+struct ChunkFlags {
+  bool needs_resync = false;  // A copy or its parity is out of date, has patches, or is misplaced.
+  bool needs_repair = false;  // A blob is missing, or is on a failed or draining target.
+  bool is_exposed = false;    // It needs work, and one more server loss could lose bytes.
+  bool is_degraded = false;   // A blob is missing, or is on a failed target.
+  bool is_lost = false;       // Some current bytes have no source.
+
+  bool needs_work() const { return needs_resync || needs_repair; }
+  bool operator==(const ChunkFlags&) const = default;
+};
+
+struct Chunk {
+  ChunkIndex index = 0;
+  Generation generation = 0;          // Of the last change.
+  Generation created_generation = 0;  // Of the change that created this record.
+  std::vector<ChunkCopy> copies;
+  // The copies as of the file's retained snapshot, if the chunk changed since. They may share blobs with
+  // `copies` of the same mirror.
+  std::vector<ChunkCopy> retained_copies;
+  ChunkFlags flags;
+
+  bool operator==(const Chunk&) const = default;
+};
+
+// Returns the offsets of the file that belong to the chunk.
+inline ByteRange get_chunk_range(ChunkIndex index) { return {index * kChunkSize, (index + 1) * kChunkSize}; }
+
+// Returns null if the mirror has no copy.
+const ChunkCopy* find_copy(const Chunk& chunk, MirrorId mirror_id);
+ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id);
+
+// Returns a current copy. Every stored chunk has one.
+const ChunkCopy& get_current_copy(const Chunk& chunk);
+
+// Returns the packed positions in `layer` that data unit `unit_index` holds.
+ByteRange get_unit_range(const Layer& layer, size_t unit_index);
+
+// Returns a fingerprint of the layer's data units: their size, count and checksums, but not their location.
+uint64_t get_unit_set_id(const Layer& layer);
+
+// Checks a layer that came from a peer.
+Status validate_layer(const Layer& layer);
+
+// Calls visitor(blob, blob_size) for the data units, then the parity units. `layer` may be const.
+template <typename LayerType, typename Visitor>
+void visit_layer_blobs(LayerType& layer, Visitor&& visitor) {
+  const uint64_t byte_count = count_bytes(layer.ranges);
+  uint64_t offset = 0;
+  for (auto& blob : layer.units) {
+    visitor(blob, std::min<uint64_t>(layer.unit_size, byte_count - offset));
+    offset += layer.unit_size;
+  }
+  if (!layer.parity) return;
+  for (auto& blob : layer.parity->units) visitor(blob, uint64_t{layer.unit_size});
+}
+
+// Calls visitor(layer) for the layers of all copies, retained ones included. `chunk` may be const.
+template <typename ChunkType, typename Visitor>
+void visit_layers(ChunkType& chunk, Visitor&& visitor) {
+  for (auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+    for (auto& copy : *copies) {
+      for (auto& layer : copy.layers) visitor(layer);
+    }
+  }
+}
+
+struct SizedBlob {
+  BlobRef blob;
+  uint64_t size = 0;
+};
+
+// Returns each blob that the chunk references once, sorted by blob id.
+std::vector<SizedBlob> list_blobs(const Chunk& chunk);
+
+// Returns the blobs of one data or parity mirror, without retained ones.
+std::vector<BlobRef> list_mirror_blobs(const Chunk& chunk, MirrorId mirror_id);
+
+}  // namespace ridge

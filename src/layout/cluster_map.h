@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "runtime/network.h"
+
+namespace ridge {
+
+enum class TargetState : uint8_t {
+  kUp = 0,
+  kDown,    // Unreachable, and expected back. Its blobs are unavailable, but are not rebuilt yet.
+  kFailed,  // Its blobs count as lost and are rebuilt. It becomes kUp again if it returns.
+};
+
+// In each entry below, `epoch` is the map epoch of its last change.
+
+struct TargetInfo {
+  TargetId id{};
+  uint64_t epoch = 0;
+  ServerId server_id{};
+  DomainId domain_id{};  // Never changes.
+  Address address;       // Serves get_route(id), and a resync worker at kNodeRoute.
+  TargetState state = TargetState::kUp;
+  bool is_draining = false;  // It takes no new blobs, and its blobs are moved away.
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;  // For new client writes. Updated only on a significant change.
+  // Rises when the target may have lost blobs: it restarted, or it found corruption. Each shard then checks
+  // the blobs that it expects there.
+  uint64_t reconcile_sequence = 0;
+};
+
+struct ServerInfo {
+  ServerId id{};
+  uint64_t epoch = 0;
+  std::string name;
+  DomainId domain_id{};
+  std::string domain_name;
+};
+
+struct MetaNodeInfo {
+  MetaNodeId id{};
+  uint64_t epoch = 0;
+  std::string name;
+  Address address;  // Of thread 0. Thread i listens on port + i.
+  bool is_up = false;
+  bool is_removed = false;
+};
+
+struct ShardInfo {
+  ShardId id{};
+  uint64_t epoch = 0;
+  std::vector<MetaNodeId> replicas;  // The first is the preferred leader.
+};
+
+// The membership of the cluster. Entries are never removed and ids are dense: the entry with id n is at
+// index n - 1, except in `shards`, where it is at index n because the root group comes first.
+struct ClusterMap {
+  uint64_t epoch = 0;
+  uint64_t cluster_id = 0;
+  uint32_t meta_thread_count = 0;  // Shard s runs on thread s % meta_thread_count of each of its nodes.
+  std::vector<MetaNodeInfo> meta_nodes;
+  std::vector<ShardInfo> shards;
+  std::vector<ServerInfo> servers;
+  std::vector<TargetInfo> targets;
+
+  // Returns null if this version of the map does not have the target.
+  const TargetInfo* find_target(TargetId id) const {
+    const uint32_t index = to_integer(id) - 1;
+    return index < targets.size() ? &targets[index] : nullptr;
+  }
+  // Excludes the root group.
+  uint32_t get_shard_count() const { return static_cast<uint32_t>(shards.size()) - 1; }
+};
+
+// Returns the name of the target's server, such as "storage-4".
+std::string get_server_name(const ClusterMap& map, TargetId target_id);
+
+// True if the target is up and not draining.
+bool is_target_writable(const TargetInfo& target);
+
+// Counts the domains with a target that is neither failed nor draining.
+uint32_t count_usable_domains(const ClusterMap& map);
+
+}  // namespace ridge

@@ -1,0 +1,114 @@
+#pragma once
+
+// Every change of a layout. The rules are pure: they do no I/O and read no clock.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "layout/cluster_map.h"
+#include "layout/file_layout.h"
+#include "layout/resync_plan.h"
+
+namespace ridge {
+
+// The stored chunks of one file. Holes have no record.
+class ChunkStore {
+ public:
+  virtual ~ChunkStore() = default;
+
+  virtual std::optional<Chunk> load_chunk(ChunkIndex index) = 0;
+  // Returns up to `limit` chunks with an index in [first_index, end_index), in order.
+  virtual std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) = 0;
+  // `old_chunk` is the stored value, or null for a new record. A null `new_chunk` erases the record.
+  virtual void replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) = 0;
+};
+
+// Durable blobs with new bytes for one chunk. The shard assigns the generations and the mirrors.
+struct ChunkWrite {
+  ChunkIndex index = 0;
+  Layer layer;
+  // With SyncMode::kImmediate, the same bytes for each further data mirror without nosync, in id order. They
+  // and any parity are attached if they replace the whole chunk, and are otherwise left to garbage
+  // collection.
+  std::vector<Layer> extra_layers;
+};
+
+// One atomic change of contents.
+struct FileWrite {
+  bool should_truncate = false;    // Empties the file first.
+  std::vector<ChunkWrite> chunks;  // Sorted by index, at most one for each.
+  uint64_t minimum_size = 0;       // Extends the file, for contents that end in a hole.
+  // If set, the chunks were cut for a file of this size, and are shifted to its real end.
+  std::optional<uint64_t> assumed_append_offset;
+};
+
+struct MirrorFlagChange {
+  std::optional<bool> is_nosync;
+  std::optional<bool> is_preferred;
+};
+
+// The most stored chunks that a split or a restore changes, because each is one transaction.
+inline constexpr uint64_t kMaxAtomicChunkCount = 131072;
+
+// Changes one file inside one transaction. A method that returns an error has changed nothing. Every method
+// leaves the file with an in-sync, writable data mirror, and keeps its counters and flags exact.
+class LayoutEditor {
+ public:
+  LayoutEditor(FileLayout& layout, ChunkStore& store, const ClusterMap& map)
+      : layout_(layout), store_(store), map_(map) {}
+
+  // Contents. Each change lands on the primary mirror and makes the others stale.
+
+  // Returns kConflict if an append would move a layer across a chunk boundary; the writer then cuts it again.
+  Status apply_write(FileWrite write);
+  Status truncate(uint64_t size);
+  Status punch_hole(ByteRange range);
+  // Keeps the retained snapshot until it is called again with SessionId{}. Call it before truncate().
+  void set_truncating_session(SessionId session_id);
+  // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.
+  Status restore_retained_snapshot();
+
+  // Background work.
+
+  // `snapshot` is the layout that the worker was given. Returns true if any part was accepted.
+  // The caller must not commit it unless the grant of its new blobs is open.
+  Result<bool> apply_resync(const FileLayout& snapshot, const ResyncScope& scope, ResyncResult result);
+  // Visits up to `chunk_limit` chunks of the pending sweeps. Returns true if none remain.
+  bool run_sweeps(size_t chunk_limit);
+  // Marks the mirrors in `scope` whose chunks are all current as holding the present generation. It is the
+  // whole resync of a change that left no chunk stale, such as a longer size.
+  void advance_mirrors(const ResyncScope& scope);
+  // Derives the chunk's flags again after a target changed state, and records what a target reported.
+  void recheck_chunk(ChunkIndex index, std::span<const BlobId> missing_blob_ids = {},
+                     std::span<const BlobId> present_blob_ids = {});
+
+  // Mirrors. Refusals are kRefused, and say why and what to do.
+
+  // Adds `count` data mirrors, each with parity if `geometry` has any.
+  Status add_data_mirrors(uint32_t count, Geometry geometry);
+  Status add_parity_mirror(MirrorId source_mirror_id, Geometry geometry);
+  Status set_mirror_flags(MirrorId mirror_id, MirrorFlagChange change);
+  void set_sync_mode(SyncMode sync_mode);
+  // `unconfirmed_mirror_ids` are the data mirrors with a blob that its target did not confirm. The caller
+  // has asked about every blob of every other data mirror, whatever its state.
+  Status check_mirror_removal(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
+  Status delete_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids);
+  // Returns the error that split_mirror() would return.
+  Status check_mirror_split(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
+  // Moves a data mirror and its parity to the empty `new_store`, and returns the new file's layout. A blob
+  // leaves this store before it enters the other, so blob accounting must span the transaction.
+  Result<FileLayout> split_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids,
+                                  ChunkStore& new_store);
+
+ private:
+  FileLayout& layout_;
+  ChunkStore& store_;
+  const ClusterMap& map_;
+};
+
+// Checks every invariant that links a layout and all of its stored chunks. For fsck and tests.
+Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> chunks,
+                               const ClusterMap& map);
+
+}  // namespace ridge

@@ -1,0 +1,144 @@
+#pragma once
+
+// The part of a file's layout that is in its inode, and the states that are derived from it.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "layout/chunk.h"
+#include "layout/policy.h"
+
+namespace ridge {
+
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 60;
+
+enum class MirrorKind : uint8_t { kData = 0, kParity };
+
+struct Mirror {
+  MirrorId id{};
+  MirrorKind kind = MirrorKind::kData;
+  bool is_preferred = false;
+  bool is_nosync = false;
+  Generation generation = 0;  // The newest generation of the file that the mirror held in full.
+  uint64_t size = 0;          // The file's size at that generation.
+  // The newest generation that resync brought to any chunk. Above `generation`, the mirror is a mixture.
+  Generation newest_chunk_generation = 0;
+  uint64_t current_chunk_count = 0;  // Stored chunks in which this mirror is current.
+  MirrorId source_mirror_id{};       // Parity only.
+  Geometry geometry;                 // Parity only.
+
+  bool operator==(const Mirror&) const = default;
+};
+
+// A change that still has to visit the stored chunks in `range`. It lets a transaction on a huge file do a
+// bounded amount of work; normalize_chunk() gives readers its effect in the meantime.
+struct Sweep {
+  enum class Kind : uint8_t {
+    kRecheck = 0,  // The mirrors changed.
+    kZero,         // `range` became zeros in `mirror_id` at `generation`.
+    kRelease,      // Retained copies became garbage.
+  };
+
+  Kind kind = Kind::kRecheck;
+  ByteRange range;
+  Generation generation = 0;
+  MirrorId mirror_id{};
+
+  bool operator==(const Sweep&) const = default;
+};
+
+// The last protected contents of a file that has changed since.
+struct RetainedSnapshot {
+  Generation generation = 0;
+  uint64_t size = 0;
+  std::vector<MirrorId> mirror_ids;  // The data mirrors that hold it.
+  RangeList changed_ranges;          // Covers every chunk that changed since.
+
+  bool operator==(const RetainedSnapshot&) const = default;
+};
+
+// The numbers of stored chunks: all, and those with each ChunkFlags member set.
+struct ChunkCounts {
+  uint64_t total = 0;
+  uint64_t needing_resync = 0;
+  uint64_t needing_repair = 0;
+  uint64_t exposed = 0;
+  uint64_t degraded = 0;
+  uint64_t lost = 0;
+
+  bool operator==(const ChunkCounts&) const = default;
+};
+
+// Only LayoutEditor changes it.
+struct FileLayout {
+  uint64_t size = 0;
+  uint64_t layout_version = 0;
+  Generation data_generation = 0;
+  uint32_t next_mirror_id = 0;
+  SyncMode sync_mode = SyncMode::kDelayed;
+  std::vector<Mirror> mirrors;  // Sorted by id.
+  ChunkCounts chunk_counts;
+  std::vector<Sweep> sweeps;  // Oldest first.
+  std::optional<RetainedSnapshot> retained_snapshot;
+  // The session that truncated the file on open and has not closed it. The snapshot is kept until it does.
+  SessionId truncating_session_id{};
+
+  bool operator==(const FileLayout&) const = default;
+};
+
+// Returns the layout of a new, empty file. `policy` is valid.
+FileLayout make_file_layout(const Policy& policy);
+
+// These return null if there is no such mirror.
+const Mirror* find_mirror(const FileLayout& layout, MirrorId mirror_id);
+const Mirror* find_parity_mirror(const FileLayout& layout, MirrorId source_mirror_id);
+
+// Returns the geometry of the data mirror's parity, which is empty if it has none.
+Geometry get_mirror_geometry(const FileLayout& layout, MirrorId data_mirror_id);
+
+// True if the mirror holds the file's present contents, whatever its flags.
+inline bool is_mirror_current(const FileLayout& layout, const Mirror& mirror) {
+  return mirror.generation == layout.data_generation &&
+         mirror.current_chunk_count == layout.chunk_counts.total;
+}
+
+// True if the mirror, or its source, has the nosync flag.
+bool is_mirror_nosync(const FileLayout& layout, const Mirror& mirror);
+
+enum class MirrorState : uint8_t { kInSync, kStale, kNoSync };
+
+MirrorState get_mirror_state(const FileLayout& layout, const Mirror& mirror);
+// Returns "in-sync", "stale" or "no-sync".
+std::string_view format_mirror_state(MirrorState state);
+
+// Returns the in-sync data mirror that takes writes: the first preferred one, or else the first.
+const Mirror& get_primary_mirror(const FileLayout& layout);
+
+// True if any mirror is in the state kStale.
+bool has_stale_mirror(const FileLayout& layout);
+// True if the mirrors without nosync, once in sync, survive the loss of a server.
+bool has_redundancy(const FileLayout& layout);
+// True if every mirror without nosync is in sync and correctly placed. `ridge resync wait` waits for this.
+bool is_file_synchronized(const FileLayout& layout);
+// True if the file is synchronized, has no lost bytes, and has redundancy or no data.
+bool is_file_protected(const FileLayout& layout);
+
+// The classes of the resync queue, most urgent first.
+enum class QueueClass : uint8_t {
+  kExposed = 0,  // One server loss could lose bytes.
+  kRedundant,    // It has some redundancy and needs more, or needs only metadata work or a move.
+};
+
+// Returns nullopt if the file needs no background work.
+std::optional<QueueClass> get_queue_class(const FileLayout& layout);
+
+// Returns the bytes that the mirrors and parity of `byte_count` new bytes will add to their first copy.
+uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count);
+
+// Applies the file's pending changes to a stored chunk. Call it on every chunk that leaves the shard.
+void normalize_chunk(const FileLayout& layout, Chunk& chunk);
+
+}  // namespace ridge

@@ -1,0 +1,55 @@
+#pragma once
+
+// Where the current bytes of a chunk can be read, and how many server losses they survive.
+
+#include <vector>
+
+#include "layout/chunk.h"
+#include "layout/cluster_map.h"
+#include "layout/file_layout.h"
+
+namespace ridge {
+
+// The bytes in `ranges` that a copy takes from `layer`, or zeros if `layer` is null.
+struct CopySegment {
+  const Layer* layer = nullptr;
+  RangeList ranges;
+};
+
+// Splits `ranges` by the layer that supplies them. The result points into `copy`.
+std::vector<CopySegment> resolve_copy(const ChunkCopy& copy, const RangeList& ranges);
+
+// Bytes that have not changed since `generation`. Any copy at that generation or a later one holds exactly
+// these bytes there, even if it is stale elsewhere; an older copy never may be used.
+struct UnchangedSegment {
+  Generation generation = 0;
+  RangeList ranges;
+};
+
+// Splits the part of `ranges` that holds data (the rest is zeros) by generation.
+std::vector<UnchangedSegment> resolve_generations(const Chunk& chunk, const RangeList& ranges);
+
+struct ChunkHealth {
+  // The number of failure domains whose loss the readable bytes survive now. Zero if any are unreadable.
+  uint32_t fault_tolerance = 0;
+  RangeList lost_ranges;         // No source remains, unless a failed target returns.
+  RangeList unavailable_ranges;  // Not lost, but every source needs a target that is down.
+  std::vector<MirrorId>
+      degraded_mirror_ids;  // They have a blob that is missing or on a target that is not up.
+};
+
+// `chunk` is normalized. The ranges of the result are relative to the chunk.
+ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+
+// Returns the fault tolerance of the in-sync mirrors on healthy servers. A file reports the minimum of this
+// and the fault tolerance of its chunks.
+uint32_t get_nominal_fault_tolerance(const FileLayout& layout);
+
+// True if the blob is missing or on a failed target.
+bool is_blob_lost(const BlobRef& blob, const ClusterMap& map);
+// True if the blob is not missing and its target is up.
+bool is_blob_available(const BlobRef& blob, const ClusterMap& map);
+
+ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+
+}  // namespace ridge

@@ -1,0 +1,2 @@
+add_library(ridge_protocol INTERFACE)
+target_link_libraries(ridge_protocol INTERFACE ridge_layout ridge_rpc)

@@ -1,0 +1,35 @@
+#pragma once
+
+// Requests from a target to a shard, for garbage collection.
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "rpc/message.h"
+
+namespace ridge {
+
+struct GrantState {
+  GrantId grant_id{};
+  // If true, none of the grant's blobs can be committed any more, and those outside `live_bitmap` have been
+  // unreferenced for at least the grace period, or were never referenced. Otherwise all must be kept.
+  bool is_closed = false;
+  // Bit i % 8 of byte i / 8 is set if the blob with index i must be kept. Omitted bytes are zero.
+  std::string live_bitmap;
+};
+
+struct GetGrantStatesReply {
+  std::vector<GrantState> grants;
+};
+
+// A linearizable read of grants that the shard owns. Safe to retry.
+struct GetGrantStatesRequest {
+  static constexpr MethodId kMethod = 590;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = GetGrantStatesReply;
+
+  std::vector<GrantId> grant_ids;  // At most 4,096.
+};
+
+}  // namespace ridge

@@ -1,0 +1,34 @@
+#pragma once
+
+// Requests from a shard leader to the resync worker of a storage server, at kNodeRoute.
+
+#include "layout/resync_plan.h"
+#include "rpc/message.h"
+
+namespace ridge {
+
+// The blob ids that a task needs beyond count_planned_blobs(), to fail over to other targets.
+inline constexpr uint32_t kSpareBlobIdCount = 3;
+
+struct ResyncChunkReply {
+  ResyncResult result;
+  // Why part of the plan is not in `result`. Empty if all of it is.
+  std::string failure_reason;
+  ErrorCode failure_code = ErrorCode::kInternal;
+};
+
+// Carries out a plan on a snapshot, and returns the new blobs once they are durable. The worker commits
+// nothing: the leader applies the result. A retry needs new blob ids.
+struct ResyncChunkRequest {
+  static constexpr MethodId kMethod = 600;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = ResyncChunkReply;
+
+  uint64_t map_epoch = 0;  // The worker's map must be at least this new.
+  Chunk chunk;             // Normalized.
+  ResyncPlan plan;
+  BlobId first_blob_id{};  // Consecutive ids of one open grant.
+  uint32_t blob_id_count = 0;
+};
+
+}  // namespace ridge

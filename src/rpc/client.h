@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+
+#include "rpc/message.h"
+#include "runtime/network.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+class RpcServer;
+
+struct TransportOptions {
+  // Uses TLS 1.3 on connections that leave the host.
+  bool is_tls_enabled = true;
+};
+
+struct CallOptions {
+  // The call fails with kTimeout after this time.
+  Duration timeout = 30s;
+  // The call fails with kUnreachable once the peer has sent nothing, not even a reply to a ping, for this
+  // time. So a paused or partitioned peer is detected quickly, and a busy one is waited for.
+  Duration silence_timeout = 2s;
+};
+
+// Sends requests over pooled, authenticated connections, one for each address. All requests that are issued
+// in one iteration of the event loop leave in one write, so concurrent calls are batched without any delay.
+// It never retries. Cancel all calls before destroying it.
+class RpcClient {
+ public:
+  explicit RpcClient(Key key, TransportOptions options = {});
+  ~RpcClient();
+
+  // Returns the handler's result, kNotLeader if the peer has no service at `route`, or a transport error.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call(const Address& address, Route route, const Request& request,
+                                             CallOptions options = {}) {
+    return decode_reply<typename Request::Reply>(
+        call_encoded(address, route, Request::kMethod, encode_message(request), options));
+  }
+
+  Task<Result<ReceivedMessage>> call_encoded(Address address, Route route, MethodId method,
+                                             EncodedMessage request, CallOptions options);
+
+  // Delivers calls to `address` directly to `server`, which runs on the same runtime and outlives the calls.
+  void set_local_server(const Address& address, RpcServer& server);
+
+  template <typename Reply>
+  static Task<Result<Reply>> decode_reply(Task<Result<ReceivedMessage>> call) {
+    co_return decode_message<Reply>(co_await call);
+  }
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

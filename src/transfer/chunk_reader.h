@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "layout/file_layout.h"
+
+namespace ridge {
+
+// One finding of ChunkReader::verify_chunk().
+struct MirrorFault {
+  MirrorId mirror_id{};
+  std::string reason;  // Names the chunk, the blob and the server.
+};
+
+// Reads verified bytes of chunks. A process uses one, so that it remembers slow targets. In every method
+// `chunk` is normalized and `range` is relative to it.
+class ChunkReader {
+ public:
+  explicit ChunkReader(ClusterConnection& connection);
+  ~ChunkReader();
+
+  // Returns the contents at the chunk's generation, with zeros for holes. It hedges to another mirror or to
+  // parity when a server is slow, and never returns other contents. kDataUnavailable names the cause; the
+  // caller then fetches the layout again, because the blobs may have been replaced and deleted.
+  Task<Result<ByteChain>> read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range);
+
+  // Returns what one data mirror holds, current or not, using only its blobs and its parity.
+  Task<Result<ByteChain>> read_mirror(const Chunk& chunk, MirrorId mirror_id, ByteRange range);
+
+  // Reads every blob of the current copies from its disk, compares the copies, and recomputes their parity.
+  Task<std::vector<MirrorFault>> verify_chunk(const Chunk& chunk);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_test(base ridge_base)
