@@ -11,11 +11,13 @@
 
 namespace ridge {
 
-// A target shares its disk between these by weight. Only servers may use kResync and kScrub.
+// A target shares its disk between these by weight. Only servers may use kResync, and only servers and
+// administrators kScrub. A kScrub read always comes from the disk.
 enum class IoClass : uint8_t { kClient = 0, kResync, kScrub };
 
 // Stores a blob, and replies once it is durable. A retry with the same contents succeeds again.
-// Errors: kCorrupt if `data` does not match `checksum`; kNoSpace; kIo if the target stopped taking writes.
+// Errors: kCorrupt if `data` does not match `checksum`; kAlreadyExists if the id has other contents;
+// kNoSpace; kIo if the target stopped taking writes.
 struct PutBlobRequest {
   static constexpr MethodId kMethod = 300;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -37,7 +39,8 @@ struct ReadBlobReply {
 };
 
 // Reads part of a blob, verified against its block checksums. Safe to retry.
-// Errors: kNotFound; kCorrupt, also if the blob's checksum or unit set id is not the expected one.
+// Errors: kNotFound; kCorrupt, also if the blob's checksum or unit set id is not the expected one; kIo;
+// kInvalidArgument if the range is empty or ends past the blob.
 struct ReadBlobRequest {
   static constexpr MethodId kMethod = 301;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -73,6 +76,29 @@ struct CheckBlobsRequest {
 
   std::vector<BlobId> blob_ids;
   bool should_read = false;  // Reads and verifies each blob on the disk, instead of trusting the index.
+};
+
+struct ListedBlob {
+  BlobId blob_id{};
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+  bool is_damaged = false;  // The last attempt to read it failed.
+};
+
+struct ListBlobsReply {
+  std::vector<ListedBlob> blobs;  // Sorted by id. Empty at the end of the listing.
+};
+
+inline constexpr uint32_t kMaxListedBlobCount = 65536;
+
+// Lists the blobs of the index with ids from `first_blob_id` on. Safe to retry.
+struct ListBlobsRequest {
+  static constexpr MethodId kMethod = 304;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = ListBlobsReply;
+
+  BlobId first_blob_id{};
+  uint32_t max_count = 0;  // 0, or a value above kMaxListedBlobCount, means kMaxListedBlobCount.
 };
 
 }  // namespace ridge

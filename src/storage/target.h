@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+class ClusterConnection;
+class RpcServer;
+
+struct TargetOptions {
+  std::string directory;
+  // The most disk space that the target uses: at least 4 MiB, or 0 for all of the file system.
+  uint64_t capacity_bytes = 0;
+  // Memory for freshly written blobs that await resync. An idle target uses none of it.
+  uint64_t cache_bytes = 16 * kMiB;
+  // Client writes are slowed while resync is running and more than this many bytes await it.
+  // 0 means a quarter of the capacity.
+  uint64_t max_backlog_bytes = 0;
+  // The time from the end of one scrub pass to the start of the next.
+  Duration scrub_interval = 14 * 24h;
+  uint64_t scrub_bytes_per_second = 128 * kMiB;
+};
+
+// What a heartbeat reports about a target.
+struct TargetStatus {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;  // For new client writes.
+  uint64_t stored_bytes = 0;     // The size of the segment files, with overhead and deleted blobs.
+  uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
+  uint64_t blob_count = 0;
+  uint64_t backlog_bytes = 0;  // The size of the blobs that await resync.
+  // Rises when a blob is found to be damaged, or intact again. It is 0 after open(). Each rise, and each
+  // open(), must raise TargetInfo::reconcile_sequence.
+  uint64_t damage_sequence = 0;
+  // Why the target takes no writes until it is opened again. Empty if it takes writes. It still serves reads.
+  std::string write_failure;
+
+  // The highest sequence passed to request_scrub() whose pass has finished. It survives a restart.
+  uint64_t completed_scrub_sequence = 0;
+  bool is_scrubbing = false;
+  uint64_t scrubbed_bytes = 0;      // In the running or the last pass.
+  uint64_t damaged_blob_count = 0;  // Found in the running or the last pass.
+};
+
+// One disk of a storage server. Any number of targets can share a thread and an RpcServer.
+// Destroying it is as safe as a crash, so it has no shutdown call.
+class Target {
+ public:
+  // Locks the directory and recovers its blobs, or formats it if it is missing or empty. Fails if it is in
+  // use, belongs to another cluster, has a newer format, or has segments but no intact superblock.
+  static Task<Result<std::unique_ptr<Target>>> open(TargetOptions options, uint64_t cluster_id);
+  ~Target();
+
+  // Random, nonzero, and durable since formatting, so that registration can be retried.
+  uint64_t get_disk_id() const;
+  // Zero until assign_id() has succeeded once.
+  TargetId get_id() const;
+  // Stores the id durably. Fails if the disk already has a different one.
+  Task<Status> assign_id(TargetId target_id);
+
+  // Serves protocol/storage_messages.h at get_route(get_id()), and starts garbage collection and scrub.
+  // Both arguments must outlive the target. The target checks all of its blobs for garbage at the start, and
+  // whenever its reconcile_sequence in the cluster map changes.
+  void start(RpcServer& server, ClusterConnection& connection);
+
+  // Cheap enough for each heartbeat.
+  TargetStatus get_status();
+  // Starts a new scrub pass, unless one was already started for `sequence` or a higher one.
+  void request_scrub(uint64_t sequence);
+
+ private:
+  class Implementation;
+  explicit Target(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge
