@@ -1,0 +1,14 @@
+find_package(CLI11 REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED GLOBAL)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
+
+ridge_add_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json
+  ridge_base
+)
+
+add_executable(ridge main.cc)
+target_link_libraries(ridge PRIVATE ridge_cli)
+# The sanitizers replace the allocator.
+if(NOT RIDGE_SANITIZER)
+  target_link_libraries(ridge PRIVATE PkgConfig::jemalloc)
+endif()

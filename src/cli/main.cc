@@ -1,0 +1,51 @@
+#include <fcntl.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/command_line.h"
+
+namespace ridge {
+namespace {
+
+// Otherwise a socket could get the number of a closed standard descriptor, and receive the command's output.
+// The access mode is the opposite of the usual one, so that using the descriptor still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0)
+      ::open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// SPDLOG_LEVEL overrides the level.
+void configure_logging() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("ridge"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f %l: %v");
+  spdlog::set_level(spdlog::level::warn);
+  spdlog::cfg::load_env_levels();
+}
+
+}  // namespace
+}  // namespace ridge
+
+int main(int argument_count, char** arguments) {
+  using namespace ridge;
+  reserve_standard_descriptors();
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  configure_logging();
+
+  CommandLine command_line;
+  return command_line.run(argument_count, arguments);
+}

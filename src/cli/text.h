@@ -1,0 +1,25 @@
+#pragma once
+
+// File names are arbitrary bytes. These functions keep them text on a terminal and in JSON.
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+namespace ridge {
+
+using Json = nlohmann::ordered_json;
+
+// Replaces control characters, bidirectional overrides, backslashes and invalid UTF-8 with C escape
+// sequences.
+std::string escape_for_terminal(std::string_view text);
+
+// Returns `value` on one line. In strings, each byte that is not part of valid UTF-8 becomes the lone
+// surrogate
+// \udc80 to \udcff, as with Python's "surrogateescape", so os.fsencode() recovers the bytes.
+std::string format_json(const Json& value);
+
+// Prints "ridge: <message>" on stderr, escaped for a terminal.
+void print_error(std::string_view message);
+
+}  // namespace ridge

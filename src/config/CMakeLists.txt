@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED GLOBAL)
+
+ridge_add_library(config ridge_rpc absl::time tomlplusplus::tomlplusplus)
