@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "raft/types.h"
+#include "replica/store.h"
+#include "replica/transaction.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// A node id, and the address of the node's thread that runs the group.
+using GroupMember = raft::Member;
+
+// The route of the traffic between replicas. Leaders serve at get_route(shard_id).
+inline constexpr Route kReplicaRoute{UINT32_MAX - 1};
+
+struct GroupDefinition {
+  ShardId shard_id{};
+  std::vector<GroupMember> members;  // The first is the preferred leader.
+};
+
+// Creates empty replicas in a new store, durably. Every member of a group must get the same definition.
+// Fails with kAlreadyExists, changing nothing, if the store has one of the groups.
+//
+// Call it only when the cluster is formatted, never because a node found its disk empty: such a node takes a
+// new MetaNodeId and opens its host with no replicas, and leaders then add it.
+Task<Status> format_groups(KeyValueStore& store, std::vector<GroupDefinition> groups);
+
+enum class ReplicaRole : uint8_t {
+  kRecovering = 0,  // It has started, and may not vote until it has proof that its disk is not old.
+  kLearner,
+  kFollower,  // Also while it campaigns.
+  kLeader,
+};
+
+// A struct for base/codec.h.
+struct GroupStatus {
+  ShardId shard_id{};
+  ReplicaRole role = ReplicaRole::kRecovering;
+  uint64_t term = 0;
+  MetaNodeId leader_id{};  // Zero if no leader was heard from recently.
+  uint64_t last_index = 0;
+  uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
+  std::vector<GroupMember> voters;
+  std::vector<GroupMember> learners;
+  bool is_changing_members = false;  // `voters` and `learners` are not known to be committed.
+  // kRecovering without a leader: the members whose answer it waits for.
+  std::vector<GroupMember> awaited_members;
+  // kLeader: the members that are unreachable, recovering or catching up.
+  std::vector<MetaNodeId> lagging_members;
+};
+
+struct ReplicaHostOptions {
+  std::string log_directory;  // Created if it is missing. Not the directory of the store.
+  GroupMember self;
+  // The heartbeat interval. An election starts after 10 to 15 ticks without a leader.
+  Duration tick_interval = 100ms;
+  // After this much log, the store is flushed and the older log is removed.
+  uint64_t segment_bytes = 128 * kMiB;
+  // Applied entries kept in memory for lagging members, over all groups. Beyond it they need a snapshot.
+  uint64_t retained_log_bytes = 256 * kMiB;
+  // For each group: the bound of Leadership::wait_for_capacity().
+  uint64_t max_uncommitted_bytes = 8 * kMiB;
+  // Larger batches of writes are split over several entries, and snapshots into messages of this size.
+  uint64_t fragment_bytes = kMiB;
+};
+
+// Runs the replicas of one thread of a metadata node. It creates a replica when a leader adds this node to a
+// group, and deletes it when the group has removed this node. A failed log write aborts the process.
+class ReplicaHost {
+ public:
+  // `server`, `client` and `store` outlive the host, and `client` has a Role::kServer key. `factory` is
+  // called for each term that this node leads, never before open() has returned. Fails with kCorrupt if the
+  // log is damaged other than by a torn last write.
+  static Task<Result<std::unique_ptr<ReplicaHost>>> open(ReplicaHostOptions options, RpcServer& server,
+                                                         RpcClient& client, KeyValueStore& store,
+                                                         LeaderServiceFactory factory);
+  ~ReplicaHost();
+
+  // While this node leads the group, it moves the group to `members`: it adds the new ones as learners, waits
+  // until all of them have caught up, replaces the voters in one step, and hands leadership to the first
+  // member when that is healthy. Call it on every node whenever the list changes, also for groups that have
+  // no replica here yet. A call with a lower `epoch` than an earlier one is ignored, and so is a list that is
+  // older than the one that the group last acted on. The list is not stored on disk.
+  void set_desired_members(ShardId shard_id, uint64_t epoch, std::vector<GroupMember> members);
+
+  // Ordered by shard id.
+  std::vector<GroupStatus> get_status() const;
+  // Returns the leader that this node's replica follows or is, if any.
+  std::optional<GroupMember> find_leader(ShardId shard_id) const;
+
+  // Operator overrides. Both can lose acknowledged writes, and fail with kNotFound without a replica.
+  // Lets a recovering replica vote on the evidence of the members that answer now. Call it on each survivor.
+  Status override_recovery(ShardId shard_id);
+  // Makes this replica the only voter, after a majority was destroyed. Call it on one survivor only.
+  Status force_sole_voter(ShardId shard_id);
+
+ private:
+  class Implementation;
+  explicit ReplicaHost(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

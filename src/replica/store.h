@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+struct StoreWrite {
+  enum class Kind : uint8_t { kPut, kErase, kEraseRange };
+
+  Kind kind = Kind::kPut;
+  std::string_view key;
+  std::string_view value;  // For kEraseRange, the exclusive end of the range.
+};
+
+// Reads a range of keys in order. It must not outlive its store.
+class StoreCursor {
+ public:
+  virtual ~StoreCursor() = default;
+
+  // False after the last key.
+  virtual bool is_valid() const = 0;
+  // The views are valid until advance().
+  virtual std::string_view get_key() const = 0;
+  virtual std::string_view get_value() const = 0;
+  virtual void advance() = 0;
+};
+
+// An ordered key-value store without a write-ahead log, for one thread. A crash loses a suffix of the batches
+// that were written after the last flush. A read or write error aborts the process.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  virtual std::optional<std::string> get(std::string_view key) = 0;
+  // Returns the keys in [begin, end). Destroy the cursor before the next write.
+  virtual std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) = 0;
+  // The same, but the cursor keeps the present contents while the store changes.
+  virtual std::unique_ptr<StoreCursor> scan_snapshot(std::string_view begin, std::string_view end) = 0;
+  // Writes the batch atomically. Returns false, having written nothing, if the write would have to wait.
+  [[nodiscard]] virtual bool try_write(std::span<const StoreWrite> batch) = 0;
+  // Makes the batches that were written before this call durable.
+  virtual Task<Status> flush() = 0;
+};
+
+// Writes the batch, waiting while the store is stalled.
+Task<> write_to_store(KeyValueStore& store, std::span<const StoreWrite> batch);
+
+struct RocksDbOptions {
+  uint64_t block_cache_bytes = 256 * kMiB;
+  uint64_t memtable_bytes = 64 * kMiB;  // Up to four exist at a time.
+};
+
+// Opens or creates a RocksDB database, bypassing the runtime's file system. The parent of `directory` exists.
+// Fails if another process has it open.
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                          RocksDbOptions options = {});
+
+// Opens or creates a store that is held in memory, and that flush() saves in one file below `directory`
+// through the runtime's file system. For simulations, where crashes and old disks must act on it.
+Task<Result<std::unique_ptr<KeyValueStore>>> open_memory_store(std::string directory);
+
+}  // namespace ridge
