@@ -1,0 +1,42 @@
+#pragma once
+
+// The part of an inode record that describes a regular file's contents.
+
+#include <cstdint>
+#include <optional>
+
+#include "layout/chunk.h"
+#include "layout/file_layout.h"
+
+namespace ridge {
+
+// The sections of the resync queue. The scheduler consumes the first two. The others are parked: they are
+// retried in rounds, after a change of the cluster map or a backoff.
+enum class QueueSection : uint8_t {
+  kExposed = 0,  // QueueClass::kExposed.
+  kRedundant,    // QueueClass::kRedundant.
+  kRetrying,     // A source or a worker is unreachable or slow.
+  kUnplaceable,  // Too few failure domains, or no space.
+  kLost,         // The remaining work has no source.
+};
+
+inline constexpr size_t kQueueSectionCount = 5;
+
+// The location of a file in the resync queue. Both numbers are timestamps of ResyncQueue.
+struct QueueEntry {
+  QueueSection section = QueueSection::kExposed;
+  uint64_t position = 0;
+  // Everything that was saved before this timestamp is synchronized.
+  uint64_t pending_since = 0;
+
+  bool operator==(const QueueEntry&) const = default;
+};
+
+// Only FileStore changes it.
+struct FileContents {
+  FileLayout layout;
+  std::optional<Chunk> first_chunk;  // Chunk 0, not normalized. The others have their own keys.
+  std::optional<QueueEntry> queue_entry;
+};
+
+}  // namespace ridge
