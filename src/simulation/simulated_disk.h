@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/file_system.h"
+#include "simulation/simulated_inode.h"
+
+namespace ridge {
+
+struct DiskConditions {
+  // Of each operation.
+  LatencyRange latency{20us, 400us};
+  // The probabilities of kIo. A failed write may still take effect.
+  double read_error_probability = 0;
+  double write_error_probability = 0;
+  double sync_error_probability = 0;
+  // A bound on the sum of the file sizes.
+  uint64_t capacity_bytes = 64 * kGiB;
+};
+
+// A copy of the files below one directory.
+struct DiskSnapshot {
+  std::string directory;
+  std::set<std::string> directories;
+  std::map<std::string, SparseFile> files;
+};
+
+// The file system of one simulated host. Relative paths start at "/". A directory with conditions of its own
+// behaves as a separate disk. Misaligned direct I/O fails, as it does on Linux.
+class SimulatedDisk final : public FileSystem {
+ public:
+  explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, OpenOptions options) override;
+  Task<Status> remove(std::string path) override;
+  Task<Status> rename(std::string old_path, std::string new_path) override;
+  Task<Status> sync_directory(std::string path) override;
+  Task<Status> create_directories(std::string path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<DiskSpace> get_space(const std::string& path) override;
+
+  void set_conditions(DiskConditions conditions, const std::string& directory = "/");
+  // Keeps, drops or tears each unsynced write and directory change. No file may be open.
+  void lose_power();
+  DiskSnapshot take_snapshot(const std::string& directory = "/") const;
+  // Replaces the contents of the snapshot's directory, durably.
+  void restore_snapshot(const DiskSnapshot& snapshot);
+  // Empties `directory`, durably.
+  void wipe(const std::string& directory = "/");
+  // Flips one bit of the file.
+  void corrupt_byte(const std::string& path, uint64_t offset);
+  // Flips one bit of a random written byte below `directory`. Returns false if there is none.
+  bool corrupt_random_byte(const std::string& directory = "/");
+
+ private:
+  class OpenFile;
+  using InodeMap = std::map<std::string, std::shared_ptr<SimulatedInode>>;
+
+  // An atomic change of names. A null inode removes its name.
+  struct DirectoryChange {
+    uint64_t sequence = 0;
+    std::string directory;
+    InodeMap entries;
+  };
+
+  static void apply_entries(const InodeMap& entries, InodeMap& files);
+  void change_directory(const std::string& path, InodeMap entries);
+  const std::pair<const std::string, DiskConditions>& find_conditions(const std::string& path) const;
+  // Waits for half of an operation's latency, so that a crash can come before or after its effect.
+  Task<> wait_for_half_latency(const std::string& path);
+  Status draw_error(const std::string& path, double DiskConditions::* probability);
+
+  Scheduler& scheduler_;
+  std::map<std::string, DiskConditions> conditions_{{"/", {}}};
+  std::set<std::string> directories_{"/"};
+  InodeMap visible_files_;
+  InodeMap durable_files_;
+  std::vector<DirectoryChange> unsynced_changes_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace ridge

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "runtime/network.h"
+#include "simulation/scheduler.h"
+
+namespace ridge {
+
+// TCP between simulated hosts. An address is a host's name and a port. A listener accepts on its own host
+// whatever name it was given, and "127.0.0.1" and "localhost" mean the connecting host.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Returns the network as `host_name` sees it.
+  std::unique_ptr<Network> make_interface(std::string host_name);
+
+  // Sets the one-way latency. A stream never reorders its bytes.
+  void set_latency(LatencyRange latency) { latency_ = latency; }
+  // Holds the bytes that `source_host` sends to `destination_host` until heal(), and prevents new
+  // connections between the two. "*" matches every other host.
+  void block(const std::string& source_host, const std::string& destination_host);
+  // Blocks both directions between `host_name` and every other host.
+  void isolate(const std::string& host_name);
+  void heal();
+  // Resets every connection of `host_name`, and drops the bytes in flight.
+  void reset_connections(const std::string& host_name);
+  // A host without power does not close or refuse connections: its peers only hear silence.
+  void set_power(const std::string& host_name, bool has_power);
+
+ private:
+  struct Pipe;
+  class Socket;
+  class ListeningSocket;
+  class Interface;
+
+  bool is_blocked(const std::string& source_host, const std::string& destination_host) const;
+  std::shared_ptr<Pipe> make_pipe(const std::string& source_host, const std::string& destination_host);
+  // An empty `segment` is the end of the stream.
+  void send_segment(const std::shared_ptr<Pipe>& pipe, ByteChain segment);
+  void schedule_delivery(const std::shared_ptr<Pipe>& pipe);
+  void deliver_segment(Pipe& pipe);
+
+  Scheduler& scheduler_;
+  LatencyRange latency_{20us, 200us};
+  std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::string> hosts_without_power_;
+  std::map<Address, ListeningSocket*> listeners_;
+  // Each pipe stays until both ends are closed and nothing is in flight.
+  std::list<std::shared_ptr<Pipe>> pipes_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_test(simulator ridge_test_support)
