@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "layout/cluster_map.h"
+#include "protocol/root_messages.h"
 #include "rpc/client.h"
 #include "runtime/task.h"
 
@@ -29,6 +30,8 @@ class ClusterConnection {
 
   // Never null. Copy the pointer to use one version across a suspension.
   const std::shared_ptr<const ClusterMap>& get_map() const;
+  // As of the map's epoch.
+  const ClusterSettings& get_settings() const;
   // Returns once the map is at least at `minimum_epoch`. Concurrent calls share one request.
   Task<Status> require_map_epoch(uint64_t minimum_epoch);
   // Returns once the map is as new as the root group's was at the time of the call.

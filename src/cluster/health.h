@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cluster/connection.h"
+
+namespace ridge {
+
+// Succeeds if each group has a serving leader, and its voters are the replicas in the map and have caught up.
+// Otherwise the error names the first group that does not. It checks once, and needs a Role::kAdmin key.
+Task<Status> check_metadata_health(ClusterConnection& connection);
+
+// Succeeds if each of the storage servers has a target that is up and answers now, and every metadata thread
+// that answers has a map that says so. It checks once, and needs a Role::kAdmin key.
+Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names);
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "root/options.h"
+#include "rpc/client.h"
+#include "storage/target.h"
+
+namespace ridge {
+
+struct NodeOptions {
+  std::string name;  // Unique in the cluster, such as "meta-0" or "storage-4".
+  // Where peers reach thread 0. Thread i uses port + i. On a storage server, port 0 selects free ports.
+  Address address;
+  std::string listen_host;              // Empty means address.host.
+  std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
+  ClusterSecret cluster_secret;
+  TransportOptions transport;
+};
+
+struct MetaNodeOptions {
+  NodeOptions node;
+  std::string data_directory;
+  RootOptions root;
+  // The block cache of all threads together.
+  uint64_t cache_bytes = kGiB;
+};
+
+struct StorageServerOptions {
+  NodeOptions node;
+  // The host or rack. Empty means the server's name.
+  std::string failure_domain;
+  // They are spread over min(targets.size(), 4) threads.
+  std::vector<TargetOptions> targets;
+};
+
+}  // namespace ridge

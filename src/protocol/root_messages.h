@@ -1,0 +1,222 @@
+#pragma once
+
+// Requests to the root group, at get_route(kRootShard), and to the nodes that it monitors, at kNodeRoute.
+
+#include <string>
+#include <vector>
+
+#include "layout/cluster_map.h"
+#include "layout/policy.h"
+#include "replica/host.h"
+#include "rpc/message.h"
+#include "storage/target.h"
+
+namespace ridge {
+
+// Cluster-wide values. They travel with the map, and each change raises its epoch.
+struct ClusterSettings {
+  Policy default_policy;  // Of the root directory, fixed at format time.
+  bool is_resync_paused = false;
+  uint64_t scrub_sequence = 0;  // Rises with each StartScrubRequest.
+};
+
+// The reply to a change: a map epoch that includes it.
+struct MapEpochReply {
+  uint64_t epoch = 0;
+};
+
+struct GetMapReply {
+  ClusterMap changes;  // Only the entries that changed after `known_epoch`, in the order of their ids.
+  ClusterSettings settings;
+};
+
+// A linearizable read. Safe to retry.
+struct GetMapRequest {
+  static constexpr MethodId kMethod = 200;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetMapReply;
+
+  uint64_t known_epoch = 0;
+  // While the map is at `known_epoch`, the reply waits for up to this time, and at most a minute.
+  Duration max_wait{};
+};
+
+struct TargetRegistration {
+  std::string directory;
+  uint64_t disk_id = 0;
+  TargetId id{};  // Zero if the disk has none yet.
+};
+
+struct RegisterTargetsReply {
+  uint64_t epoch = 0;
+  std::vector<TargetId> target_ids;  // In the order of the request.
+};
+
+// Registers the targets of one thread of a storage server, and makes the root group probe it at once. A
+// target is kUp only after a probe. Targets of the server whose directory is gone or holds another disk
+// become kFailed. A retry returns the same ids. Errors: kAlreadyExists if a running process has the name or a
+// disk; kRefused if a disk is unknown or is from another failure domain.
+struct RegisterTargetsRequest {
+  static constexpr MethodId kMethod = 201;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = RegisterTargetsReply;
+
+  std::string server_name;
+  std::string domain_name;
+  Address address;
+  std::vector<std::string> server_directories;  // Of all threads.
+  std::vector<TargetRegistration> targets;
+};
+
+struct RegisterMetaNodeReply {
+  uint64_t epoch = 0;
+  MetaNodeId id{};
+};
+
+// Adds a metadata node, or confirms one. It takes over the replicas of an earlier node with the same name or
+// address. A retry returns the same id. Errors: kAlreadyExists if that node still runs.
+struct RegisterMetaNodeRequest {
+  static constexpr MethodId kMethod = 202;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = RegisterMetaNodeReply;
+
+  std::string name;
+  Address address;
+  MetaNodeId id{};          // Zero for an empty disk.
+  uint64_t join_nonce = 0;  // Random and nonzero if `id` is zero.
+};
+
+struct TargetReport {
+  TargetId id{};
+  std::string directory;
+  bool is_reachable = false;  // It answered the last probe. This changes before its state does.
+  Duration down_duration{};   // The part of the failure delay that has passed, while it is kDown.
+  // From the last answer in this term of the root group. Empty for a target that is kFailed.
+  TargetStatus status;
+};
+
+struct GetClusterStatusReply {
+  ClusterMap map;
+  ClusterSettings settings;
+  std::vector<TargetReport> targets;  // Parallel to map.targets.
+  // So many failure domains are down that the failure delay is extended.
+  bool is_mass_outage = false;
+};
+
+// Safe to retry. A scrub is finished once each target that is not kFailed has a `completed_scrub_sequence` of
+// at least settings.scrub_sequence; `map` then includes the reconciliations that the scrub caused.
+struct GetClusterStatusRequest {
+  static constexpr MethodId kMethod = 203;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetClusterStatusReply;
+
+  // Probes the targets that are up first, so that the reports are no older than the request. That takes one
+  // round trip, or 2 s if a server has just become silent. Otherwise they are up to a second old.
+  bool should_refresh = false;
+};
+
+// Safe to retry. A shard obeys the flag once its connection has the epoch of the reply.
+struct SetResyncPausedRequest {
+  static constexpr MethodId kMethod = 204;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = MapEpochReply;
+
+  bool is_paused = false;
+};
+
+struct StartScrubReply {
+  uint64_t scrub_sequence = 0;
+};
+
+// Asks every target for a new scrub pass. A retry may raise the sequence twice, which is harmless.
+struct StartScrubRequest {
+  static constexpr MethodId kMethod = 205;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = StartScrubReply;
+};
+
+enum class ServerAction : uint8_t {
+  kDrain = 0,
+  // Makes the targets kFailed now. One that is running stays so until it restarts, or until kEnable.
+  kFail,
+  kEnable,  // Undoes kDrain and kFail.
+};
+
+// Safe to retry. Errors: kNotFound.
+struct ChangeServerRequest {
+  static constexpr MethodId kMethod = 206;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = MapEpochReply;
+
+  std::string server_name;
+  ServerAction action = ServerAction::kDrain;
+  TargetId target_id{};  // Zero for all targets of the server.
+};
+
+// Moves the node's replicas to other nodes, for good. Keep it running until check_metadata_health() passes.
+// Safe to retry. Errors: kNotFound; kRefused if too few nodes would remain.
+struct RemoveMetaNodeRequest {
+  static constexpr MethodId kMethod = 207;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = MapEpochReply;
+
+  std::string name;
+};
+
+struct ProbedTarget {
+  TargetId id{};
+  TargetStatus status;
+};
+
+struct ProbeTargetsReply {
+  uint64_t incarnation = 0;  // Random for each start of the thread.
+  std::vector<ProbedTarget> targets;
+};
+
+// The heartbeat, from the root group to one thread of a storage server. Safe to retry.
+struct ProbeTargetsRequest {
+  static constexpr MethodId kMethod = 220;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = ProbeTargetsReply;
+};
+
+struct FindLeaderReply {
+  bool is_leader = false;           // This thread serves the shard now.
+  std::vector<Address> candidates;  // Otherwise, threads that may.
+};
+
+// To any thread of a metadata node. Safe to retry.
+struct FindLeaderRequest {
+  static constexpr MethodId kMethod = 230;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = FindLeaderReply;
+
+  ShardId shard_id{};
+};
+
+struct GetReplicaStatusReply {
+  MetaNodeId node_id{};
+  std::vector<GroupStatus> groups;
+  std::vector<ShardId> served_shards;  // Those for which FindLeaderReply::is_leader holds.
+  uint64_t map_epoch = 0;
+};
+
+// To any thread of a metadata node. It needs no leader. Safe to retry.
+struct GetReplicaStatusRequest {
+  static constexpr MethodId kMethod = 231;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = GetReplicaStatusReply;
+};
+
+// Applies ReplicaHost::override_recovery() or force_sole_voter() to one replica of the receiving thread. It
+// needs no leader, and can lose acknowledged writes. Safe to retry.
+struct OverrideReplicaRequest {
+  static constexpr MethodId kMethod = 232;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  ShardId shard_id{};
+  bool should_force_sole_voter = false;
+};
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "layout/cluster_map.h"
+
+namespace ridge {
+
+inline constexpr uint32_t kMaxMetaThreadCount = 64;
+
+struct InitialMetaNode {
+  std::string name;
+  Address address;  // Of thread 0. Thread i listens on port + i.
+};
+
+// What is fixed when a cluster is formatted. Every initial metadata node must get the same values.
+struct ClusterFormat {
+  std::vector<InitialMetaNode> meta_nodes;
+  // The number of failure domains that the cluster starts with. It selects the root directory's policy.
+  uint32_t domain_count = 1;
+  uint32_t thread_count = 4;
+  // 0 means two for each thread of each node, and at least 16.
+  uint32_t shard_count = 0;
+  // Of each group, while there are that many nodes. 0 means 5 with five or more nodes, and otherwise 3.
+  uint32_t replica_count = 0;
+};
+
+// Checks the limits, and replaces the zeros.
+Result<ClusterFormat> complete_format(ClusterFormat format);
+
+// Returns the map at epoch 1. `format` is a result of complete_format().
+ClusterMap make_initial_map(const ClusterFormat& format, uint64_t cluster_id);
+
+// Names of nodes and failure domains have 1 to 255 printable ASCII characters other than space.
+Status validate_node_name(std::string_view name);
+
+}  // namespace ridge

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace ridge {
+
+// The values of the node that leads the root group apply, so give all metadata nodes the same.
+struct RootOptions {
+  // How long a target is kDown before it is kFailed and its blobs are rebuilt. Longer than a reboot.
+  Duration failure_delay = 10min;
+  // How long a metadata node is down before its replicas move to other nodes.
+  Duration meta_failure_delay = 10min;
+  // A target with a disk operation that is older than this is kDown.
+  Duration disk_timeout = 60s;
+};
+
+}  // namespace ridge
