@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "client/namespace/shard_caller.h"
+#include "protocol/namespace_messages.h"
+#include "protocol/partitioning.h"
+
+namespace ridge {
+
+// Operations on names and attributes, by inode number. Nothing is cached, so every result is linearizable.
+// protocol/namespace_messages.h describes the options and errors; path_resolution.h works on paths. Names
+// must not be "." or "..". Every call is safe to cancel, and a cancelled mutation may still take effect.
+//
+// A successful call with `should_keep_open` that returns a regular file takes a reference, which
+// release_file() drops. The other arguments of a call are owned by its task.
+class NamespaceClient {
+ public:
+  explicit NamespaceClient(ShardCaller& caller) : caller_(caller), router_(caller.get_connection()) {}
+
+  // One round trip for a file that was created in its directory, and two for a directory.
+  Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
+                                  OpenOptions open = {});
+  // Always one round trip: the reply may have `is_remote` set, and then only has the inode's id and type.
+  Task<Result<InodeReply>> lookup_entry(Credentials credentials, InodeId directory_id, std::string name,
+                                        OpenOptions open = {});
+  // getattr, open, access (set `open.access`) and readlink (read `symlink_target`).
+  Task<Result<InodeReply>> get_inode(Credentials credentials, InodeId inode_id, OpenOptions open = {});
+  // setattr, truncate, open with O_TRUNC (set `open` and a size of zero) and setting a policy.
+  Task<Result<InodeReply>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change,
+                                          OpenOptions open = {});
+  // Sends nothing.
+  void release_file(InodeId inode_id) { caller_.remove_open_reference(inode_id); }
+
+  // Returns the shard whose grant `CreateRequest::contents` must use.
+  ShardId get_name_shard(InodeId directory_id, std::string_view name) const {
+    return router_.get_shard(directory_id, name);
+  }
+  // Creates or opens an inode of any type. Set `request.header.credentials`. With `contents`, kGrantClosed
+  // also means that get_name_shard() has changed. If the reply then lacks `is_written`, the name is an
+  // existing symbolic link, special file or file on another shard, and nothing was changed.
+  Task<Result<InodeReply>> create(CreateRequest request);
+  Task<Result<InodeReply>> make_directory(Credentials credentials, InodeId directory_id, std::string name,
+                                          uint32_t mode);
+  Task<Result<InodeReply>> make_symlink(Credentials credentials, InodeId directory_id, std::string name,
+                                        std::string target);
+  // Also names a file from CreateMode::kUnnamed.
+  Task<Result<InodeReply>> link(Credentials credentials, InodeId inode_id, InodeId directory_id,
+                                std::string name, bool should_replace = false);
+  Task<Status> unlink(Credentials credentials, InodeId directory_id, std::string name);
+  Task<Status> remove_directory(Credentials credentials, InodeId directory_id, std::string name);
+  Task<Status> rename(Credentials credentials, Link source, Link destination,
+                      RenameMode mode = RenameMode::kReplace);
+
+  // Returns the entries from `cursor` on, in no meaningful order. Only the last page can be empty. With
+  // `should_include_attributes` every entry has them, and an entry that is removed meanwhile is omitted.
+  Task<Result<DirectoryPage>> read_directory(Credentials credentials, InodeId directory_id,
+                                             DirectoryCursor cursor, bool should_include_attributes,
+                                             uint32_t entry_limit = 1024);
+  // Returns one absolute path of the inode, or kNotFound if it has no name. Not for Role::kUser.
+  Task<Result<std::string>> get_path(InodeId inode_id);
+
+  Task<Result<std::string>> get_xattr(Credentials credentials, InodeId inode_id, std::string name);
+  Task<Result<std::vector<std::string>>> list_xattrs(Credentials credentials, InodeId inode_id);
+  // An empty `value` removes the attribute.
+  Task<Status> set_xattr(Credentials credentials, InodeId inode_id, std::string name,
+                         std::optional<std::string> value, XattrCondition condition = XattrCondition::kNone);
+
+  // Takes, converts or releases a lock. A conflict is kWouldBlock unless `should_wait`; cancel the task to
+  // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
+  // close.
+  Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
+  // Returns a lock of another owner that conflicts with `lock`.
+  Task<Result<std::optional<FileLock>>> test_lock(Credentials credentials, InodeId inode_id, FileLock lock);
+
+  // Returns the totals and violations of all shards. Needs Role::kAdmin.
+  Task<Result<CheckNamespaceReply>> check_namespace();
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Reply>> mutate_name(Request request);
+  Task<Result<DirectoryPage>> read_directory_page(ReadDirectoryRequest request);
+  Task<Status> fill_attributes(const Credentials& credentials, DirectoryPage& page);
+  void prepare_open(ShardId shard_id, const OpenOptions& open);
+  void finish_open(const Result<InodeReply>& reply, const OpenOptions& open);
+
+  ShardCaller& caller_;
+  DirectoryRouter router_;
+  absl::btree_set<std::tuple<InodeId, LockKind, uint64_t>> lock_owners_;  // That may hold a lock.
+};
+
+}  // namespace ridge

@@ -1,0 +1,28 @@
+#pragma once
+
+// Paths inside the store. They start at the root whether or not they begin with '/', and may contain ".",
+// ".." and symbolic links. The target of an absolute symbolic link is taken from the store's root.
+
+#include <string>
+
+#include "client/namespace/namespace_client.h"
+
+namespace ridge {
+
+enum class SymlinkMode : uint8_t { kFollow, kNoFollow };  // For the last component.
+
+// Takes one round trip for each component. `open` applies to the result.
+Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials credentials, std::string path,
+                                      SymlinkMode symlink_mode = SymlinkMode::kFollow, OpenOptions open = {});
+
+// Returns the directory and the name of the last component, which need not exist. With kFollow, it looks that
+// component up and follows symbolic links, as open(2) with O_CREAT does. Trailing slashes are ignored.
+// Returns kInvalidArgument if the path is the root or ends in "." or "..".
+Task<Result<Link>> resolve_parent(NamespaceClient& client, Credentials credentials, std::string path,
+                                  SymlinkMode symlink_mode = SymlinkMode::kNoFollow);
+
+// `mkdir -p`. Returns the directory, also if it existed or another client created it at the same time.
+Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials credentials, std::string path,
+                                          uint32_t mode);
+
+}  // namespace ridge

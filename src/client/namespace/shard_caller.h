@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "cluster/connection.h"
+#include "protocol/session_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// One client's session. It numbers mutations so that each takes effect once, and keeps the session alive.
+// A session that expired is resumed by its next request, without its locks. Cancel all calls before
+// destroying it.
+class ShardCaller {
+ public:
+  explicit ShardCaller(ClusterConnection& connection);
+
+  SessionId get_session_id() const { return session_id_; }
+  ClusterConnection& get_connection() { return connection_; }
+
+  // Fills `request.header`, except for its credentials, and calls the shard. After cancellation, kTimeout,
+  // kUnreachable or kSessionExpired the request may or may not have taken effect.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_mutation(ShardId shard_id, Request request) {
+    ShardSession& session = get_shard_session(shard_id);
+    while (session.is_window_full()) co_await session.window_advanced.wait();
+    const PendingMutation pending(session);
+    fill_header(session, pending.get_sequence(), request.header);
+    auto reply = co_await connection_.call_shard(shard_id, request);
+    if (reply.has_error_code(ErrorCode::kSessionExpired)) co_await update_minimum_issue_time(shard_id);
+    co_return reply;
+  }
+
+  // The same for a request that is safe to retry, and so needs no sequence number.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request request) {
+    request.header.session_id = session_id_;
+    return connection_.call_shard(shard_id, request);
+  }
+
+  // Reference counts the files that the keep-alives report as open. Neither call sends anything.
+  void add_open_reference(InodeId inode_id);
+  void remove_open_reference(InodeId inode_id);
+  // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
+  void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
+
+  // Releases the session on every shard that it used, waiting at most a few seconds. No call may be running.
+  Task<> close();
+
+ private:
+  struct ShardSession {
+    bool is_window_full() const { return is_finished.size() + 1 >= kSequenceWindow; }
+
+    uint64_t acknowledged_sequence = 0;
+    std::deque<bool> is_finished;  // For each later sequence number that was issued.
+    uint64_t minimum_issue_time_s = 0;
+    Condition window_advanced;
+  };
+
+  // Holds a sequence number, and acknowledges it when it is destroyed.
+  class PendingMutation {
+   public:
+    explicit PendingMutation(ShardSession& session);
+    PendingMutation(const PendingMutation&) = delete;
+    ~PendingMutation();
+    uint64_t get_sequence() const { return sequence_; }
+
+   private:
+    ShardSession& session_;
+    uint64_t sequence_;
+  };
+
+  ShardSession& get_shard_session(ShardId shard_id);
+  void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
+  Task<> update_minimum_issue_time(ShardId shard_id);
+  Task<> close_shard_session(ShardId shard_id);
+  Task<> send_keep_alives();
+  Task<> send_keep_alive(Address address, KeepAliveRequest request);
+
+  ClusterConnection& connection_;
+  SessionId session_id_;
+  absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
+  absl::btree_map<InodeId, uint32_t> open_reference_counts_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+// Parallel operations on directory trees. They do not follow symbolic links. Their memory grows with the
+// depth of the tree, not with its size.
+
+#include <functional>
+#include <string>
+
+#include "client/namespace/namespace_client.h"
+
+namespace ridge {
+
+struct TreeEntry {
+  std::string path;  // The walk's `root_path`, then the names below it.
+  InodeId directory_id{};
+  DirectoryEntry entry;
+};
+
+struct TreeVisitor {
+  // Called for every entry below the root, a directory before its contents. Many calls run concurrently.
+  std::function<Task<>(const TreeEntry&)> visit_entry;
+  // Optional. Called for a directory below the root once all calls for its contents have finished.
+  std::function<Task<>(const TreeEntry&)> leave_directory;
+  // Called for a directory that cannot be listed. The walk continues.
+  std::function<void(const std::string& path, const Error&)> report_error;
+  bool should_include_attributes = false;
+  size_t max_concurrent_visit_count = 1024;
+};
+
+Task<> walk_tree(NamespaceClient& client, Credentials credentials, InodeId root_id, std::string root_path,
+                 TreeVisitor visitor);
+
+// `rm -r` of the entry `link`, whose path is `path`. Calls `report_result` for each entry that it removed or
+// failed to remove, and continues after errors.
+Task<> remove_tree(NamespaceClient& client, Credentials credentials, Link link, std::string path,
+                   std::function<void(const std::string& path, const Status&)> report_result);
+
+}  // namespace ridge

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+
+#include "meta/files/file_contents.h"
+#include "protocol/namespace_types.h"
+
+namespace ridge {
+
+// Each shard with a partition of a directory has a copy of its inode, in which the counts and times are that
+// partition's.
+struct DirectoryState {
+  Policy policy;
+  uint64_t entry_count = 0;
+  uint64_t subdirectory_count = 0;
+  uint32_t partition_count = 0;  // Zero if the directory is not partitioned.
+};
+
+// The stored record of a file, directory, symbolic link or special file.
+struct Inode {
+  InodeId id{};
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  WallTime access_time;
+  WallTime modification_time;
+  WallTime change_time;
+  // Every name of the inode. Empty for the root, and for a file that is only kept because it is open.
+  absl::InlinedVector<Link, 1> links;
+  FileContents contents;  // Regular files only.
+  std::optional<DirectoryState> directory;
+  std::string symlink_target;
+  uint64_t device_number = 0;
+  uint32_t xattr_total_size = 0;
+  uint32_t xattr_list_size = 0;
+  bool is_linkable = false;  // It was created without a name, and has not had one yet.
+};
+
+Attributes get_attributes(const Inode& inode);
+
+}  // namespace ridge

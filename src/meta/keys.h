@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+namespace ridge {
+
+// The first byte of a shard's keys (docs/formats/metadata.md). 'A' to 'Z' belong to src/meta/files.
+enum class KeyPrefix : uint8_t {
+  kActiveSession = 'a',
+  kCommitDecision = 'c',
+  kEntry = 'e',
+  kShardHeader = 'h',
+  kInode = 'i',
+  kReplyJournal = 'j',
+  kFileLock = 'l',
+  kOrphan = 'o',
+  kPreparedTransaction = 'p',
+  kSession = 's',
+  kSessionLock = 't',
+  kXattr = 'x',
+};
+
+}  // namespace ridge

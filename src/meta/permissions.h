@@ -1,0 +1,33 @@
+#pragma once
+
+// POSIX permission rules. They are pure.
+
+#include "meta/inode.h"
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+// The user that a request acts for, after authentication.
+struct Caller {
+  Credentials credentials;
+  bool is_user_key = false;  // Otherwise the key may assert any uid.
+};
+
+Caller make_caller(const Identity& identity, const Credentials& asserted_credentials);
+
+// True for root, and if the caller's kernel made the checks.
+bool is_privileged(const Caller& caller);
+bool is_group_member(const Caller& caller, uint32_t group_id);
+
+// Checks the mode bits. Returns kPermissionDenied.
+Status check_access(const Caller& caller, const Inode& inode, AccessMask access);
+// For reading or writing the contents of a file that the caller has opened, possibly before its mode changed.
+// A key that may assert any uid passes, and so does the file's owner.
+Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access);
+// Returns kNotPermitted unless the caller owns the inode or is privileged.
+Status check_owner(const Caller& caller, const Inode& inode);
+
+// Sets the modification and change times, and clears the set-id bits as a write by `caller` does.
+void record_content_change(const Caller& caller, WallTime now, Inode& inode);
+
+}  // namespace ridge

@@ -1,0 +1,131 @@
+#pragma once
+
+// The state of a shard's leader for one term, and the way that every request runs as a transaction.
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "meta/inode_table.h"
+#include "meta/permissions.h"
+#include "meta/shard_options.h"
+#include "replica/transaction.h"
+
+namespace ridge {
+
+class AncestorChecker;
+class IntentLocks;
+class SessionTable;
+
+// Valid inside one transaction.
+struct RequestContext {
+  Transaction& transaction;
+  const Caller& caller;
+  SessionId session_id;
+  WallTime now;
+};
+
+// A request body validates first and then writes, because an error does not undo writes. It must not suspend.
+template <typename Reply>
+using RequestBody = absl::FunctionRef<Result<Reply>(RequestContext&)>;
+
+// In the methods below, `subject_id` is the inode that the request names by number, or InodeId{}. A user key
+// gets kPermissionDenied if it neither has that inode open nor may search the directories above it.
+// All arguments must outlive the task, so call them as `co_return co_await shard.run_mutation<Reply>(...)`.
+class Shard {
+ public:
+  Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options);
+  ~Shard();
+
+  ShardId get_id() const { return id_; }
+  Leadership& get_leadership() { return leadership_; }
+  ClusterConnection& get_connection() { return connection_; }
+  const ClusterMap& get_map() const { return *connection_.get_map(); }
+  const ShardOptions& get_options() const { return options_; }
+  InodeTable& get_inodes() { return inodes_; }
+  SessionTable& get_sessions() { return *sessions_; }
+  IntentLocks& get_intent_locks() { return *intent_locks_; }
+
+  // Runs `body` as one transaction, unless the request already has a stored result, and returns once the
+  // result is durable. It stores the result unless is_transient_error() holds. The reply has no ByteChain.
+  template <typename Reply>
+  Task<Result<Reply>> run_mutation(const Identity& identity, const RequestHeader& header, InodeId subject_id,
+                                   RequestBody<Reply> body);
+
+  // Runs `body` as one transaction, and returns once its result may be revealed. `body` may write, if running
+  // it again for a retry is harmless.
+  template <typename Reply>
+  Task<Result<Reply>> run_read(const Identity& identity, const RequestHeader& header, InodeId subject_id,
+                               RequestBody<Reply> body);
+
+  // True if run_mutation() would not run its body. A request that prepares asynchronously skips the
+  // preparation then. Either way it ends in run_mutation(), whose body also returns the preparation's error.
+  bool has_stored_result(const RequestHeader& header);
+
+  // True from the session's first mutation until it is closed or expires. Correct from the start of the term.
+  bool is_session_alive(SessionId session_id) const;
+  // Makes the session alive from inside a run_read() body.
+  Status activate_session(RequestContext& context);
+  // `hook` runs in the transaction that closes or expires a session. An expired session may come back.
+  void add_session_end_hook(std::function<void(Transaction&, SessionId)> hook);
+
+  // `hook` runs when a log entry is sealed, as LeaderService::flush_deferred_writes() does.
+  void add_flush_hook(std::function<void(Transaction&)> hook) { flush_hooks_.push_back(std::move(hook)); }
+  void flush_deferred_writes(Transaction& transaction);
+
+ private:
+  template <typename Reply>
+  static Result<Reply> decode_result(const Result<std::string>& stored);
+
+  // Runs `body` for a request that is new, and again after it waited for an intent lock. `body` returns the
+  // encoded reply. Returns the stored result, if there is one, or the error that stopped `body` from running.
+  Task<std::optional<Result<std::string>>> run_encoded(const Identity& identity, const RequestHeader& header,
+                                                       InodeId subject_id, bool is_mutation,
+                                                       RequestBody<std::string> body);
+
+  ShardId id_;
+  Leadership& leadership_;
+  ClusterConnection& connection_;
+  ShardOptions options_;
+  InodeTable inodes_;
+  std::unique_ptr<IntentLocks> intent_locks_;
+  std::unique_ptr<AncestorChecker> ancestor_checker_;
+  std::vector<std::function<void(Transaction&)>> flush_hooks_;
+  std::unique_ptr<SessionTable> sessions_;
+};
+
+template <typename Reply>
+Result<Reply> Shard::decode_result(const Result<std::string>& stored) {
+  if (!stored) return stored.error();
+  return decode<Reply>(*stored);
+}
+
+template <typename Reply>
+Task<Result<Reply>> Shard::run_mutation(const Identity& identity, const RequestHeader& header,
+                                        InodeId subject_id, RequestBody<Reply> body) {
+  std::optional<Result<Reply>> result;
+  const auto encode_reply = [&](RequestContext& context) -> Result<std::string> {
+    if (!result.emplace(body(context))) return result->error();
+    return encode(**result);
+  };
+  const auto stored = co_await run_encoded(identity, header, subject_id, true, encode_reply);
+  co_return stored ? decode_result<Reply>(*stored) : std::move(*result);
+}
+
+template <typename Reply>
+Task<Result<Reply>> Shard::run_read(const Identity& identity, const RequestHeader& header, InodeId subject_id,
+                                    RequestBody<Reply> body) {
+  std::optional<Result<Reply>> result;
+  const auto keep_reply = [&](RequestContext& context) -> Result<std::string> {
+    if (!result.emplace(body(context))) return result->error();
+    return std::string();
+  };
+  const auto refusal = co_await run_encoded(identity, header, subject_id, false, keep_reply);
+  co_return refusal ? decode_result<Reply>(*refusal) : std::move(*result);
+}
+
+}  // namespace ridge

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/connection.h"
+#include "meta/files/file_options.h"
+#include "meta/shard_options.h"
+#include "replica/transaction.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// What the shards of one metadata thread share. It serves kSessionRoute. `server` and `connection` outlive
+// it, and it outlives the services that it creates.
+class ShardHost {
+ public:
+  ShardHost(RpcServer& server, ClusterConnection& connection, ShardOptions options = {},
+            FileOptions file_options = {});
+  ~ShardHost();
+
+  // The LeaderServiceFactory of shards 1 to N. The service registers itself at get_route(shard id). Shard 1
+  // creates the root directory. Its policy follows the failure domains in the map until it is first changed
+  // or given an entry.
+  std::unique_ptr<LeaderService> create_service(Leadership& leadership);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

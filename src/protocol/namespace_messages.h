@@ -1,0 +1,265 @@
+#pragma once
+
+// Requests from a client to a shard about names and attributes.
+//
+// A request with `directory_id` and `name` goes to the shard of that name (protocol/partitioning.h), and
+// fails with kWrongShard if it reached another. The others go to the shard of `inode_id`, and fail with
+// kStaleHandle if it no longer exists. A "read" is linearizable and safe to retry. A "mutation" takes effect
+// once however often it is retried (see RequestHeader), and is atomic even if it spans shards.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "layout/editor.h"
+#include "protocol/namespace_types.h"
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+// What to do with a regular file besides returning its attributes. Other types only get the access check,
+// and a directory with kWriteAccess is kIsDirectory.
+struct OpenOptions {
+  AccessMask access = 0;  // Checked against the mode. If it is not zero, the reply has the layout.
+  // Keeps the file's contents after its last unlink, for as long as the session reports it as open.
+  bool should_keep_open = false;
+  uint32_t chunk_limit = 0;  // With kReadAccess, returns up to this many stored chunks from the file's start.
+};
+
+struct InodeReply {
+  Attributes attributes;
+  std::optional<FileLayout> layout;
+  // Normalized. They are all the stored chunks if there are `layout->chunk_counts.total` of them.
+  std::vector<Chunk> chunks;
+  std::string symlink_target;
+  bool is_created = false;  // CreateRequest only.
+  bool is_written = false;  // CreateRequest only: `contents` were applied.
+  // The inode is on another shard than the name: only its id and type are set, and it was not opened.
+  // NamespaceClient asks that shard, and never returns such a reply.
+  bool is_remote = false;
+};
+
+// A read.
+struct LookupRequest {
+  static constexpr MethodId kMethod = 410;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = InodeReply;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string name;
+  OpenOptions open;
+};
+
+// A read.
+struct GetInodeRequest {
+  static constexpr MethodId kMethod = 411;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = InodeReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  OpenOptions open;
+};
+
+// A mutation. If `open.access` is not zero it also opens the file, and a size of zero then acts as O_TRUNC:
+// the file's retained snapshot is kept until the session commits its close.
+struct SetAttributesRequest {
+  static constexpr MethodId kMethod = 412;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = InodeReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  AttributeChange change;
+  OpenOptions open;
+};
+
+enum class CreateMode : uint8_t {
+  kExclusive = 0,  // kAlreadyExists if the name exists.
+  // Opens an existing inode. `should_truncate` and `contents` apply to it only if it is a regular file on
+  // the shard of the name.
+  kOpenExisting,
+  kReplace,  // Replaces any inode but a directory, as rename(2) does.
+  // Creates a regular file without a name, on the shard of `name`. It lives while it is open, and a
+  // LinkRequest can name it.
+  kUnnamed,
+};
+
+// A mutation that creates an inode of any type. `contents` must come from a grant of the name's shard.
+struct CreateRequest {
+  static constexpr MethodId kMethod = 413;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = InodeReply;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string name;
+  CreateMode create_mode = CreateMode::kExclusive;
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;  // The caller has applied its umask.
+  OpenOptions open;   // A new file is opened whatever its mode. The reply has no chunks.
+  bool should_truncate = false;
+  std::optional<FileWrite> contents;  // The whole file. Applying it to an existing file empties that first.
+  std::string symlink_target;
+  uint64_t device_number = 0;
+  std::optional<Policy> policy;  // Replaces the directory's policy for a new file or directory.
+  std::optional<WallTime> modification_time;
+};
+
+// A mutation: unlink(2), or rmdir(2) if `is_directory`.
+struct RemoveRequest {
+  static constexpr MethodId kMethod = 414;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string name;
+  bool is_directory = false;
+};
+
+// A mutation that gives the inode `target_id` one more name.
+struct LinkRequest {
+  static constexpr MethodId kMethod = 415;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = InodeReply;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string name;
+  InodeId target_id{};
+  bool should_replace = false;  // Replaces any inode but a directory.
+};
+
+enum class RenameMode : uint8_t { kReplace = 0, kNoReplace };
+
+// A mutation.
+struct RenameRequest {
+  static constexpr MethodId kMethod = 416;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string name;
+  InodeId new_directory_id{};
+  std::string new_name;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+// A read, on the shard that holds the position `cursor`. A page ends where that shard's partition does, so it
+// can be empty and not be the last. Attributes are set only for inodes on the same shard.
+struct ReadDirectoryRequest {
+  static constexpr MethodId kMethod = 417;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = DirectoryPage;
+
+  RequestHeader header;
+  InodeId directory_id{};
+  DirectoryCursor cursor = 0;
+  uint32_t entry_limit = 0;  // 1 to kMaxDirectoryPageSize.
+  bool should_include_attributes = false;
+};
+
+struct GetLinksReply {
+  std::vector<Link> links;  // Empty for the root and for a file without a name.
+};
+
+// A read.
+struct GetLinksRequest {
+  static constexpr MethodId kMethod = 418;
+  static constexpr Role kMinimumRole = Role::kMount;
+  using Reply = GetLinksReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+};
+
+struct GetXattrReply {
+  std::string value;
+};
+
+// A read. Fails with kNoAttribute.
+struct GetXattrRequest {
+  static constexpr MethodId kMethod = 420;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetXattrReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  std::string name;
+};
+
+struct ListXattrsReply {
+  std::vector<std::string> names;
+};
+
+// A read.
+struct ListXattrsRequest {
+  static constexpr MethodId kMethod = 421;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ListXattrsReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+};
+
+// A mutation.
+struct SetXattrRequest {
+  static constexpr MethodId kMethod = 422;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  std::string name;
+  std::optional<std::string> value;  // Empty removes the attribute.
+  XattrCondition condition = XattrCondition::kNone;
+};
+
+// A mutation that takes, converts or releases a lock. It never waits: a conflict is kWouldBlock.
+struct SetLockRequest {
+  static constexpr MethodId kMethod = 425;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  FileLock lock;
+};
+
+struct TestLockReply {
+  std::optional<FileLock> conflict;
+};
+
+// A read. With `should_wait`, the reply is delayed for a few seconds or until there is no conflict.
+struct TestLockRequest {
+  static constexpr MethodId kMethod = 426;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = TestLockReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  FileLock lock;
+  bool should_wait = false;
+};
+
+struct CheckNamespaceReply {
+  uint64_t inode_count = 0;
+  uint64_t entry_count = 0;
+  std::vector<std::string> violations;
+  std::string next_cursor;  // Empty after the last page.
+};
+
+// Checks one page of a shard's inodes and entries against each other and against the other shards. It is
+// exact while the namespace changes. Safe to retry.
+struct CheckNamespaceRequest {
+  static constexpr MethodId kMethod = 430;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = CheckNamespaceReply;
+
+  std::string cursor;  // Empty for the first page.
+};
+
+}  // namespace ridge

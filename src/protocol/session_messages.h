@@ -1,0 +1,79 @@
+#pragma once
+
+// The header of a client's requests to a shard, and the requests that maintain its session.
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "rpc/message.h"
+
+namespace ridge {
+
+// A client reports at this interval. It loses its locks and open files after ShardOptions::session_timeout.
+inline constexpr Duration kKeepAliveInterval = 3s;
+// A request's sequence number is less than this far above its acknowledged_sequence.
+inline constexpr uint64_t kSequenceWindow = 16384;
+// Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
+inline constexpr Route kSessionRoute{UINT32_MAX - 1};
+
+// The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
+struct Credentials {
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  std::vector<uint32_t> supplementary_group_ids;
+  // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
+  bool is_prechecked = false;
+};
+
+// A request carries it in a member named `header`. ShardCaller fills all of it but `credentials`.
+//
+// A shard stores the result of a mutation, success or error, until the client acknowledges it, and returns
+// that result to every retry. Errors for which is_transient_error() holds are not stored.
+struct RequestHeader {
+  Credentials credentials;
+  SessionId session_id{};
+  uint64_t sequence = 0;               // Counts the session's mutations on this shard from 1. Zero in a read.
+  uint64_t acknowledged_sequence = 0;  // The client waits for no reply up to and including this one.
+  // Wall time of the first attempt. A shard refuses, with kSessionExpired, a request that is as old as one
+  // whose stored result it has discarded without an acknowledgement.
+  uint64_t issue_time_s = 0;
+};
+
+// True for errors that changed nothing, and after which the same request may still be executed.
+constexpr bool is_transient_error(ErrorCode code) {
+  return code == ErrorCode::kBusy || code == ErrorCode::kGrantClosed || code == ErrorCode::kWrongShard;
+}
+
+// Renews the session on the shards that the receiving thread leads. Safe to retry.
+struct KeepAliveRequest {
+  static constexpr MethodId kMethod = 400;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  SessionId session_id{};
+  std::vector<InodeId> open_inode_ids;  // All that the client has open on this thread's shards. Sorted.
+};
+
+// Releases the session's locks, open files and stored results on one shard. Safe to retry.
+struct CloseSessionRequest {
+  static constexpr MethodId kMethod = 401;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+};
+
+struct GetMinimumIssueTimeReply {
+  uint64_t issue_time_s = 0;
+};
+
+// Returns the least issue time that the shard accepts, for a client whose clock is behind. Safe to retry.
+struct GetMinimumIssueTimeRequest {
+  static constexpr MethodId kMethod = 402;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetMinimumIssueTimeReply;
+};
+
+}  // namespace ridge
