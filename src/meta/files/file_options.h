@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace ridge {
+
+// The bounds and delays of one shard's FileStore.
+struct FileOptions {
+  // A grant closes this long after its last renewal.
+  Duration grant_lifetime = 20s;
+  // A blob is deleted this long after its last reference was dropped, so that reads in progress finish.
+  Duration deletion_grace_period = 4s;
+
+  // The files that are being resynced or wait for their next pass. The rest of the backlog is only on disk.
+  uint32_t max_job_count = 4096;
+  // The chunks that are at workers. The bound in bytes rises with the number of targets for each shard.
+  uint32_t max_task_count = 1024;
+  uint64_t min_task_window_bytes = 128 * kMiB;
+  uint64_t task_window_bytes_per_target = 16 * kMiB;
+  // The same for one worker.
+  uint32_t max_worker_task_count = 256;
+  uint64_t worker_window_bytes = 48 * kMiB;
+  Duration task_timeout = 60s;
+
+  // The passes over a file that keeps changing are this far apart, and skip chunks that changed meanwhile,
+  Duration settle_time = 250ms;
+  // until a change has waited for this long, plus `max_deferral_per_chunk` for each chunk that needs resync.
+  Duration max_deferral = 3s;
+  Duration max_deferral_per_chunk = 30ms;
+  // Parked files are retried after a delay that doubles between these bounds.
+  Duration min_retry_delay = 500ms;
+  Duration max_retry_delay = 30s;
+
+  // A chunk is folded at once at half of either bound, and its writers get kBusy at the bound.
+  uint32_t max_layer_count = 1024;
+  uint32_t max_range_count = 32768;
+  // Writes that would lengthen the runnable part of the resync queue past this get kBusy.
+  uint64_t max_backlog_file_count = 2'000'000;
+};
+
+}  // namespace ridge

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "layout/editor.h"
+#include "meta/files/file_options.h"
+#include "meta/inode_table.h"
+#include "replica/transaction.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+struct ShardContext;
+
+// The contents of one shard's regular files, for one term: their chunks, the accounting of their blobs, and
+// their resync, repair and garbage collection.
+//
+// The methods that take a transaction run inside the caller's. Those that take an Inode change
+// `inode.contents`, and the caller stores the inode before it suspends. After an error nothing has changed.
+class FileStore {
+ public:
+  // Reads its state in a transaction of its own, and starts its background tasks. The arguments outlive it.
+  FileStore(Leadership& leadership, ClusterConnection& connection, InodeTable& inodes, FileOptions options);
+  ~FileStore();
+
+  // Serves file_messages.h, mirror_messages.h, shard_admin_messages.h and collection_messages.h.
+  void add_handlers(RpcService& service, ShardContext& context);
+
+  // Gives a new inode, whose id is set, the layout of `policy` and the contents `write`, which may be null.
+  // It has the errors of write_file().
+  Status create_file(Transaction& transaction, Inode& inode, const Policy& policy, SessionId session_id,
+                     FileWrite* write);
+  // Attaches blobs of the session's open grants. Errors include kGrantClosed, kConflict and kBusy.
+  Status write_file(Transaction& transaction, Inode& inode, SessionId session_id, FileWrite write);
+  // `truncating_session_id` is set for O_TRUNC, and is otherwise zero.
+  Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
+                       SessionId truncating_session_id);
+  // Takes over the contents of an inode that the caller erases in this transaction.
+  void delete_file(Transaction& transaction, Inode& inode);
+
+  // Returns up to `limit` normalized chunks from the start of the file. It stops early at a few MiB.
+  std::vector<Chunk> list_chunks(Transaction& transaction, const Inode& inode, size_t limit);
+
+  // Call it when a session closes or times out. It ends the session's O_TRUNC opens in the background.
+  void end_session(Transaction& transaction, SessionId session_id);
+
+  void flush_deferred_writes(Transaction& transaction);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,190 @@
+#pragma once
+
+// Requests of operators to one shard, about all of its files. All are safe to retry.
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "layout/ranges.h"
+#include "rpc/message.h"
+
+namespace ridge {
+
+// Exact totals over regular files, kept by every layout transaction. Targets that are only down do not count
+// as damage here.
+struct FileCounts {
+  uint64_t file_count = 0;
+  uint64_t logical_bytes = 0;
+  uint64_t stale_file_count = 0;
+  uint64_t unprotected_file_count = 0;
+  uint64_t unprotected_bytes = 0;
+  uint64_t degraded_file_count = 0;
+  uint64_t lost_file_count = 0;
+  // The resync queue.
+  uint64_t exposed_queue_length = 0;
+  uint64_t redundant_queue_length = 0;
+  uint64_t retrying_file_count = 0;     // A source or a worker is unreachable.
+  uint64_t unplaceable_file_count = 0;  // Too few failure domains, or no space.
+  uint64_t lost_queue_length = 0;
+  // Queued files with a blob to replace, by whether it can be replaced.
+  uint64_t repairing_file_count = 0;
+  uint64_t unplaceable_repair_file_count = 0;
+  // Blobs that a layout references, including those of deleted files that are not reclaimed yet.
+  uint64_t blob_count = 0;
+  uint64_t stored_bytes = 0;
+  // Work of the garbage collector.
+  uint64_t reclaiming_file_count = 0;
+  uint64_t pending_deletion_count = 0;
+
+  bool operator==(const FileCounts&) const = default;
+};
+
+// Durations in logarithmic buckets: bucket i counts those up to 1 ms * 2^(i / 8).
+struct DurationHistogram {
+  std::vector<uint64_t> counts;
+};
+
+// Totals since the present leader was elected.
+struct ResyncStatistics {
+  uint64_t completed_task_count = 0;
+  uint64_t failed_task_count = 0;
+  uint64_t written_bytes = 0;
+  uint64_t repaired_bytes = 0;  // The part of `written_bytes` that replaced or moved blobs.
+  uint64_t throttled_write_count = 0;
+  DurationHistogram exposure;  // From a commit until its file is synchronized.
+};
+
+// What the targets that are down add to FileCounts.
+struct OutageCounts {
+  uint64_t degraded_file_count = 0;
+  uint64_t unprotected_file_count = 0;
+  uint64_t unavailable_file_count = 0;  // Not lost, but some bytes cannot be read now.
+  bool is_partial = false;              // Counting is still in progress, so these are lower bounds.
+};
+
+struct ShardStatus {
+  FileCounts counts;
+  OutageCounts outage_counts;
+  ResyncStatistics statistics;
+  bool is_resync_paused = false;
+  uint64_t running_task_count = 0;
+  uint64_t open_grant_count = 0;
+  uint64_t unchecked_target_count = 0;  // Their state changed, and their files are still being rechecked.
+  Duration oldest_queue_age{};
+};
+
+struct GetShardStatusRequest {
+  static constexpr MethodId kMethod = 560;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ShardStatus;
+
+  uint64_t map_epoch = 0;
+  bool should_count_outages = false;  // Visits the files of the targets that are down.
+};
+
+// Durable. The reply to a pause comes once no background resync can commit.
+struct SetResyncPausedRequest {
+  static constexpr MethodId kMethod = 561;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  bool is_paused = false;
+};
+
+struct WaitForShardReply {
+  uint64_t barrier = 0;
+  bool is_finished = false;  // No pending files remain, and the two counts after it are final.
+  uint64_t pending_file_count = 0;
+  uint64_t lost_file_count = 0;
+  uint64_t unplaceable_file_count = 0;
+};
+
+// Waits, for at most a second, until all that was saved before the first call is synchronized, lost or
+// unplaceable, as judged by a map of at least `map_epoch`.
+struct WaitForShardRequest {
+  static constexpr MethodId kMethod = 562;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = WaitForShardReply;
+
+  uint64_t map_epoch = 0;
+  uint64_t barrier = 0;         // Zero in the first call, then that of the previous reply.
+  bool is_repair_only = false;  // Waits only for the replacement of blobs.
+};
+
+struct DamagedFile {
+  InodeId inode_id{};
+  RangeList lost_ranges;
+  RangeList unavailable_ranges;
+  std::vector<TargetId> target_ids;  // They hold the blobs that cannot be read.
+};
+
+struct ListDamagedFilesReply {
+  std::vector<DamagedFile> files;  // A file of several chunks may have several entries.
+  std::string next_cursor;         // Empty at the end.
+};
+
+// Lists a page of the files that have bytes which cannot be read.
+struct ListDamagedFilesRequest {
+  static constexpr MethodId kMethod = 563;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = ListDamagedFilesReply;
+
+  uint64_t map_epoch = 0;
+  std::vector<TargetId> unreachable_target_ids;  // They count as down, whatever the map says.
+  std::string cursor;
+};
+
+struct CountTargetBlobsReply {
+  std::vector<uint64_t> blob_counts;  // At the index of each target in the cluster map.
+  std::string next_cursor;            // Empty at the end.
+};
+
+// Counts the referenced blobs on each target, for a page of the shard's files.
+struct CountTargetBlobsRequest {
+  static constexpr MethodId kMethod = 564;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = CountTargetBlobsReply;
+
+  std::string cursor;
+};
+
+struct EvacuateTargetReply {
+  uint64_t moved_bytes = 0;
+  std::string next_cursor;  // Empty at the end.
+};
+
+// Moves blobs of a page of the target's files to other targets. A retry moves further blobs.
+struct EvacuateTargetRequest {
+  static constexpr MethodId kMethod = 565;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = EvacuateTargetReply;
+
+  TargetId target_id{};
+  uint64_t max_bytes = 0;
+  std::string cursor;
+};
+
+struct CheckShardReply {
+  bool is_finished = false;
+  uint64_t checked_file_count = 0;
+  uint64_t checked_blob_count = 0;
+  uint64_t violation_count = 0;
+  std::vector<std::string> violations;  // The first 1,000.
+  uint64_t check_id = 0;
+};
+
+// Checks layouts, indexes, counters and grants against each other, and blobs against their targets. The check
+// runs in the background, and each call waits for it for at most a second.
+struct CheckShardRequest {
+  static constexpr MethodId kMethod = 566;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = CheckShardReply;
+
+  uint64_t map_epoch = 0;
+  uint64_t check_id = 0;  // Zero in the first call, then that of the previous reply.
+  bool should_read_blobs = false;
+};
+
+}  // namespace ridge
