@@ -68,7 +68,6 @@ struct ShardStatus {
   FileCounts counts;
   OutageCounts outage_counts;
   ResyncStatistics statistics;
-  bool is_resync_paused = false;
   uint64_t running_task_count = 0;
   uint64_t open_grant_count = 0;
   uint64_t unchecked_target_count = 0;  // Their state changed, and their files are still being rechecked.
@@ -81,16 +80,17 @@ struct GetShardStatusRequest {
   using Reply = ShardStatus;
 
   uint64_t map_epoch = 0;
-  bool should_count_outages = false;  // Visits the files of the targets that are down.
+  bool should_count_outages = false;             // Visits the files of the targets that are down.
+  std::vector<TargetId> unreachable_target_ids;  // They count as down, whatever the map says.
 };
 
-// Durable. The reply to a pause comes once no background resync can commit.
-struct SetResyncPausedRequest {
+// Replies once the shard obeys a map of at least `map_epoch`, and all that it did before is committed.
+struct ApplyMapRequest {
   static constexpr MethodId kMethod = 561;
   static constexpr Role kMinimumRole = Role::kAdmin;
   using Reply = EmptyReply;
 
-  bool is_paused = false;
+  uint64_t map_epoch = 0;
 };
 
 struct WaitForShardReply {

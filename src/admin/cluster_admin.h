@@ -1,0 +1,97 @@
+#pragma once
+
+// Operator functions on all files of a cluster.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/namespace/namespace_client.h"
+#include "protocol/mirror_messages.h"
+#include "protocol/shard_admin_messages.h"
+
+namespace ridge {
+
+enum class StatusDetail : uint8_t {
+  kCounters,  // One cheap request for each shard. Targets that are only down are not reflected.
+  // Also reflects the servers that do not answer now: `counts` includes the degraded and unprotected files of
+  // `outage_counts`.
+  kHealth,
+};
+
+// Returns the sum over all shards. `oldest_queue_age` and `unchecked_target_count` are their maxima.
+Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection,
+                                          StatusDetail detail = StatusDetail::kHealth);
+
+// Returns the upper bound of the bucket with that fraction of the samples at or below it, or zero without
+// any.
+Duration get_quantile(const DurationHistogram& histogram, double fraction);
+// Returns the samples that `later` has beyond `earlier`.
+DurationHistogram subtract_histogram(DurationHistogram later, const DurationHistogram& earlier);
+
+// A pause returns once no background resync can commit. connection.get_settings() has the flag.
+Task<Status> set_resync_paused(ClusterConnection& connection, bool is_paused);
+
+struct WaitResult {
+  // kProtected is exit code 0, kPending (the deadline passed) is 1, and the others are 3.
+  WaitOutcome outcome = WaitOutcome::kPending;
+  uint64_t pending_file_count = 0;
+  uint64_t lost_file_count = 0;
+  uint64_t unplaceable_file_count = 0;
+  std::vector<std::string> pending_server_names;  // Unreachable and not yet failed. Repair only.
+};
+
+struct WaitOptions {
+  TimePoint deadline = TimePoint::max();
+  std::function<void(const WaitResult&)> report_progress;  // Optional. Called about once a second.
+};
+
+// Waits until all that was saved before the call is protected, also while writers continue.
+Task<Result<WaitResult>> wait_for_resync(ClusterConnection& connection, WaitOptions options = {});
+// Waits until every server answers or is failed, and no blob remains to be rebuilt or drained.
+Task<Result<WaitResult>> wait_for_repair(ClusterConnection& connection, WaitOptions options = {});
+
+struct LostFile {
+  InodeId inode_id{};
+  std::string path;      // Empty for a file without a name.
+  bool is_lost = false;  // Otherwise it is unavailable.
+  RangeList ranges;      // All that cannot be read now.
+  std::string reason;
+};
+
+// Calls `visitor` once for each file with bytes that cannot be read now.
+Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
+                             std::function<void(const LostFile&)> visitor);
+
+// Returns the number of referenced blobs on each target, parallel to the targets of the map. A drain is
+// complete once it is zero.
+Task<Result<std::vector<uint64_t>>> count_target_blobs(ClusterConnection& connection);
+
+struct RebalanceOptions {
+  // Blobs leave the targets whose fill is above the mean by more than this fraction of the mean.
+  double tolerance = 0.1;
+  bool is_dry_run = false;
+};
+
+struct RebalanceResult {
+  uint64_t overfull_target_count = 0;
+  uint64_t excess_bytes = 0;
+  uint64_t moved_bytes = 0;
+};
+
+Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
+
+struct CheckReport {
+  uint64_t file_count = 0;
+  uint64_t blob_count = 0;
+  uint64_t violation_count = 0;
+  std::vector<std::string> violations;  // The first 1,000.
+};
+
+// `ridge fsck`: checks the namespace, every layout, index and counter, that each referenced blob is on its
+// disk, and that no target keeps garbage. It is exact while the cluster is in use. With `should_read_blobs`
+// the targets verify the contents of every blob.
+Task<Result<CheckReport>> check_cluster(NamespaceClient& client, ClusterConnection& connection,
+                                        bool should_read_blobs = true);
+
+}  // namespace ridge

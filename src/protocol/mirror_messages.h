@@ -1,0 +1,93 @@
+#pragma once
+
+// Requests about the mirrors of one file, to the shard of `inode_id`. Each carries an intent, and the shard
+// decides it in one transaction from the file's layout at that point. Contents and times never change.
+
+#include <optional>
+#include <vector>
+
+#include "layout/editor.h"
+#include "protocol/namespace_types.h"
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+enum class MirrorAction : uint8_t {
+  kAddDataMirrors = 0,  // Adds `count` data mirrors with `geometry`.
+  kExtendToTotal,       // The same, as many as the file lacks of `count` data mirrors.
+  kAddParity,           // Gives the data mirror `mirror_id` parity with `geometry`.
+  kSetFlags,            // Applies `flags` to `mirror_id`.
+  kDelete,              // Deletes `mirror_id`, and its parity.
+  kSplit,               // Moves `mirror_id` and its parity to the new file `new_link`.
+  kSetSyncMode,
+};
+
+struct MirrorChange {
+  MirrorAction action = MirrorAction::kAddDataMirrors;
+  MirrorId mirror_id{};
+  uint32_t count = 0;
+  Geometry geometry;
+  MirrorFlagChange flags;
+  SyncMode sync_mode = SyncMode::kDelayed;
+  Link new_link;
+  bool is_dry_run = false;  // Makes the decision and changes nothing.
+  // kDelete only: refuses unless the remaining mirrors are all in sync and placed by the rule.
+  bool should_require_synchronized = false;
+};
+
+struct ChangeMirrorsReply {
+  FileLayout previous_layout;  // The one from which the shard decided.
+  std::vector<MirrorId> added_mirror_ids;
+  InodeId new_inode_id{};  // kSplit only.
+};
+
+// A mutation for the file's owner. Before it removes a data mirror, the shard asks the targets for the blobs
+// of the others. A refusal is kRefused, or kAlreadyExists for `new_link`.
+struct ChangeMirrorsRequest {
+  static constexpr MethodId kMethod = 520;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ChangeMirrorsReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  MirrorChange change;
+};
+
+// A mutation that makes the file's retained snapshot its contents. Refused unless some bytes are lost or
+// unavailable.
+struct RestoreFileRequest {
+  static constexpr MethodId kMethod = 521;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  uint64_t map_epoch = 0;
+};
+
+enum class WaitOutcome : uint8_t {
+  kPending = 0,
+  kProtected,  // Every mirror without nosync holds it, and is placed by the rule.
+  kLost,
+  kUnplaceable,  // Too few failure domains are up, or there is no space.
+};
+
+struct WaitForFileReply {
+  WaitOutcome outcome = WaitOutcome::kPending;
+  uint64_t barrier = 0;
+};
+
+// A read that waits, for at most a second, for what the file held at the first call, as judged by a map of at
+// least `map_epoch`.
+struct WaitForFileRequest {
+  static constexpr MethodId kMethod = 522;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = WaitForFileReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  uint64_t map_epoch = 0;
+  uint64_t barrier = 0;  // Zero in the first call, then that of the previous reply.
+};
+
+}  // namespace ridge
