@@ -1,0 +1,88 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <memory>
+#include <string>
+
+#include "client/client_options.h"
+#include "client/namespace/namespace_client.h"
+#include "client/open_file.h"
+#include "transfer/chunk_reader.h"
+
+namespace ridge {
+
+// The client library, on one Runtime. Calls are batched by running them concurrently, thousands at a time,
+// and all are safe to cancel. Cancel all calls and destroy all OpenFiles before destroying it.
+//
+// A call that takes a Link (a directory's inode and a name) does not follow a symbolic link at that name, and
+// fails with kSymlinkLoop instead. A call that takes a path follows it, and names the path in its errors.
+class Client {
+ public:
+  static Task<Result<std::unique_ptr<Client>>> connect(ClientOptions options);
+  // Without close(), uncommitted writes are lost, and the session expires by its timeout.
+  ~Client();
+
+  // Commits all buffered writes, then releases the grants and the session. Returns the first failure to
+  // commit that no handle has reported. No call may be running.
+  Task<Status> close();
+
+  NamespaceClient& get_namespace();
+  ShardCaller& get_shard_caller();
+  ClusterConnection& get_connection();
+  ChunkReader& get_chunk_reader();
+
+  // Whole files. These calls bypass the write buffer of open files, as if they came from another client.
+
+  // Stores a file atomically and durably, with one storage round trip and one commit. The first put into a
+  // directory also fetches its policy.
+  Task<Result<Attributes>> put_file(Credentials credentials, Link link, ByteChain data,
+                                    PutOptions options = {});
+  Task<Result<Attributes>> put_file(Credentials credentials, std::string path, ByteChain data,
+                                    PutOptions options = {});
+  // The same for contents of any size, in bounded memory. A file that is too large for one commit (32 GiB, or
+  // less with wide immediate parity) always becomes a new inode.
+  Task<Result<Attributes>> put_file(Credentials credentials, Link link, FileSource source,
+                                    PutOptions options = {});
+  // Saves put_file() the round trip for the policy of a directory whose attributes the caller has.
+  void add_policy_hint(const Attributes& directory);
+
+  // Returns `range` of one generation of the file, with one metadata and one storage round trip.
+  Task<Result<FileContents>> get_file(Credentials credentials, Link link, ByteRange range = kWholeFile);
+  Task<Result<FileContents>> get_file(Credentials credentials, std::string path,
+                                      ByteRange range = kWholeFile);
+
+  // Returns the directory and last name of `path`, without following a symbolic link at that name. Calls for
+  // one directory that start in the same iteration of the event loop share its resolution.
+  Task<Result<Link>> resolve_link(Credentials credentials, std::string path);
+
+  // Open files. `flags` are those of open(2), of which the access mode, O_TRUNC, O_CREAT and O_EXCL matter.
+  // For O_APPEND, call OpenFile::append(). The caller has applied its umask to `mode`.
+
+  Task<Result<OpenFile>> open_file(Credentials credentials, InodeId inode_id, int flags);
+  Task<Result<OpenFile>> open_file(Credentials credentials, Link link, int flags, uint32_t mode = 0644);
+  Task<Result<OpenFile>> open_file(Credentials credentials, std::string path, int flags,
+                                   uint32_t mode = 0644);
+  // Starts a streaming put of unknown size: a readable and writable file that OpenFile::publish() names
+  // atomically, and that disappears if it is not published.
+  Task<Result<OpenFile>> create_unnamed_file(Credentials credentials, Link link, PutOptions options = {});
+
+  // For callers that mix open files with get_namespace().
+
+  // Updates the size and modification time in `attributes` with this client's own writes. Call it on every
+  // result of lookup, get_inode, link and read_directory.
+  void apply_buffered_writes(Attributes& attributes);
+  // NamespaceClient::set_attributes(), ordered after the inode's buffered writes.
+  Task<Result<Attributes>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change);
+  // Waits until the inode's buffered writes are committed or have failed; its handles report the failure.
+  // Call it before releasing a lock, so that the next owner reads them.
+  Task<> flush_file(InodeId inode_id);
+
+ private:
+  class Implementation;
+  explicit Client(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/bytes.h"
+#include "cluster/connection.h"
+#include "protocol/namespace_messages.h"
+
+namespace ridge {
+
+struct ClientOptions {
+  ConnectionOptions connection;
+  // Bounds the uncommitted bytes of all open files, and separately the bytes that puts have in flight.
+  uint64_t write_buffer_bytes = 256 * kMiB;
+  // Bounds the bytes that were read ahead for all open files. Zero disables read-ahead.
+  uint64_t read_ahead_bytes = 128 * kMiB;
+  // Buffered writes are committed after this time, even without a sync.
+  Duration write_back_delay = 30s;
+  // How long a read waits for a source of its bytes to return, before it fails with kDataUnavailable.
+  Duration unavailable_timeout = 3s;
+};
+
+struct PutOptions {
+  // kOpenExisting replaces the contents of an existing file, which keeps its inode, mirrors and retained
+  // snapshot. kReplace makes a new inode. kExclusive refuses an existing name.
+  CreateMode create_mode = CreateMode::kOpenExisting;
+  uint32_t mode = 0644;  // Of a new file.
+  std::optional<WallTime> modification_time;
+  std::optional<Policy> policy;  // Of a new file. The default is the directory's.
+};
+
+// The contents for a put, which are read one chunk at a time.
+struct FileSource {
+  uint64_t size = 0;
+  // Returns the bytes of a range of at most kChunkSize. Bytes missing from the end of the result are a hole.
+  // Several calls run concurrently, and a range may be requested again.
+  std::function<Task<Result<ByteChain>>(ByteRange)> read_range;
+};
+
+struct FileContents {
+  Attributes attributes;
+  ByteChain data;  // The part of the requested range that is below `attributes.size`.
+};
+
+inline constexpr ByteRange kWholeFile{0, kMaxFileSize};
+// The most bytes that one get or read returns. A larger one is kTooLarge.
+inline constexpr uint64_t kMaxReadSize = 16 * kGiB;
+// The most bytes in one append, which is one commit.
+inline constexpr uint64_t kMaxAppendSize = 1 * kGiB;
+
+}  // namespace ridge

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/client_options.h"
+
+namespace ridge {
+
+enum class SeekTarget : uint8_t { kData, kHole };
+
+// A handle of a regular file. It keeps the file alive after its last unlink.
+//
+// Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All
+// handles of one inode in one Client share that buffer and read their own writes. If buffered bytes cannot be
+// committed, all of them are discarded, and every later write, sync and close of the handles that were open
+// at that time returns the error.
+//
+// Calls may run concurrently, and are safe to cancel: a cancelled change may still take effect, in order.
+// The handle must outlive its calls, and must not outlive its Client.
+class OpenFile {
+ public:
+  class Handle;
+
+  explicit OpenFile(std::unique_ptr<Handle> handle);
+  OpenFile(OpenFile&& other) noexcept;
+  OpenFile& operator=(OpenFile&& other) noexcept;
+  // Without close(), buffered bytes are committed in the background, and Client::close() reports a failure.
+  ~OpenFile();
+
+  InodeId get_inode_id() const;
+  bool is_writable() const;
+  // Returns the newest attributes that the client has seen, with buffered writes applied. Sends nothing.
+  Attributes get_cached_attributes() const;
+
+  // Returns bytes at least as new as every sync that finished, on any client, before the call. The result is
+  // shorter than `size` only at the end of the file.
+  Task<Result<ByteChain>> read(uint64_t offset, uint64_t size);
+  // lseek(2) with SEEK_DATA or SEEK_HOLE. Returns nullopt for ENXIO.
+  Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
+
+  // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
+  // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
+  Task<Status> write(uint64_t offset, ByteChain data);
+  // Adds `data` in one piece at the offset that is the end of the file when it is committed.
+  Task<Status> append(ByteChain data);
+  // These two are ordered after the buffered writes, and are durable when they return.
+  Task<Status> truncate(uint64_t size);
+  Task<Status> punch_hole(ByteRange range);
+
+  // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
+  // mirrors and parity. It sends nothing if nothing was written.
+  Task<Status> sync();
+  // Syncs a writable handle, and ends its O_TRUNC. Afterwards only get_inode_id() and get_cached_attributes()
+  // are useful: other calls fail.
+  Task<Status> close();
+
+  // Syncs a file from Client::create_unnamed_file() and gives it its name, with the options that it was
+  // created with. Unless they say kExclusive, it replaces the inode that has the name.
+  Task<Result<Attributes>> publish();
+
+ private:
+  std::unique_ptr<Handle> handle_;
+};
+
+}  // namespace ridge
