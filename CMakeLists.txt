@@ -14,6 +14,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_compile_options(-O2 -gline-tables-only -fno-omit-frame-pointer -fstack-protector-strong
                     -Wall -Wextra -Wshadow -Wimplicit-fallthrough -Wno-missing-field-initializers -Werror)
+# std::stable_sort in libstdc++ 12 calls a function that it has deprecated itself.
+add_compile_options(-Wno-deprecated-declarations)
 add_compile_definitions(RIDGE_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold LINKER:--as-needed)
 if(RIDGE_SANITIZER)

@@ -43,6 +43,7 @@ enum class ErrorCode : uint8_t {
   kIo,               // A system call failed.
   kCorrupt,          // A checksum does not match.
   kDataUnavailable,  // No reachable blob holds the current bytes.
+  kWrongShard,       // The name belongs to another partition of its directory. Nothing was changed.
 };
 
 struct Error {

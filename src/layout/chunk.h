@@ -75,6 +75,7 @@ struct ChunkFlags {
   bool is_exposed = false;    // It needs work, and one more server loss could lose bytes.
   bool is_degraded = false;   // A blob is missing, or is on a failed target.
   bool is_lost = false;       // Some current bytes have no source.
+  absl::InlinedVector<MirrorId, 4> current_mirror_ids;
 
   bool needs_work() const { return needs_resync || needs_repair; }
   bool operator==(const ChunkFlags&) const = default;
@@ -108,6 +109,22 @@ ByteRange get_unit_range(const Layer& layer, size_t unit_index);
 
 // Returns a fingerprint of the layer's data units: their size, count and checksums, but not their location.
 uint64_t get_unit_set_id(const Layer& layer);
+
+// Returns the offsets of the chunk that data unit `unit_index` holds.
+RangeList get_unit_offsets(const Layer& layer, size_t unit_index);
+
+// Returns a layer for `ranges` whose data units have the shape for `geometry`, but no blobs yet.
+Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometry);
+
+// Returns the ranges of the one layer that replaces the layers of `copy`. Small holes are stored as zeros,
+// which bounds the range count.
+RangeList get_folded_ranges(const ChunkCopy& copy);
+
+// True if the copy is one layer written at the copy's generation, or is empty.
+bool is_copy_folded(const ChunkCopy& copy);
+
+// Removes the layers that supply no byte.
+void prune_layers(ChunkCopy& copy);
 
 // Checks a layer that came from a peer.
 Status validate_layer(const Layer& layer);

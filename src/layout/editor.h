@@ -102,6 +102,31 @@ class LayoutEditor {
                                   ChunkStore& new_store);
 
  private:
+  std::optional<Chunk> load_chunk(ChunkIndex index, Chunk& normalized_chunk);
+  void store_chunk(const Chunk* old_chunk, Chunk chunk);
+  void finish_edit();
+  Status check_targets(const Layer& layer) const;
+
+  Status check_write(const FileWrite& write) const;
+  Status check_sweep_limit() const;
+  void begin_generation(uint64_t new_size);
+  void zero_range(ByteRange range, uint64_t new_size);
+  void write_chunk(ChunkWrite write);
+  void attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer);
+  void finish_content_change();
+  void record_changed_range(ByteRange range);
+
+  void start_sweep(Sweep sweep);
+  size_t run_sweep(Sweep& sweep, size_t chunk_limit);
+  bool apply_copy_result(const FileLayout& snapshot, Chunk& chunk, Generation generation, CopyResult result);
+  bool advance_current_mirrors(const ResyncScope& scope);
+
+  Mirror& get_mirror(MirrorId mirror_id);
+  Result<const Mirror*> require_mirror(MirrorId mirror_id) const;
+  Status change_mirrors(FileLayout changed_layout);
+  Status check_remaining_copy(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
+  void erase_mirror(MirrorId mirror_id);
+
   FileLayout& layout_;
   ChunkStore& store_;
   const ClusterMap& map_;

@@ -138,6 +138,14 @@ std::optional<QueueClass> get_queue_class(const FileLayout& layout);
 // Returns the bytes that the mirrors and parity of `byte_count` new bytes will add to their first copy.
 uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count);
 
+// Returns the number of failure domains that the placement of the mirrors needs.
+uint32_t get_required_domain_count(const FileLayout& layout);
+
+bool has_sweep(const FileLayout& layout, Sweep::Kind kind);
+
+// Moves `chunk` to `generation`, and saves its copies first if the retained snapshot still needs them.
+void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation generation);
+
 // Applies the file's pending changes to a stored chunk. Call it on every chunk that leaves the shard.
 void normalize_chunk(const FileLayout& layout, Chunk& chunk);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Where the current bytes of a chunk can be read, and how many server losses they survive.
+// Which bytes of a chunk are readable, and how many server losses they survive.
 
 #include <vector>
 
@@ -9,25 +9,6 @@
 #include "layout/file_layout.h"
 
 namespace ridge {
-
-// The bytes in `ranges` that a copy takes from `layer`, or zeros if `layer` is null.
-struct CopySegment {
-  const Layer* layer = nullptr;
-  RangeList ranges;
-};
-
-// Splits `ranges` by the layer that supplies them. The result points into `copy`.
-std::vector<CopySegment> resolve_copy(const ChunkCopy& copy, const RangeList& ranges);
-
-// Bytes that have not changed since `generation`. Any copy at that generation or a later one holds exactly
-// these bytes there, even if it is stale elsewhere; an older copy never may be used.
-struct UnchangedSegment {
-  Generation generation = 0;
-  RangeList ranges;
-};
-
-// Splits the part of `ranges` that holds data (the rest is zeros) by generation.
-std::vector<UnchangedSegment> resolve_generations(const Chunk& chunk, const RangeList& ranges);
 
 struct ChunkHealth {
   // The number of failure domains whose loss the readable bytes survive now. Zero if any are unreadable.
@@ -50,6 +31,7 @@ bool is_blob_lost(const BlobRef& blob, const ClusterMap& map);
 // True if the blob is not missing and its target is up.
 bool is_blob_available(const BlobRef& blob, const ClusterMap& map);
 
-ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+// Returns the offsets of `chunk` whose current bytes have no source outside lost blobs.
+RangeList find_lost_ranges(const Chunk& chunk, const ClusterMap& map);
 
 }  // namespace ridge

@@ -23,6 +23,9 @@ struct ResyncScope {
 // Refuses a scope that names an unknown mirror, or parity whose source is out of date and not named too.
 Status validate_resync_scope(const FileLayout& layout, const ResyncScope& scope);
 
+// True if resync brings `mirror` up to date under `scope`.
+bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const ResyncScope& scope);
+
 struct CopyPlan {
   MirrorId mirror_id{};
   Geometry geometry;            // Gives the shape of new data units.
@@ -35,12 +38,15 @@ struct ResyncPlan {
   std::vector<BlobId> replaced_blob_ids;  // Each gets an identical blob on another target.
 
   bool empty() const { return copies.empty() && replaced_blob_ids.empty(); }
+  bool rewrites_mirror(MirrorId mirror_id) const;
 };
 
 // `chunk` is normalized. The plan has only work whose sources are not lost, so it is empty for a chunk that
 // cannot be improved now.
 ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                        const ResyncScope& scope);
+
+ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
 // Returns the number of blobs that the plan writes.
 uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan);

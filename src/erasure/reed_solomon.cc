@@ -1,0 +1,98 @@
+#include "erasure/reed_solomon.h"
+
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+
+#include "base/assertion.h"
+
+namespace ridge {
+namespace {
+
+using Matrix = std::vector<unsigned char>;
+
+// ISA-L expands each coefficient to a table of this size.
+constexpr size_t kTableSize = 32;
+
+// Row i gives unit i as a combination of the data units.
+Matrix make_generator_matrix(size_t unit_count, size_t data_unit_count) {
+  Matrix matrix(unit_count * data_unit_count);
+  gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(unit_count), static_cast<int>(data_unit_count));
+  return matrix;
+}
+
+// ISA-L does not modify its inputs.
+unsigned char* to_isal_pointer(const char* data) {
+  return reinterpret_cast<unsigned char*>(const_cast<char*>(data));
+}
+
+// Returns one linear combination of `inputs` for each row of `coefficients`.
+std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::span<const Bytes> inputs,
+                                 size_t unit_size) {
+  const auto input_count = static_cast<int>(inputs.size());
+  const auto output_count = static_cast<int>(coefficients.size() / inputs.size());
+  Matrix tables(coefficients.size() * kTableSize);
+  ec_init_tables(input_count, output_count, coefficients.data(), tables.data());
+
+  std::vector<Bytes> outputs;
+  std::vector<unsigned char*> output_pointers;
+  for (int index = 0; index < output_count; ++index) {
+    const Buffer buffer(unit_size);
+    outputs.push_back(buffer.share());
+    output_pointers.push_back(to_isal_pointer(buffer.data()));
+  }
+  std::vector<unsigned char*> input_pointers;
+  size_t common_size = unit_size;
+  for (const Bytes& input : inputs) {
+    RIDGE_ASSERT(input.size() <= unit_size);
+    input_pointers.push_back(to_isal_pointer(input.data()));
+    common_size = std::min(common_size, input.size());
+  }
+  ec_encode_data(static_cast<int>(common_size), input_count, output_count, tables.data(),
+                 input_pointers.data(), output_pointers.data());
+
+  // Only the part past the shortest unit is copied for padding.
+  const size_t tail_size = unit_size - common_size;
+  if (tail_size == 0) return outputs;
+  std::vector<char> tails(tail_size * inputs.size());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    std::ranges::copy(inputs[index].view().substr(common_size), &tails[index * tail_size]);
+    input_pointers[index] = to_isal_pointer(&tails[index * tail_size]);
+  }
+  for (unsigned char*& pointer : output_pointers) pointer += common_size;
+  ec_encode_data(static_cast<int>(tail_size), input_count, output_count, tables.data(), input_pointers.data(),
+                 output_pointers.data());
+  return outputs;
+}
+
+}  // namespace
+
+std::vector<Bytes> compute_parity(std::span<const Bytes> data_units, size_t unit_size,
+                                  size_t parity_unit_count) {
+  Matrix generator = make_generator_matrix(data_units.size() + parity_unit_count, data_units.size());
+  return combine_units(std::span(generator).last(parity_unit_count * data_units.size()), data_units,
+                       unit_size);
+}
+
+Bytes rebuild_data_unit(std::span<const std::optional<Bytes>> units, size_t data_unit_count, size_t unit_size,
+                        size_t unit_index) {
+  Matrix generator = make_generator_matrix(units.size(), data_unit_count);
+  Matrix present_rows;
+  std::vector<Bytes> inputs;
+  for (size_t index = 0; index < units.size() && inputs.size() < data_unit_count; ++index) {
+    if (!units[index]) continue;
+    inputs.push_back(*units[index]);
+    const auto row = std::span(generator).subspan(index * data_unit_count, data_unit_count);
+    present_rows.insert(present_rows.end(), row.begin(), row.end());
+  }
+  RIDGE_ASSERT(inputs.size() == data_unit_count, "{} of {} units are present", inputs.size(),
+               data_unit_count);
+  Matrix inverse(present_rows.size());
+  const int status = gf_invert_matrix(present_rows.data(), inverse.data(), static_cast<int>(data_unit_count));
+  RIDGE_ASSERT(status == 0);
+  return combine_units(std::span(inverse).subspan(unit_index * data_unit_count, data_unit_count), inputs,
+                       unit_size)
+      .front();
+}
+
+}  // namespace ridge

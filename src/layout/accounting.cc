@@ -1,0 +1,102 @@
+#include "layout/accounting.h"
+
+#include <algorithm>
+
+#include "layout/editor.h"
+#include "layout/placement.h"
+
+namespace ridge {
+namespace {
+
+template <typename... Arguments>
+Error make_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::kCorrupt, format, std::forward<Arguments>(arguments)...);
+}
+
+Status check_copy(const FileLayout& layout, const Chunk& chunk, const ChunkCopy& copy) {
+  ChunkCopy pruned_copy = copy;
+  prune_layers(pruned_copy);
+  if (!is_valid_range_list(copy.data_ranges) || pruned_copy != copy || copy.generation > chunk.generation ||
+      !std::ranges::is_sorted(copy.layers, {}, &Layer::generation) ||
+      (!copy.layers.empty() && copy.layers.back().generation > copy.generation)) {
+    return make_violation("the layers of mirror {} do not match its ranges or generation {}", copy.mirror_id,
+                          copy.generation);
+  }
+  const Mirror* parity_mirror = find_parity_mirror(layout, copy.mirror_id);
+  for (const Layer& layer : copy.layers) {
+    RIDGE_TRY(validate_layer(layer));
+    if (layer.parity && (parity_mirror == nullptr || parity_mirror->id != layer.parity->mirror_id ||
+                         parity_mirror->geometry.parity_unit_count != layer.parity->units.size())) {
+      return make_violation("a layer of mirror {} has parity of another mirror or geometry", copy.mirror_id);
+    }
+  }
+  return {};
+}
+
+Status check_chunk(const FileLayout& layout, Chunk chunk, const ClusterMap& map) {
+  normalize_chunk(layout, chunk);
+  if (chunk.generation > layout.data_generation) {
+    return make_violation("generation {} is above the file's generation {}", chunk.generation,
+                          layout.data_generation);
+  }
+  for (const ChunkCopy& copy : chunk.copies) RIDGE_TRY(check_copy(layout, chunk, copy));
+  const ChunkFlags flags = derive_chunk_flags(layout, chunk, map);
+  for (const Mirror& mirror : layout.mirrors) {
+    if (is_mirror_current(layout, mirror) && std::ranges::count(flags.current_mirror_ids, mirror.id) == 0) {
+      return make_violation("mirror {} is reported as current but does not hold generation {}", mirror.id,
+                            chunk.generation);
+    }
+  }
+  const RangeList& data_ranges = get_current_copy(chunk).data_ranges;
+  if (!data_ranges.empty() && get_chunk_range(chunk.index).begin + data_ranges.back().end > layout.size) {
+    return make_violation("it has data past the file's size {}", layout.size);
+  }
+  // A misplaced blob on a failed target does not count, so the stored flags may lag behind the map.
+  if (is_file_synchronized(layout) && !chunk.flags.is_degraded && flags.needs_resync) {
+    return make_violation("the file is reported as synchronized but the chunk is stale or misplaced");
+  }
+  return {};
+}
+
+}  // namespace
+
+void account_chunk(FileLayout& layout, const ChunkFlags& flags, int sign) {
+  const auto add = [sign](uint64_t& counter, bool is_counted) {
+    if (is_counted) counter += static_cast<uint64_t>(sign);
+  };
+  ChunkCounts& counts = layout.chunk_counts;
+  add(counts.total, true);
+  add(counts.needing_resync, flags.needs_resync);
+  add(counts.needing_repair, flags.needs_repair);
+  add(counts.exposed, flags.is_exposed);
+  add(counts.degraded, flags.is_degraded);
+  add(counts.lost, flags.is_lost);
+  for (Mirror& mirror : layout.mirrors) {
+    add(mirror.current_chunk_count, std::ranges::count(flags.current_mirror_ids, mirror.id) > 0);
+  }
+}
+
+Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> chunks,
+                               const ClusterMap& map) {
+  if (std::ranges::none_of(layout.mirrors, [&](const Mirror& mirror) {
+        return mirror.kind == MirrorKind::kData && get_mirror_state(layout, mirror) == MirrorState::kInSync;
+      })) {
+    return make_violation("no writable data mirror holds generation {}", layout.data_generation);
+  }
+  FileLayout recounted_layout = layout;
+  recounted_layout.chunk_counts = {};
+  for (Mirror& mirror : recounted_layout.mirrors) mirror.current_chunk_count = 0;
+  for (const Chunk& chunk : chunks) {
+    if (const Status status = check_chunk(layout, chunk, map); !status) {
+      return add_context(status.error(), fmt::format("chunk {}", chunk.index));
+    }
+    account_chunk(recounted_layout, chunk.flags, 1);
+  }
+  if (recounted_layout != layout) {
+    return make_violation("the counters for {} chunks do not match the {} stored chunks",
+                          layout.chunk_counts.total, chunks.size());
+  }
+  return {};
+}
+
+}  // namespace ridge

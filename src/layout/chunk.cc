@@ -1,0 +1,122 @@
+#include "layout/chunk.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/assertion.h"
+#include "base/checksum.h"
+#include "base/key_encoding.h"
+
+namespace ridge {
+
+const ChunkCopy* find_copy(const Chunk& chunk, MirrorId mirror_id) {
+  const auto copy = std::ranges::find(chunk.copies, mirror_id, &ChunkCopy::mirror_id);
+  return copy == chunk.copies.end() ? nullptr : &*copy;
+}
+
+ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id) {
+  return const_cast<ChunkCopy*>(find_copy(std::as_const(chunk), mirror_id));
+}
+
+const ChunkCopy& get_current_copy(const Chunk& chunk) {
+  // The copy with the most layers knows the most about which bytes are unchanged.
+  const ChunkCopy* result = nullptr;
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation) continue;
+    if (result == nullptr || copy.layers.size() > result->layers.size()) result = &copy;
+  }
+  RIDGE_ASSERT(result != nullptr, "chunk {} has no copy of generation {}", chunk.index, chunk.generation);
+  return *result;
+}
+
+ByteRange get_unit_range(const Layer& layer, size_t unit_index) {
+  const uint64_t begin = unit_index * layer.unit_size;
+  return {begin, std::min(begin + layer.unit_size, count_bytes(layer.ranges))};
+}
+
+uint64_t get_unit_set_id(const Layer& layer) {
+  uint32_t checksum = 0;
+  for (const BlobRef& unit : layer.units) checksum = compute_checksum(make_key(unit.checksum), checksum);
+  // The length is at most 2^23 and the unit count at most 32, so both fit beside the checksum.
+  return uint64_t{checksum} << 32 | count_bytes(layer.ranges) << 8 | layer.units.size();
+}
+
+RangeList get_unit_offsets(const Layer& layer, size_t unit_index) {
+  return unpack_range(layer.ranges, get_unit_range(layer, unit_index));
+}
+
+Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometry) {
+  const uint64_t byte_count = count_bytes(ranges);
+  const uint32_t unit_count = get_unit_count(byte_count, geometry);
+  return {.generation = generation,
+          .ranges = std::move(ranges),
+          .unit_size = static_cast<uint32_t>(divide_rounding_up(byte_count, unit_count)),
+          .units = BlobList(unit_count)};
+}
+
+RangeList get_folded_ranges(const ChunkCopy& copy) { return fill_gaps(copy.data_ranges, 4 * kKiB); }
+
+bool is_copy_folded(const ChunkCopy& copy) {
+  return copy.layers.empty() ||
+         (copy.layers.size() == 1 && copy.layers.front().generation == copy.generation);
+}
+
+void prune_layers(ChunkCopy& copy) {
+  RangeList unresolved_ranges = copy.data_ranges;
+  for (Layer& layer : copy.layers | std::views::reverse) {
+    RangeList remaining_ranges = subtract_ranges(unresolved_ranges, layer.ranges);
+    if (remaining_ranges == unresolved_ranges) layer.ranges.clear();
+    unresolved_ranges = std::move(remaining_ranges);
+  }
+  std::erase_if(copy.layers, [](const Layer& layer) { return layer.ranges.empty(); });
+  copy.data_ranges = subtract_ranges(copy.data_ranges, unresolved_ranges);
+}
+
+Status validate_layer(const Layer& layer) {
+  if (layer.ranges.empty() || layer.ranges.size() > kMaxLayerRangeCount ||
+      !is_valid_range_list(layer.ranges) || layer.ranges.back().end > kChunkSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "layer ranges {} are not 1 to {} sorted, separate ranges below {}",
+                      format_ranges(layer.ranges), kMaxLayerRangeCount, kChunkSize);
+  }
+  const uint64_t byte_count = count_bytes(layer.ranges);
+  if (layer.units.empty() || layer.units.size() > kMaxDataUnitCount ||
+      layer.unit_size != divide_rounding_up(byte_count, layer.units.size()) ||
+      layer.units.size() != divide_rounding_up(byte_count, layer.unit_size)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} units of {} bytes do not fit a layer of {} bytes",
+                      layer.units.size(), layer.unit_size, byte_count);
+  }
+  if (layer.parity && (layer.parity->units.empty() || layer.parity->units.size() > kMaxParityUnitCount ||
+                       layer.parity->unit_set_id != get_unit_set_id(layer))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} parity units for unit set {:x} do not belong to a layer with unit set {:x}",
+                      layer.parity->units.size(), layer.parity->unit_set_id, get_unit_set_id(layer));
+  }
+  return {};
+}
+
+std::vector<SizedBlob> list_blobs(const Chunk& chunk) {
+  std::vector<SizedBlob> blobs;
+  visit_layers(chunk, [&](const Layer& layer) {
+    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t size) { blobs.push_back({blob, size}); });
+  });
+  const auto get_id = [](const SizedBlob& sized_blob) { return sized_blob.blob.blob_id; };
+  std::ranges::sort(blobs, {}, get_id);
+  blobs.erase(std::ranges::unique(blobs, {}, get_id).begin(), blobs.end());
+  return blobs;
+}
+
+std::vector<BlobRef> list_mirror_blobs(const Chunk& chunk, MirrorId mirror_id) {
+  std::vector<BlobRef> blobs;
+  for (const ChunkCopy& copy : chunk.copies) {
+    for (const Layer& layer : copy.layers) {
+      if (copy.mirror_id == mirror_id) blobs.insert(blobs.end(), layer.units.begin(), layer.units.end());
+      if (layer.parity && layer.parity->mirror_id == mirror_id) {
+        blobs.insert(blobs.end(), layer.parity->units.begin(), layer.parity->units.end());
+      }
+    }
+  }
+  return blobs;
+}
+
+}  // namespace ridge

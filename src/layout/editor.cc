@@ -1,0 +1,115 @@
+// The parts of LayoutEditor that every change shares: chunk accounting, sweeps and the retained snapshot.
+
+#include "layout/editor.h"
+
+#include <algorithm>
+
+#include "base/assertion.h"
+#include "layout/accounting.h"
+
+namespace ridge {
+namespace {
+
+// The chunks that a sweep visits in the transaction that starts it.
+constexpr size_t kInlineSweepChunkCount = 64;
+
+bool has_blobs(const Chunk& chunk) {
+  bool has_layer = false;
+  visit_layers(chunk, [&](const Layer& /*layer*/) { has_layer = true; });
+  return has_layer;
+}
+
+}  // namespace
+
+std::optional<Chunk> LayoutEditor::load_chunk(ChunkIndex index, Chunk& normalized_chunk) {
+  std::optional<Chunk> stored_chunk =
+      layout_.chunk_counts.total == 0 ? std::nullopt : store_.load_chunk(index);
+  if (stored_chunk) {
+    normalized_chunk = *stored_chunk;
+    normalize_chunk(layout_, normalized_chunk);
+  }
+  return stored_chunk;
+}
+
+void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
+  if (old_chunk != nullptr) account_chunk(layout_, old_chunk->flags, -1);
+  if (!has_blobs(chunk)) {
+    if (old_chunk != nullptr) store_.replace_chunk(old_chunk, nullptr);
+    return;
+  }
+  chunk.flags = derive_chunk_flags(layout_, chunk, map_);
+  account_chunk(layout_, chunk.flags, 1);
+  if (old_chunk == nullptr || *old_chunk != chunk) store_.replace_chunk(old_chunk, &chunk);
+}
+
+void LayoutEditor::finish_edit() {
+  ++layout_.layout_version;
+  RIDGE_ASSERT(get_primary_mirror(layout_).size == layout_.size);
+  if (!layout_.retained_snapshot || layout_.truncating_session_id != SessionId{} ||
+      !is_file_synchronized(layout_) || layout_.chunk_counts.lost > 0) {
+    return;
+  }
+  const RangeList changed_ranges = std::move(layout_.retained_snapshot->changed_ranges);
+  layout_.retained_snapshot.reset();
+  for (const ByteRange range : changed_ranges) start_sweep({.kind = Sweep::Kind::kRelease, .range = range});
+}
+
+Status LayoutEditor::check_targets(const Layer& layer) const {
+  Status status = validate_layer(layer);
+  if (!status) return status;
+  visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+    if (map_.find_target(blob.target_id) != nullptr) return;
+    status =
+        make_error(ErrorCode::kInvalidArgument, "blob {} is on target {}, which map epoch {} does not have",
+                   blob.blob_id, blob.target_id, map_.epoch);
+  });
+  return status;
+}
+
+void LayoutEditor::start_sweep(Sweep sweep) {
+  std::vector<Sweep>& sweeps = layout_.sweeps;
+  sweeps.push_back(sweep);
+  run_sweep(sweeps.back(), kInlineSweepChunkCount);
+  const ByteRange remaining_range = sweeps.back().range;
+  // Only the order and the exact range of kZero matter, so the other kinds need one sweep each.
+  Sweep& first_of_kind = *std::ranges::find(sweeps, sweep.kind, &Sweep::kind);
+  if (remaining_range.empty()) {
+    sweeps.pop_back();
+  } else if (sweep.kind != Sweep::Kind::kZero && &first_of_kind != &sweeps.back()) {
+    first_of_kind.range = {std::min(first_of_kind.range.begin, remaining_range.begin),
+                           std::max(first_of_kind.range.end, remaining_range.end)};
+    sweeps.pop_back();
+  }
+}
+
+size_t LayoutEditor::run_sweep(Sweep& sweep, size_t chunk_limit) {
+  std::vector<Chunk> chunks;
+  if (layout_.chunk_counts.total > 0 && !sweep.range.empty()) {
+    chunks = store_.scan_chunks(sweep.range.begin / kChunkSize,
+                                divide_rounding_up(sweep.range.end, kChunkSize), chunk_limit);
+  }
+  for (const Chunk& old_chunk : chunks) {
+    Chunk chunk = old_chunk;
+    normalize_chunk(layout_, chunk);
+    store_chunk(&old_chunk, std::move(chunk));
+  }
+  sweep.range.begin =
+      chunks.size() < chunk_limit ? sweep.range.end : get_chunk_range(chunks.back().index).end;
+  return chunks.size();
+}
+
+bool LayoutEditor::run_sweeps(size_t chunk_limit) {
+  if (layout_.sweeps.empty()) return true;
+  while (!layout_.sweeps.empty() && chunk_limit > 0) {
+    chunk_limit -= run_sweep(layout_.sweeps.front(), chunk_limit);
+    if (layout_.sweeps.front().range.empty()) layout_.sweeps.erase(layout_.sweeps.begin());
+  }
+  finish_edit();
+  return layout_.sweeps.empty();
+}
+
+Mirror& LayoutEditor::get_mirror(MirrorId mirror_id) {
+  return *std::ranges::find(layout_.mirrors, mirror_id, &Mirror::id);
+}
+
+}  // namespace ridge

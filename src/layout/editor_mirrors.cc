@@ -1,0 +1,221 @@
+// The LayoutEditor methods that add, change and remove mirrors.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "layout/editor.h"
+
+namespace ridge {
+namespace {
+
+constexpr Sweep kRecheckSweep{.kind = Sweep::Kind::kRecheck, .range = {0, kMaxFileSize}};
+
+void append_mirror(FileLayout& layout, Mirror mirror) {
+  mirror.id = MirrorId{layout.next_mirror_id++};
+  // It holds no complete generation until its first resync ends.
+  mirror.newest_chunk_generation = layout.data_generation;
+  layout.mirrors.push_back(mirror);
+}
+
+void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometry geometry) {
+  append_mirror(layout,
+                {.kind = MirrorKind::kParity, .source_mirror_id = source_mirror_id, .geometry = geometry});
+}
+
+// Returns the chunk of a split-off file, in which the data mirror has id 1 and its parity id 2.
+Chunk make_split_chunk(ChunkIndex index, ChunkCopy copy) {
+  copy.mirror_id = MirrorId{1};
+  for (Layer& layer : copy.layers) {
+    if (layer.parity) layer.parity->mirror_id = MirrorId{2};
+  }
+  return {.index = index, .generation = copy.generation, .copies = {std::move(copy)}};
+}
+
+}  // namespace
+
+Result<const Mirror*> LayoutEditor::require_mirror(MirrorId mirror_id) const {
+  if (const Mirror* mirror = find_mirror(layout_, mirror_id)) return mirror;
+  std::vector<uint32_t> ids;
+  ids.reserve(layout_.mirrors.size());
+  for (const Mirror& mirror : layout_.mirrors) ids.push_back(to_integer(mirror.id));
+  return make_error(ErrorCode::kRefused, "the file has no mirror {}; its mirrors are {}", mirror_id,
+                    fmt::join(ids, ", "));
+}
+
+Status LayoutEditor::change_mirrors(FileLayout changed_layout) {
+  const uint32_t required_count = get_required_domain_count(changed_layout);
+  if (const uint32_t domain_count = count_usable_domains(map_); required_count > domain_count) {
+    return make_error(ErrorCode::kRefused,
+                      "the layout cannot be placed: it needs {} failure domains, and the cluster has {}",
+                      required_count, domain_count);
+  }
+  layout_ = std::move(changed_layout);
+  start_sweep(kRecheckSweep);
+  if (layout_.size == 0) advance_current_mirrors({});
+  finish_edit();
+  return {};
+}
+
+Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry) {
+  RIDGE_TRY(validate_geometry(geometry));
+  if (count == 0) return {};
+  const auto old_count =
+      static_cast<uint32_t>(std::ranges::count(layout_.mirrors, MirrorKind::kData, &Mirror::kind));
+  if (count > kMaxDataMirrorCount - old_count) {
+    return make_error(ErrorCode::kRefused, "the file has {} data mirrors; {} more would pass the limit of {}",
+                      old_count, count, kMaxDataMirrorCount);
+  }
+  FileLayout changed_layout = layout_;
+  for (uint32_t index = 0; index < count; ++index) append_mirror(changed_layout, {});
+  for (uint32_t index = 0; geometry.has_parity() && index < count; ++index) {
+    append_parity_mirror(changed_layout, MirrorId{layout_.next_mirror_id + index}, geometry);
+  }
+  return change_mirrors(std::move(changed_layout));
+}
+
+Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry) {
+  if (!geometry.has_parity())
+    return make_error(ErrorCode::kInvalidArgument, "a parity mirror needs a geometry K+P");
+  RIDGE_TRY(validate_geometry(geometry));
+  RIDGE_ASSIGN(const Mirror* source, require_mirror(source_mirror_id));
+  if (source->kind != MirrorKind::kData) {
+    return make_error(ErrorCode::kRefused, "mirror {} is a parity mirror; name a data mirror",
+                      source_mirror_id);
+  }
+  if (const Mirror* existing = find_parity_mirror(layout_, source_mirror_id)) {
+    return make_error(ErrorCode::kRefused, "mirror {} already has parity mirror {} ({}); delete that first",
+                      source_mirror_id, existing->id, format_geometry(existing->geometry));
+  }
+  FileLayout changed_layout = layout_;
+  append_parity_mirror(changed_layout, source_mirror_id, geometry);
+  return change_mirrors(std::move(changed_layout));
+}
+
+Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange change) {
+  RIDGE_ASSIGN(const Mirror* old_mirror, require_mirror(mirror_id));
+  Mirror mirror = *old_mirror;
+  mirror.is_nosync = change.is_nosync.value_or(mirror.is_nosync);
+  mirror.is_preferred = change.is_preferred.value_or(mirror.is_preferred);
+  if (mirror == *old_mirror) return {};
+  if (mirror.kind == MirrorKind::kParity && mirror.is_preferred) {
+    return make_error(ErrorCode::kRefused, "mirror {} is a parity mirror and cannot be preferred", mirror_id);
+  }
+  if (mirror.kind == MirrorKind::kData && mirror.is_nosync) RIDGE_TRY(check_remaining_copy(mirror_id, {}));
+  const bool changes_scope = mirror.is_nosync != old_mirror->is_nosync;
+  get_mirror(mirror_id) = mirror;
+  if (changes_scope) start_sweep(kRecheckSweep);
+  finish_edit();
+  return {};
+}
+
+void LayoutEditor::set_sync_mode(SyncMode sync_mode) {
+  if (std::exchange(layout_.sync_mode, sync_mode) != sync_mode) finish_edit();
+}
+
+Status LayoutEditor::check_remaining_copy(MirrorId mirror_id,
+                                          std::span<const MirrorId> unconfirmed_mirror_ids) const {
+  std::string reasons;
+  std::string_view remedy = "add a mirror with 'ridge mirror extend' and let it resync first";
+  for (const Mirror& mirror : layout_.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.id == mirror_id) continue;
+    const MirrorState state = get_mirror_state(layout_, mirror);
+    if (state == MirrorState::kNoSync) {
+      reasons += fmt::format("; mirror {} has the nosync flag", mirror.id);
+      remedy = "clear the flag and run 'ridge mirror resync' first";
+    } else if (state == MirrorState::kStale) {
+      reasons += fmt::format("; mirror {} holds {}", mirror.id, mirror.generation);
+      remedy = "run 'ridge mirror resync' first";
+    } else if (std::ranges::count(unconfirmed_mirror_ids, mirror.id) > 0) {
+      reasons += fmt::format("; the blobs of mirror {} could not be confirmed on their servers", mirror.id);
+      remedy = "run 'ridge repair wait' first";
+    } else {
+      return {};
+    }
+  }
+  const bool is_in_sync = get_mirror_state(layout_, *find_mirror(layout_, mirror_id)) == MirrorState::kInSync;
+  return make_error(ErrorCode::kRefused, "mirror {} is the only {} (generation {}{}); {}", mirror_id,
+                    is_in_sync ? "in-sync data mirror" : "other copy", layout_.data_generation, reasons,
+                    remedy);
+}
+
+Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
+                                          std::span<const MirrorId> unconfirmed_mirror_ids) const {
+  RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
+  const Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
+  if (status || mirror->kind == MirrorKind::kData) return status;
+  return make_error(ErrorCode::kRefused,
+                    "parity mirror {} may be needed to read the file, because the blobs of no in-sync data "
+                    "mirror could be confirmed on their servers; run 'ridge repair wait' first",
+                    mirror_id);
+}
+
+void LayoutEditor::erase_mirror(MirrorId mirror_id) {
+  std::erase_if(layout_.mirrors, [&](const Mirror& mirror) {
+    return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
+  });
+  if (!layout_.retained_snapshot) return;
+  std::erase(layout_.retained_snapshot->mirror_ids, mirror_id);
+  if (layout_.retained_snapshot->mirror_ids.empty()) layout_.retained_snapshot.reset();
+}
+
+Status LayoutEditor::delete_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) {
+  RIDGE_TRY(check_mirror_removal(mirror_id, unconfirmed_mirror_ids));
+  erase_mirror(mirror_id);
+  start_sweep(kRecheckSweep);
+  finish_edit();
+  return {};
+}
+
+Status LayoutEditor::check_mirror_split(MirrorId mirror_id,
+                                        std::span<const MirrorId> unconfirmed_mirror_ids) const {
+  RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
+  if (mirror->kind != MirrorKind::kData) {
+    return make_error(
+        ErrorCode::kRefused,
+        "mirror {} is a parity mirror, which can be deleted but not split off; split its data mirror {}",
+        mirror_id, mirror->source_mirror_id);
+  }
+  RIDGE_TRY(check_remaining_copy(mirror_id, unconfirmed_mirror_ids));
+  if (mirror->newest_chunk_generation > mirror->generation) {
+    return make_error(
+        ErrorCode::kRefused,
+        "mirror {} does not hold one complete generation; run 'ridge mirror resync' first, or delete it",
+        mirror_id);
+  }
+  if (layout_.chunk_counts.total > kMaxAtomicChunkCount) {
+    return make_error(
+        ErrorCode::kRefused,
+        "the file has {} chunks and a split may move at most {}; copy it with 'ridge mirror read'",
+        layout_.chunk_counts.total, kMaxAtomicChunkCount);
+  }
+  return {};
+}
+
+Result<FileLayout> LayoutEditor::split_mirror(MirrorId mirror_id,
+                                              std::span<const MirrorId> unconfirmed_mirror_ids,
+                                              ChunkStore& new_store) {
+  RIDGE_TRY(check_mirror_split(mirror_id, unconfirmed_mirror_ids));
+  FileLayout new_layout =
+      make_file_layout({.geometry = get_mirror_geometry(layout_, mirror_id), .sync_mode = layout_.sync_mode});
+  new_layout.mirrors.front().generation = new_layout.data_generation = get_mirror(mirror_id).generation;
+  new_layout.mirrors.front().size = new_layout.size = get_mirror(mirror_id).size;
+  LayoutEditor new_editor(new_layout, new_store, map_);
+
+  const FileLayout old_layout = layout_;
+  erase_mirror(mirror_id);
+  for (const Chunk& old_chunk : store_.scan_chunks(0, kMaxFileSize / kChunkSize, kMaxAtomicChunkCount)) {
+    Chunk chunk = old_chunk;
+    normalize_chunk(old_layout, chunk);
+    const ChunkCopy* copy = find_copy(chunk, mirror_id);
+    Chunk split_chunk = make_split_chunk(chunk.index, copy == nullptr ? ChunkCopy() : *copy);
+    normalize_chunk(layout_, chunk);
+    store_chunk(&old_chunk, std::move(chunk));
+    new_editor.store_chunk(nullptr, std::move(split_chunk));
+  }
+  finish_edit();
+  new_editor.advance_current_mirrors({});
+  return new_layout;
+}
+
+}  // namespace ridge

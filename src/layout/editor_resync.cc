@@ -1,0 +1,163 @@
+// The LayoutEditor methods that commit the work of resync and repair.
+
+#include <algorithm>
+
+#include "layout/editor.h"
+
+namespace ridge {
+namespace {
+
+template <typename Visitor>
+void visit_blobs(Chunk& chunk, Visitor visitor) {
+  visit_layers(chunk, [&](Layer& layer) {
+    visit_layer_blobs(layer, [&](BlobRef& blob, uint64_t /*size*/) { visitor(blob); });
+  });
+}
+
+void set_missing_flags(Chunk& chunk, std::span<const BlobId> blob_ids, bool is_missing) {
+  if (blob_ids.empty()) return;
+  visit_blobs(chunk, [&](BlobRef& blob) {
+    if (std::ranges::count(blob_ids, blob.blob_id) > 0) blob.is_missing = is_missing;
+  });
+}
+
+// Attaches parity only to the exact units that it was computed from, wherever repair has moved them.
+bool attach_parity(ChunkCopy* copy, Layer source) {
+  if (copy == nullptr || !source.parity) return false;
+  for (Layer& layer : copy->layers) {
+    if (!layer.parity && layer.generation == source.generation && layer.ranges == source.ranges &&
+        std::ranges::equal(layer.units, source.units, {}, &BlobRef::checksum, &BlobRef::checksum)) {
+      layer.parity = std::move(source.parity);
+      return true;
+    }
+  }
+  return false;
+}
+
+// Replaces the layers of `copy` up to `generation` with `layer`, and keeps the newer ones above it.
+bool fold_layers(ChunkCopy& copy, Generation generation, Layer layer) {
+  const auto first_newer = std::ranges::upper_bound(copy.layers, generation, {}, &Layer::generation);
+  if (first_newer == copy.layers.begin()) return false;
+  // A late duplicate must not remove the parity that an earlier result added.
+  const Layer& base = copy.layers.front();
+  if (base.generation == generation && base.parity && !layer.parity) return false;
+  if (copy.generation == generation) copy.data_ranges = layer.ranges;
+  copy.layers.insert(copy.layers.erase(copy.layers.begin(), first_newer), std::move(layer));
+  prune_layers(copy);
+  return true;
+}
+
+}  // namespace
+
+bool LayoutEditor::apply_copy_result(const FileLayout& snapshot, Chunk& chunk, Generation generation,
+                                     CopyResult result) {
+  ChunkCopy* copy = find_copy(chunk, result.mirror_id);
+  if (!result.has_new_data) return result.layer && attach_parity(copy, std::move(*result.layer));
+  if (copy != nullptr && copy->generation >= generation) {
+    return result.layer && fold_layers(*copy, generation, std::move(*result.layer));
+  }
+  if (copy == nullptr) copy = &chunk.copies.emplace_back();
+  *copy = {.mirror_id = result.mirror_id, .generation = generation};
+  if (result.layer) {
+    copy->data_ranges = result.layer->ranges;
+    copy->layers.push_back(std::move(*result.layer));
+  }
+
+  Mirror& mirror = get_mirror(result.mirror_id);
+  mirror.newest_chunk_generation = std::max(mirror.newest_chunk_generation, generation);
+  // If this was the mirror's only stale chunk, it now holds the snapshot in full, even if the file moved on.
+  // The present generation is left to advance_current_mirrors().
+  const Mirror* snapshot_mirror = find_mirror(snapshot, mirror.id);
+  if (snapshot_mirror != nullptr && snapshot_mirror->current_chunk_count + 1 == snapshot.chunk_counts.total &&
+      snapshot.sweeps.empty() && snapshot.data_generation < layout_.data_generation &&
+      snapshot.data_generation >= std::max(mirror.generation, mirror.newest_chunk_generation)) {
+    mirror.generation = snapshot.data_generation;
+    mirror.size = snapshot.size;
+  }
+  return true;
+}
+
+Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const ResyncScope& scope,
+                                        ResyncResult result) {
+  for (const CopyResult& copy : result.copies) {
+    if (!copy.layer) continue;
+    RIDGE_TRY(check_targets(*copy.layer));
+    if (copy.layer->generation != result.chunk_generation) {
+      return make_error(ErrorCode::kInvalidArgument, "a resync of generation {} has a layer of generation {}",
+                        result.chunk_generation, copy.layer->generation);
+    }
+  }
+  Chunk chunk;
+  const std::optional<Chunk> old_chunk = load_chunk(result.chunk_index, chunk);
+  if (!old_chunk) return false;
+
+  set_missing_flags(chunk, result.missing_blob_ids, true);
+  bool is_accepted = false;
+  for (const BlobReplacement& replacement : result.replacements) {
+    visit_blobs(chunk, [&](BlobRef& blob) {
+      if (blob.blob_id != replacement.old_blob_id || blob.checksum != replacement.new_blob.checksum) return;
+      blob = replacement.new_blob;
+      is_accepted = true;
+    });
+  }
+  // A result from before this record was created describes contents that were erased since.
+  const bool is_applicable =
+      chunk.created_generation <= result.chunk_generation && result.chunk_generation <= chunk.generation;
+  for (CopyResult& copy : result.copies) {
+    const Mirror* mirror = find_mirror(layout_, copy.mirror_id);
+    if (!is_applicable || mirror == nullptr || mirror->kind != MirrorKind::kData) continue;
+    const ChunkCopy* held_copy = find_copy(chunk, copy.mirror_id);
+    const bool changes_contents = held_copy == nullptr || held_copy->generation < result.chunk_generation;
+    if (changes_contents && !is_mirror_in_scope(layout_, *mirror, scope)) continue;
+    if (copy.layer && copy.layer->parity) {
+      const Mirror* parity_mirror = find_parity_mirror(layout_, copy.mirror_id);
+      if (parity_mirror == nullptr || parity_mirror->id != copy.layer->parity->mirror_id)
+        copy.layer->parity.reset();
+    }
+    is_accepted |= apply_copy_result(snapshot, chunk, result.chunk_generation, std::move(copy));
+  }
+  if (!is_accepted && result.missing_blob_ids.empty()) return false;
+  store_chunk(&*old_chunk, std::move(chunk));
+  advance_current_mirrors(scope);
+  finish_edit();
+  return is_accepted;
+}
+
+bool LayoutEditor::advance_current_mirrors(const ResyncScope& scope) {
+  // The counters do not include a pending kZero sweep.
+  if (has_sweep(layout_, Sweep::Kind::kZero)) return false;
+  bool has_advanced = false;
+  // A parity mirror comes after its source.
+  for (Mirror& mirror : layout_.mirrors) {
+    if (mirror.generation == layout_.data_generation ||
+        mirror.current_chunk_count != layout_.chunk_counts.total ||
+        !is_mirror_in_scope(layout_, mirror, scope) ||
+        (mirror.kind == MirrorKind::kParity &&
+         !is_mirror_current(layout_, get_mirror(mirror.source_mirror_id)))) {
+      continue;
+    }
+    mirror.generation = layout_.data_generation;
+    mirror.size = layout_.size;
+    has_advanced = true;
+  }
+  return has_advanced;
+}
+
+void LayoutEditor::advance_mirrors(const ResyncScope& scope) {
+  if (advance_current_mirrors(scope)) finish_edit();
+}
+
+void LayoutEditor::recheck_chunk(ChunkIndex index, std::span<const BlobId> missing_blob_ids,
+                                 std::span<const BlobId> present_blob_ids) {
+  Chunk chunk;
+  const std::optional<Chunk> old_chunk = load_chunk(index, chunk);
+  if (!old_chunk) return;
+  set_missing_flags(chunk, present_blob_ids, false);
+  set_missing_flags(chunk, missing_blob_ids, true);
+  chunk.flags = derive_chunk_flags(layout_, chunk, map_);
+  if (chunk == *old_chunk) return;
+  store_chunk(&*old_chunk, std::move(chunk));
+  finish_edit();
+}
+
+}  // namespace ridge

@@ -1,0 +1,182 @@
+#include "layout/file_layout.h"
+
+#include <algorithm>
+
+#include "base/assertion.h"
+
+namespace ridge {
+namespace {
+
+bool is_in_snapshot(const RetainedSnapshot& snapshot, MirrorId mirror_id) {
+  return std::ranges::count(snapshot.mirror_ids, mirror_id) > 0;
+}
+
+void drop_removed_mirrors(const FileLayout& layout, Chunk& chunk) {
+  std::erase_if(chunk.copies, [&](const ChunkCopy& copy) { return !find_mirror(layout, copy.mirror_id); });
+  std::erase_if(chunk.retained_copies, [&](const ChunkCopy& copy) {
+    const std::optional<RetainedSnapshot>& snapshot = layout.retained_snapshot;
+    return !snapshot || chunk.generation <= snapshot->generation ||
+           !is_in_snapshot(*snapshot, copy.mirror_id);
+  });
+  visit_layers(chunk, [&](Layer& layer) {
+    if (layer.parity && !find_mirror(layout, layer.parity->mirror_id)) layer.parity.reset();
+  });
+}
+
+void apply_zero_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk) {
+  const ByteRange chunk_range = get_chunk_range(chunk.index);
+  const ByteRange overlap = intersect_range(sweep.range, chunk_range);
+  // A later write applied the sweep before it changed the chunk.
+  if (overlap.empty() || chunk.generation >= sweep.generation) return;
+  ChunkCopy* copy = find_copy(chunk, sweep.mirror_id);
+  RIDGE_ASSERT(copy != nullptr && copy->generation == chunk.generation);
+  RangeList data_ranges = subtract_ranges(
+      copy->data_ranges, {{overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin}});
+  if (data_ranges == copy->data_ranges) return;
+  begin_chunk_change(layout, chunk, sweep.generation);
+  copy->generation = sweep.generation;
+  copy->data_ranges = std::move(data_ranges);
+  prune_layers(*copy);
+}
+
+}  // namespace
+
+FileLayout make_file_layout(const Policy& policy) {
+  FileLayout layout{.layout_version = 1, .next_mirror_id = 1, .sync_mode = policy.sync_mode};
+  layout.mirrors.reserve(size_t{policy.data_mirror_count} * (policy.geometry.has_parity() ? 2 : 1));
+  for (uint32_t index = 0; index < policy.data_mirror_count; ++index) {
+    layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++}});
+  }
+  for (uint32_t index = 0; policy.geometry.has_parity() && index < policy.data_mirror_count; ++index) {
+    layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++},
+                              .kind = MirrorKind::kParity,
+                              .source_mirror_id = MirrorId{index + 1},
+                              .geometry = policy.geometry});
+  }
+  return layout;
+}
+
+const Mirror* find_mirror(const FileLayout& layout, MirrorId mirror_id) {
+  const auto mirror = std::ranges::find(layout.mirrors, mirror_id, &Mirror::id);
+  return mirror == layout.mirrors.end() ? nullptr : &*mirror;
+}
+
+const Mirror* find_parity_mirror(const FileLayout& layout, MirrorId source_mirror_id) {
+  const auto mirror = std::ranges::find_if(layout.mirrors, [&](const Mirror& candidate) {
+    return candidate.kind == MirrorKind::kParity && candidate.source_mirror_id == source_mirror_id;
+  });
+  return mirror == layout.mirrors.end() ? nullptr : &*mirror;
+}
+
+Geometry get_mirror_geometry(const FileLayout& layout, MirrorId data_mirror_id) {
+  const Mirror* parity_mirror = find_parity_mirror(layout, data_mirror_id);
+  return parity_mirror == nullptr ? Geometry{} : parity_mirror->geometry;
+}
+
+bool is_mirror_nosync(const FileLayout& layout, const Mirror& mirror) {
+  return mirror.is_nosync ||
+         (mirror.kind == MirrorKind::kParity && find_mirror(layout, mirror.source_mirror_id)->is_nosync);
+}
+
+MirrorState get_mirror_state(const FileLayout& layout, const Mirror& mirror) {
+  if (is_mirror_nosync(layout, mirror)) return MirrorState::kNoSync;
+  return is_mirror_current(layout, mirror) ? MirrorState::kInSync : MirrorState::kStale;
+}
+
+std::string_view format_mirror_state(MirrorState state) {
+  if (state == MirrorState::kInSync) return "in-sync";
+  return state == MirrorState::kStale ? "stale" : "no-sync";
+}
+
+const Mirror& get_primary_mirror(const FileLayout& layout) {
+  const Mirror* primary = nullptr;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || get_mirror_state(layout, mirror) != MirrorState::kInSync)
+      continue;
+    if (primary == nullptr || (mirror.is_preferred && !primary->is_preferred)) primary = &mirror;
+  }
+  RIDGE_ASSERT(primary != nullptr, "no data mirror holds generation {}", layout.data_generation);
+  return *primary;
+}
+
+bool has_stale_mirror(const FileLayout& layout) {
+  return std::ranges::any_of(layout.mirrors, [&](const Mirror& mirror) {
+    return get_mirror_state(layout, mirror) == MirrorState::kStale;
+  });
+}
+
+bool has_redundancy(const FileLayout& layout) {
+  return std::ranges::count_if(layout.mirrors,
+                               [&](const Mirror& mirror) { return !is_mirror_nosync(layout, mirror); }) > 1;
+}
+
+bool is_file_synchronized(const FileLayout& layout) {
+  return layout.chunk_counts.needing_resync == 0 && !has_stale_mirror(layout) &&
+         !has_sweep(layout, Sweep::Kind::kRecheck) && !has_sweep(layout, Sweep::Kind::kZero);
+}
+
+bool is_file_protected(const FileLayout& layout) {
+  return is_file_synchronized(layout) && layout.chunk_counts.lost == 0 &&
+         (has_redundancy(layout) || layout.chunk_counts.total == 0);
+}
+
+std::optional<QueueClass> get_queue_class(const FileLayout& layout) {
+  if (layout.chunk_counts.exposed > 0) return QueueClass::kExposed;
+  if (layout.chunk_counts.needing_repair > 0 || !layout.sweeps.empty() || !is_file_synchronized(layout)) {
+    return QueueClass::kRedundant;
+  }
+  return std::nullopt;
+}
+
+uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
+  uint64_t total_bytes = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (is_mirror_nosync(layout, mirror)) continue;
+    total_bytes += mirror.kind == MirrorKind::kData
+                       ? byte_count
+                       : divide_rounding_up(byte_count, get_unit_count(byte_count, mirror.geometry)) *
+                             mirror.geometry.parity_unit_count;
+  }
+  return total_bytes - byte_count;
+}
+
+uint32_t get_required_domain_count(const FileLayout& layout) {
+  uint32_t data_mirror_count = 0;
+  uint32_t unstriped_mirror_count = 0;
+  uint32_t max_data_unit_count = 0;
+  uint32_t max_stripe_width = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData) continue;
+    const Geometry geometry = get_mirror_geometry(layout, mirror.id);
+    ++data_mirror_count;
+    if (!geometry.has_parity()) ++unstriped_mirror_count;
+    max_data_unit_count = std::max(max_data_unit_count, geometry.data_unit_count);
+    max_stripe_width = std::max(max_stripe_width, geometry.data_unit_count + geometry.parity_unit_count);
+  }
+  // An unstriped chunk shares bytes with every data unit of a stripe, so it needs a domain of its own.
+  return std::max({data_mirror_count, max_stripe_width, unstriped_mirror_count + max_data_unit_count});
+}
+
+bool has_sweep(const FileLayout& layout, Sweep::Kind kind) {
+  return std::ranges::count(layout.sweeps, kind, &Sweep::kind) > 0;
+}
+
+void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation generation) {
+  if (layout.retained_snapshot && chunk.generation <= layout.retained_snapshot->generation) {
+    for (const ChunkCopy& copy : chunk.copies) {
+      if (!copy.layers.empty() && is_in_snapshot(*layout.retained_snapshot, copy.mirror_id)) {
+        chunk.retained_copies.push_back(copy);
+      }
+    }
+  }
+  chunk.generation = generation;
+}
+
+void normalize_chunk(const FileLayout& layout, Chunk& chunk) {
+  drop_removed_mirrors(layout, chunk);
+  for (const Sweep& sweep : layout.sweeps) {
+    if (sweep.kind == Sweep::Kind::kZero) apply_zero_sweep(layout, sweep, chunk);
+  }
+}
+
+}  // namespace ridge

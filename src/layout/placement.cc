@@ -1,0 +1,133 @@
+#include "layout/placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "layout/health.h"
+
+namespace ridge {
+namespace {
+
+// Calls visitor(slot, blob, domain_id) for each intact blob of `copy` that `plan` leaves in place.
+template <typename Visitor>
+void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const ClusterMap& map,
+                         Visitor visitor) {
+  for (const Layer& layer : copy.layers) {
+    size_t unit_index = 0;
+    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+      const TargetInfo* target = map.find_target(blob.target_id);
+      if (target != nullptr && !is_blob_lost(blob, map) &&
+          std::ranges::count(plan.replaced_blob_ids, blob.blob_id) == 0) {
+        visitor(make_unit_slot(copy.mirror_id, layer, unit_index), blob, target->domain_id);
+      }
+      ++unit_index;
+    });
+  }
+}
+
+// Bipartite matching of slots to candidates by augmenting paths.
+class Matcher {
+ public:
+  Matcher(const ChunkPlacement& placement, std::span<const UnitSlot> slots,
+          std::span<const TargetInfo* const> candidates)
+      : placement_(placement), slots_(slots), candidates_(candidates), slot_indexes_(candidates.size()) {}
+
+  std::optional<std::vector<const TargetInfo*>> match_all() {
+    for (size_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
+      is_visited_.assign(candidates_.size(), false);
+      if (!match_slot(slot_index)) return std::nullopt;
+    }
+    std::vector<const TargetInfo*> targets(slots_.size());
+    for (size_t index = 0; index < candidates_.size(); ++index) {
+      if (slot_indexes_[index]) targets[*slot_indexes_[index]] = candidates_[index];
+    }
+    return targets;
+  }
+
+ private:
+  bool match_slot(size_t slot_index) {
+    for (const bool may_displace : {false, true}) {
+      for (size_t index = 0; index < candidates_.size(); ++index) {
+        if (is_visited_[index] || slot_indexes_[index].has_value() != may_displace ||
+            !placement_.is_allowed(slots_[slot_index], candidates_[index]->domain_id)) {
+          continue;
+        }
+        is_visited_[index] = true;
+        if (may_displace && !match_slot(*slot_indexes_[index])) continue;
+        slot_indexes_[index] = slot_index;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const ChunkPlacement& placement_;
+  std::span<const UnitSlot> slots_;
+  std::span<const TargetInfo* const> candidates_;
+  std::vector<std::optional<size_t>> slot_indexes_;  // By candidate.
+  std::vector<bool> is_visited_;
+};
+
+}  // namespace
+
+UnitSlot make_unit_slot(MirrorId mirror_id, const Layer& layer, size_t unit_index) {
+  return {mirror_id, layer.generation,
+          unit_index < layer.units.size() ? get_unit_offsets(layer, unit_index) : RangeList()};
+}
+
+ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
+  const auto add_copy = [&](const ChunkCopy& copy) {
+    visit_staying_units(copy, plan, map, [&](UnitSlot slot, const BlobRef& /*blob*/, DomainId domain_id) {
+      add_unit(std::move(slot), domain_id);
+    });
+  };
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (!plan.rewrites_mirror(copy.mirror_id)) add_copy(copy);
+  }
+  if (plan.copies.empty()) std::ranges::for_each(chunk.retained_copies, add_copy);
+}
+
+void ChunkPlacement::add_unit(UnitSlot slot, DomainId domain_id) {
+  units_.push_back({std::move(slot), domain_id});
+}
+
+void ChunkPlacement::remove_unit(const UnitSlot& slot, DomainId domain_id) {
+  units_.erase(std::ranges::find_if(
+      units_, [&](const PlacedUnit& unit) { return unit.domain_id == domain_id && unit.slot == slot; }));
+}
+
+bool ChunkPlacement::is_allowed(const UnitSlot& slot, DomainId domain_id) const {
+  return std::ranges::none_of(units_, [&](const PlacedUnit& unit) {
+    return unit.domain_id == domain_id && unit.slot.generation == slot.generation &&
+           (unit.slot.mirror_id == slot.mirror_id ||
+            !intersect_ranges(unit.slot.ranges, slot.ranges).empty());
+  });
+}
+
+std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
+    std::span<const UnitSlot> slots, std::vector<const TargetInfo*> candidates) const {
+  std::ranges::stable_partition(candidates, [&](const TargetInfo* target) {
+    return std::ranges::count(units_, target->domain_id, &PlacedUnit::domain_id) == 0;
+  });
+  return Matcher(*this, slots, candidates).match_all();
+}
+
+std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
+  std::vector<BlobId> blob_ids;
+  ChunkPlacement placement;
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation || !is_copy_folded(copy) ||
+        plan.rewrites_mirror(copy.mirror_id)) {
+      continue;
+    }
+    visit_staying_units(copy, plan, map, [&](UnitSlot slot, const BlobRef& blob, DomainId domain_id) {
+      if (placement.is_allowed(slot, domain_id))
+        placement.add_unit(std::move(slot), domain_id);
+      else
+        blob_ids.push_back(blob.blob_id);
+    });
+  }
+  return blob_ids;
+}
+
+}  // namespace ridge

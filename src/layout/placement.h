@@ -1,0 +1,57 @@
+#pragma once
+
+// The placement rule: the units of a stripe are in distinct failure domains, and no domain holds the same
+// bytes of two data mirrors.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "layout/chunk.h"
+#include "layout/cluster_map.h"
+#include "layout/resync_plan.h"
+
+namespace ridge {
+
+// What the rule needs to know about one data or parity unit.
+struct UnitSlot {
+  MirrorId mirror_id{};  // The data mirror.
+  Generation generation = 0;
+  RangeList ranges;  // Empty for parity.
+
+  bool operator==(const UnitSlot&) const = default;
+};
+
+// `unit_index` counts the data units, then the parity units.
+UnitSlot make_unit_slot(MirrorId mirror_id, const Layer& layer, size_t unit_index);
+
+// The domains that the blobs of one chunk occupy.
+class ChunkPlacement {
+ public:
+  ChunkPlacement() = default;
+  // Starts with the blobs that stay when `plan` is carried out.
+  ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
+
+  void add_unit(UnitSlot slot, DomainId domain_id);
+  void remove_unit(const UnitSlot& slot, DomainId domain_id);
+  bool is_allowed(const UnitSlot& slot, DomainId domain_id) const;
+  size_t get_unit_count() const { return units_.size(); }
+
+  // Gives each slot its own candidate, or returns nullopt if the rule allows no such choice. `candidates` are
+  // in distinct domains, best first; domains that the chunk does not use yet come before all others.
+  std::optional<std::vector<const TargetInfo*>> match_targets(
+      std::span<const UnitSlot> slots, std::vector<const TargetInfo*> candidates) const;
+
+ private:
+  struct PlacedUnit {
+    UnitSlot slot;
+    DomainId domain_id{};
+  };
+
+  std::vector<PlacedUnit> units_;
+};
+
+// Returns the blobs of the chunk's current, folded copies that must move to satisfy the rule.
+std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
+
+}  // namespace ridge

@@ -1,0 +1,257 @@
+#include "layout/resync_plan.h"
+
+#include <algorithm>
+
+#include "layout/health.h"
+#include "layout/placement.h"
+#include "layout/sources.h"
+
+namespace ridge {
+namespace {
+
+template <typename Predicate>
+bool has_blob(const ChunkCopy& copy, Predicate predicate) {
+  bool is_found = false;
+  for (const Layer& layer : copy.layers) {
+    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) { is_found |= predicate(blob); });
+  }
+  return is_found;
+}
+
+bool has_lost_blob(const ChunkCopy& copy, const ClusterMap& map) {
+  return has_blob(copy, [&](const BlobRef& blob) { return is_blob_lost(blob, map); });
+}
+
+bool has_lost_current_blob(const Chunk& chunk, const ClusterMap& map) {
+  return std::ranges::any_of(chunk.copies, [&](const ChunkCopy& copy) {
+    return copy.generation == chunk.generation && has_lost_blob(copy, map);
+  });
+}
+
+bool is_copy_current(const Chunk& chunk, const ChunkCopy* copy) {
+  return copy != nullptr && copy->generation == chunk.generation;
+}
+
+bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
+  if (mirror.kind == MirrorKind::kData) return is_copy_current(chunk, find_copy(chunk, mirror.id));
+  const ChunkCopy* source = find_copy(chunk, mirror.source_mirror_id);
+  return is_copy_current(chunk, source) && is_copy_folded(*source) &&
+         (source->layers.empty() || source->layers.front().parity);
+}
+
+// Returns nullopt if the data mirror and its parity need no work, or are out of scope.
+std::optional<CopyPlan> plan_copy(const FileLayout& layout, const Chunk& chunk, const Mirror& mirror,
+                                  const ResyncScope& scope) {
+  const ChunkCopy* copy = find_copy(chunk, mirror.id);
+  const Mirror* parity_mirror = find_parity_mirror(layout, mirror.id);
+  const bool is_parity_in_scope =
+      parity_mirror != nullptr && is_mirror_in_scope(layout, *parity_mirror, scope);
+  if (!is_mirror_in_scope(layout, mirror, scope) && !(is_parity_in_scope && is_copy_current(chunk, copy))) {
+    return std::nullopt;
+  }
+  CopyPlan plan{.mirror_id = mirror.id,
+                .geometry = get_mirror_geometry(layout, mirror.id),
+                .needs_data = !is_copy_current(chunk, copy) || !is_copy_folded(*copy)};
+  if (is_parity_in_scope && !is_current_in_chunk(chunk, *parity_mirror)) {
+    plan.parity_mirror_id = parity_mirror->id;
+    plan.needs_data =
+        plan.needs_data || copy->layers.front().units.size() !=
+                               get_unit_count(count_bytes(copy->layers.front().ranges), plan.geometry);
+  }
+  if (!plan.needs_data && plan.parity_mirror_id == MirrorId{}) return std::nullopt;
+  return plan;
+}
+
+// Adds the blobs of `copy` that must be replaced and whose bytes have a source.
+void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterMap& map,
+                       const ResyncScope& scope, std::vector<BlobId>& blob_ids) {
+  for (const Layer& layer : copy.layers) {
+    std::optional<RangeList> lost_ranges;
+    const auto has_source = [&](size_t unit_index) {
+      if (!lost_ranges) lost_ranges = find_lost_ranges(isolate_layer(chunk, layer), map);
+      const bool is_parity = unit_index >= layer.units.size();
+      return intersect_ranges(*lost_ranges, is_parity ? layer.ranges : get_unit_offsets(layer, unit_index))
+          .empty();
+    };
+    size_t unit_index = 0;
+    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+      const TargetInfo* target = map.find_target(blob.target_id);
+      const bool must_move = (target != nullptr && target->is_draining) ||
+                             std::ranges::count(scope.evacuated_target_ids, blob.target_id) > 0;
+      if ((is_blob_lost(blob, map) ? has_source(unit_index) : must_move) &&
+          std::ranges::count(blob_ids, blob.blob_id) == 0) {
+        blob_ids.push_back(blob.blob_id);
+      }
+      ++unit_index;
+    });
+  }
+}
+
+void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const ResyncScope& scope,
+                           ResyncPlan& plan) {
+  plan.replaced_blob_ids.clear();
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (!plan.rewrites_mirror(copy.mirror_id))
+      plan_replacements(chunk, copy, map, scope, plan.replaced_blob_ids);
+  }
+  // Retained copies are about to be released if resync can proceed.
+  if (!plan.copies.empty()) return;
+  for (const ChunkCopy& copy : chunk.retained_copies)
+    plan_replacements(chunk, copy, map, scope, plan.replaced_blob_ids);
+}
+
+void plan_moves_of_misplaced_blobs(const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
+  for (const BlobId blob_id : find_misplaced_blobs(chunk, plan, map))
+    plan.replaced_blob_ids.push_back(blob_id);
+}
+
+// Returns one usable target for each of up to `limit` domains.
+std::vector<const TargetInfo*> list_domain_representatives(const ClusterMap& map, size_t limit) {
+  std::vector<const TargetInfo*> targets;
+  for (const TargetInfo& target : map.targets) {
+    if (targets.size() == limit) break;
+    if (target.state != TargetState::kFailed && !target.is_draining &&
+        std::ranges::count(targets, target.domain_id, &TargetInfo::domain_id) == 0) {
+      targets.push_back(&target);
+    }
+  }
+  return targets;
+}
+
+// True if replacing single blobs cannot restore a current, folded copy but writing it anew can: a lost unit
+// has no exact source, or on a small cluster the only free domain holds the same bytes of another mirror.
+bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& plan, const ClusterMap& map) {
+  const Layer& layer = copy.layers.front();
+  std::vector<UnitSlot> all_slots;
+  std::vector<UnitSlot> replaced_slots;
+  bool has_unplanned_loss = false;
+  visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+    all_slots.push_back(make_unit_slot(copy.mirror_id, layer, all_slots.size()));
+    if (std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0)
+      replaced_slots.push_back(all_slots.back());
+    else
+      has_unplanned_loss |= is_blob_lost(blob, map);
+  });
+  if (has_unplanned_loss) return true;
+  if (replaced_slots.empty()) return false;
+  const ChunkPlacement placement(chunk, plan, map);
+  const auto candidates = list_domain_representatives(map, placement.get_unit_count() + all_slots.size());
+  if (placement.match_targets(replaced_slots, candidates)) return false;
+  ResyncPlan rewrite_plan = plan;
+  rewrite_plan.copies.insert(rewrite_plan.copies.begin(), {.mirror_id = copy.mirror_id, .needs_data = true});
+  return ChunkPlacement(chunk, rewrite_plan, map).match_targets(all_slots, candidates).has_value();
+}
+
+// Upgrades the plan for at most one copy, because the verdict for the others depends on its new placement.
+bool plan_rewrite(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation || copy.layers.empty() || !is_copy_folded(copy) ||
+        plan.rewrites_mirror(copy.mirror_id) || !needs_rewrite(chunk, copy, plan, map)) {
+      continue;
+    }
+    auto copy_plan = std::ranges::find(plan.copies, copy.mirror_id, &CopyPlan::mirror_id);
+    if (copy_plan == plan.copies.end()) {
+      copy_plan =
+          plan.copies.insert(copy_plan, {copy.mirror_id, get_mirror_geometry(layout, copy.mirror_id)});
+    }
+    copy_plan->needs_data = true;
+    if (const auto& parity = copy.layers.front().parity) copy_plan->parity_mirror_id = parity->mirror_id;
+    return true;
+  }
+  return false;
+}
+
+// True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
+bool is_exposed(const FileLayout& layout, const Chunk& chunk, const ChunkFlags& flags,
+                const ClusterMap& map) {
+  if (flags.is_degraded) return assess_chunk(layout, chunk, map).fault_tolerance == 0;
+  return flags.current_mirror_ids.size() < 2 && has_redundancy(layout) &&
+         !get_current_copy(chunk).layers.empty();
+}
+
+}  // namespace
+
+bool ResyncPlan::rewrites_mirror(MirrorId mirror_id) const {
+  return std::ranges::any_of(
+      copies, [&](const CopyPlan& copy) { return copy.mirror_id == mirror_id && copy.needs_data; });
+}
+
+Status validate_resync_scope(const FileLayout& layout, const ResyncScope& scope) {
+  for (const MirrorId mirror_id : scope.only_mirror_ids) {
+    const Mirror* mirror = find_mirror(layout, mirror_id);
+    if (mirror == nullptr) return make_error(ErrorCode::kRefused, "the file has no mirror {}", mirror_id);
+    if (mirror->kind != MirrorKind::kParity) continue;
+    const Mirror& source = *find_mirror(layout, mirror->source_mirror_id);
+    if (!is_mirror_current(layout, source) && !is_mirror_in_scope(layout, source, scope)) {
+      return make_error(ErrorCode::kRefused,
+                        "parity mirror {} cannot be computed from data mirror {}, which is stale (it holds "
+                        "generation {} of {}); name both, as in --only {},{}",
+                        mirror_id, source.id, source.generation, layout.data_generation, source.id,
+                        mirror_id);
+    }
+  }
+  return {};
+}
+
+bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const ResyncScope& scope) {
+  if (scope.is_repair_only) return false;
+  if (scope.only_mirror_ids.empty()) return !is_mirror_nosync(layout, mirror);
+  return std::ranges::count(scope.only_mirror_ids, mirror.id) > 0;
+}
+
+ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                       const ResyncScope& scope) {
+  ResyncPlan plan;
+  const bool is_degraded = has_lost_current_blob(chunk, map);
+  const bool is_readable = !is_degraded || find_lost_ranges(chunk, map).empty();
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || !is_readable) continue;
+    if (const auto copy_plan = plan_copy(layout, chunk, mirror, scope)) plan.copies.push_back(*copy_plan);
+  }
+  const auto plan_blobs = [&] {
+    plan_all_replacements(chunk, map, scope, plan);
+    if (is_readable && !scope.is_repair_only) plan_moves_of_misplaced_blobs(chunk, map, plan);
+  };
+  plan_blobs();
+  if (is_readable && (is_degraded || !plan.replaced_blob_ids.empty()) &&
+      plan_rewrite(layout, chunk, map, plan)) {
+    plan_blobs();
+  }
+  return plan;
+}
+
+ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+  ChunkFlags flags;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (is_current_in_chunk(chunk, mirror)) flags.current_mirror_ids.push_back(mirror.id);
+    if (mirror.kind == MirrorKind::kData && plan_copy(layout, chunk, mirror, {})) flags.needs_resync = true;
+  }
+  flags.needs_resync = flags.needs_resync || !find_misplaced_blobs(chunk, {}, map).empty();
+  flags.is_degraded = has_lost_current_blob(chunk, map);
+  flags.is_lost = flags.is_degraded && !find_lost_ranges(chunk, map).empty();
+  ResyncPlan repair_plan;
+  plan_all_replacements(chunk, map, {}, repair_plan);
+  flags.needs_repair = flags.is_degraded || !repair_plan.empty();
+  flags.is_exposed = flags.needs_work() && is_exposed(layout, chunk, flags, map);
+  return flags;
+}
+
+uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan) {
+  const uint64_t byte_count = count_bytes(get_folded_ranges(get_current_copy(chunk)));
+  auto blob_count = static_cast<uint32_t>(plan.replaced_blob_ids.size());
+  for (const CopyPlan& copy : plan.copies) {
+    if (copy.needs_data) blob_count += get_unit_count(byte_count, copy.geometry);
+    if (copy.parity_mirror_id != MirrorId{}) blob_count += copy.geometry.parity_unit_count;
+  }
+  return blob_count;
+}
+
+std::optional<ResyncResult> resync_without_data(const Chunk& chunk, const ResyncPlan& plan) {
+  if (plan.copies.empty() || !get_current_copy(chunk).layers.empty()) return std::nullopt;
+  ResyncResult result{.chunk_index = chunk.index, .chunk_generation = chunk.generation};
+  for (const CopyPlan& copy : plan.copies)
+    result.copies.push_back({.mirror_id = copy.mirror_id, .has_new_data = true});
+  return result;
+}
+
+}  // namespace ridge

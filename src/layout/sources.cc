@@ -1,0 +1,95 @@
+#include "layout/sources.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace ridge {
+namespace {
+
+// `ranges` is a subset of the layer's ranges.
+void append_layer_extents(const Layer& layer, const RangeList& ranges, std::vector<Extent>& extents) {
+  const ByteRange* container = layer.ranges.begin();
+  uint64_t container_position = 0;
+  for (ByteRange range : ranges) {
+    for (; container->end < range.end; ++container) container_position += container->size();
+    while (!range.empty()) {
+      const uint64_t position = container_position + range.begin - container->begin;
+      const uint64_t unit_offset = position % layer.unit_size;
+      const uint64_t end = std::min(range.end, range.begin + layer.unit_size - unit_offset);
+      extents.push_back({.range = {range.begin, end},
+                         .layer = &layer,
+                         .unit_index = static_cast<uint32_t>(position / layer.unit_size),
+                         .unit_offset = static_cast<uint32_t>(unit_offset)});
+      range.begin = end;
+    }
+  }
+}
+
+// Returns the offsets of `copy` that were last written after `generation`.
+RangeList get_ranges_changed_since(const ChunkCopy& copy, Generation generation) {
+  RangeList ranges;
+  for (const Layer& layer : copy.layers) {
+    if (layer.generation > generation) ranges = unite_ranges(ranges, layer.ranges);
+  }
+  return ranges;
+}
+
+}  // namespace
+
+std::vector<Extent> resolve_extents(const ChunkCopy& copy, const RangeList& ranges) {
+  std::vector<Extent> extents;
+  for (const ByteRange range : subtract_ranges(ranges, copy.data_ranges)) extents.push_back({.range = range});
+  RangeList unresolved_ranges = intersect_ranges(ranges, copy.data_ranges);
+  for (const Layer& layer : copy.layers | std::views::reverse) {
+    const RangeList visible_ranges = intersect_ranges(unresolved_ranges, layer.ranges);
+    if (visible_ranges.empty()) continue;
+    append_layer_extents(layer, visible_ranges, extents);
+    unresolved_ranges = subtract_ranges(unresolved_ranges, visible_ranges);
+  }
+  std::ranges::sort(extents, {}, [](const Extent& extent) { return extent.range.begin; });
+  return extents;
+}
+
+std::vector<SourceGroup> group_by_sources(const Chunk& chunk, const RangeList& ranges) {
+  const ChunkCopy& current_copy = get_current_copy(chunk);
+  std::vector<const ChunkCopy*> copies;
+  copies.reserve(chunk.copies.size());
+  for (const ChunkCopy& copy : chunk.copies) copies.push_back(&copy);
+  std::ranges::stable_sort(copies, std::greater(), &ChunkCopy::generation);
+
+  // Each older copy joins the sources of the bytes that remain.
+  std::vector<SourceGroup> groups;
+  RangeList remaining_ranges = intersect_ranges(ranges, current_copy.data_ranges);
+  for (auto copy = copies.begin(); copy != copies.end() && !remaining_ranges.empty(); ++copy) {
+    if ((*copy)->generation == chunk.generation) continue;
+    RangeList changed_ranges =
+        intersect_ranges(remaining_ranges, get_ranges_changed_since(current_copy, (*copy)->generation));
+    if (changed_ranges.empty()) continue;
+    remaining_ranges = subtract_ranges(remaining_ranges, changed_ranges);
+    groups.push_back({std::move(changed_ranges), {copies.begin(), copy}});
+  }
+  if (!remaining_ranges.empty()) groups.push_back({std::move(remaining_ranges), std::move(copies)});
+  return groups;
+}
+
+Chunk isolate_layer(const Chunk& chunk, const Layer& layer) {
+  Chunk result{.index = chunk.index, .generation = layer.generation};
+  const auto add_source = [&](ChunkCopy copy) {
+    copy.data_ranges = intersect_ranges(copy.data_ranges, layer.ranges);
+    const auto has_same_blobs = [&](const ChunkCopy& other) { return other.layers == copy.layers; };
+    if (std::ranges::none_of(result.copies, has_same_blobs)) result.copies.push_back(std::move(copy));
+  };
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+    for (const ChunkCopy& copy : *copies) {
+      for (const Layer& other : copy.layers) {
+        if (other.generation == layer.generation && subtract_ranges(layer.ranges, other.ranges).empty()) {
+          add_source({copy.mirror_id, other.generation, other.ranges, {other}});
+        }
+      }
+      if (copy.generation == layer.generation) add_source(copy);
+    }
+  }
+  return result;
+}
+
+}  // namespace ridge
