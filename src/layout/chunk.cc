@@ -29,6 +29,14 @@ const ChunkCopy& get_current_copy(const Chunk& chunk) {
   return *result;
 }
 
+const BlobRef& get_unit(const Layer& layer, size_t unit_index) {
+  return unit_index < layer.units.size() ? layer.units[unit_index] : layer.parity->units[unit_index - layer.units.size()];
+}
+
+uint64_t get_unit_size(const Layer& layer, size_t unit_index) {
+  return unit_index < layer.units.size() ? get_unit_range(layer, unit_index).size() : layer.unit_size;
+}
+
 ByteRange get_unit_range(const Layer& layer, size_t unit_index) {
   const uint64_t begin = unit_index * layer.unit_size;
   return {begin, std::min(begin + layer.unit_size, count_bytes(layer.ranges))};

@@ -104,6 +104,15 @@ ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id);
 // Returns a current copy. Every stored chunk has one.
 const ChunkCopy& get_current_copy(const Chunk& chunk);
 
+// Counts the data units and the parity units.
+inline size_t get_stripe_width(const Layer& layer) {
+  return layer.units.size() + (layer.parity ? layer.parity->units.size() : 0);
+}
+
+// In these two, `unit_index` counts the data units, then the parity units.
+const BlobRef& get_unit(const Layer& layer, size_t unit_index);
+uint64_t get_unit_size(const Layer& layer, size_t unit_index);
+
 // Returns the packed positions in `layer` that data unit `unit_index` holds.
 ByteRange get_unit_range(const Layer& layer, size_t unit_index);
 

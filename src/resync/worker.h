@@ -1,9 +1,10 @@
 #pragma once
 
-#include <memory>
-
 #include "cluster/connection.h"
+#include "protocol/resync_messages.h"
 #include "rpc/server.h"
+#include "runtime/synchronization.h"
+#include "transfer/blob_writer.h"
 
 namespace ridge {
 
@@ -12,11 +13,14 @@ class ResyncWorker {
  public:
   // Adds its handler to `node_service`, which must be destroyed first.
   ResyncWorker(ClusterConnection& connection, RpcService& node_service);
-  ~ResyncWorker();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  Task<Result<ResyncChunkReply>> resync_chunk(const Identity& caller, ResyncChunkRequest request);
+
+  ClusterConnection& connection_;
+  TargetMonitor monitor_;
+  BlobWriter blob_writer_;
+  Semaphore memory_budget_;
 };
 
 }  // namespace ridge

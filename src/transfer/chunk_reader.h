@@ -1,11 +1,11 @@
 #pragma once
 
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/connection.h"
 #include "layout/file_layout.h"
+#include "transfer/target_monitor.h"
 
 namespace ridge {
 
@@ -19,8 +19,7 @@ struct MirrorFault {
 // `chunk` is normalized and `range` is relative to it.
 class ChunkReader {
  public:
-  explicit ChunkReader(ClusterConnection& connection);
-  ~ChunkReader();
+  explicit ChunkReader(ClusterConnection& connection) : connection_(connection) {}
 
   // Returns the contents at the chunk's generation, with zeros for holes. It hedges to another mirror or to
   // parity when a server is slow, and never returns other contents. kDataUnavailable names the cause; the
@@ -34,8 +33,8 @@ class ChunkReader {
   Task<std::vector<MirrorFault>> verify_chunk(const Chunk& chunk);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  ClusterConnection& connection_;
+  TargetMonitor monitor_;
 };
 
 }  // namespace ridge

@@ -1,18 +1,10 @@
 #pragma once
 
-#include <memory>
-
 #include "cluster/connection.h"
 #include "layout/editor.h"
+#include "transfer/blob_writer.h"
 
 namespace ridge {
-
-// Supplies unused blob ids of the shard that will commit the blobs.
-class BlobIdSource {
- public:
-  virtual ~BlobIdSource() = default;
-  virtual Task<Result<BlobId>> allocate_blob_id() = 0;
-};
 
 // Bytes for one chunk.
 struct ChunkData {
@@ -27,8 +19,7 @@ struct ChunkData {
 // A process uses one, so that its placement is sticky.
 class ChunkWriter {
  public:
-  explicit ChunkWriter(ClusterConnection& connection);
-  ~ChunkWriter();
+  explicit ChunkWriter(ClusterConnection& connection) : blob_writer_(connection) {}
 
   // Returns once the blobs are durable. `layout` may be out of date: it only decides their shape, and with
   // SyncMode::kImmediate the further copies and parity of a whole chunk.
@@ -36,8 +27,7 @@ class ChunkWriter {
                                        BlobIdSource& blob_ids);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  BlobWriter blob_writer_;
 };
 
 }  // namespace ridge

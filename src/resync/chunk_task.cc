@@ -1,0 +1,174 @@
+#include "resync/chunk_task.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+// With this many layers a copy is folded even if that cannot protect it, so that writers are not held back.
+constexpr size_t kUrgentFoldLayerCount = 16;
+
+struct UnitLocation {
+  MirrorId mirror_id{};
+  const Layer* layer = nullptr;
+  size_t unit_index = 0;
+};
+
+std::optional<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id) {
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+    for (const ChunkCopy& copy : *copies) {
+      for (const Layer& layer : copy.layers) {
+        for (size_t index = 0; index < get_stripe_width(layer); ++index) {
+          if (get_unit(layer, index).blob_id == blob_id) return UnitLocation{copy.mirror_id, &layer, index};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the bytes of `subset`, given the bytes of `ranges`.
+ByteChain extract_ranges(const ByteChain& contents, const RangeList& ranges, const RangeList& subset) {
+  if (subset == ranges) return contents;
+  const Bytes flat_contents = contents.flatten();
+  ByteChain result;
+  for (const ByteRange range : pack_ranges(ranges, subset)) result.append(flat_contents.slice(range.begin, range.size()));
+  return result;
+}
+
+size_t get_first_new_unit(const CopyResult& result) { return result.has_new_data ? 0 : result.layer->units.size(); }
+
+}  // namespace
+
+ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, BlobWriter& blob_writer,
+                     const ResyncChunkRequest& request)
+    : request_(request),
+      chunk_(request.chunk),
+      reader_(connection, monitor, IoClass::kResync),
+      blob_writer_(blob_writer),
+      placement_(request.chunk, request.plan, *connection.get_map()),
+      reply_{.result = {.chunk_index = chunk_.index, .chunk_generation = chunk_.generation}} {}
+
+Task<ResyncChunkReply> ChunkTask::run() {
+  // One at a time, because each may read a whole stripe.
+  for (const BlobId blob_id : request_.plan.replaced_blob_ids) record_failure(co_await replace_blob(blob_id));
+  co_await write_copies();
+  reply_.result.missing_blob_ids = reader_.get_missing_blob_ids();
+  co_return std::move(reply_);
+}
+
+Task<Result<BlobId>> ChunkTask::allocate_blob_id() {
+  if (used_blob_id_count_ == request_.blob_id_count) {
+    co_return make_error(ErrorCode::kGrantClosed, "the task has used all of its {} blob ids", request_.blob_id_count);
+  }
+  co_return BlobId{to_integer(request_.first_blob_id) + used_blob_id_count_++};
+}
+
+void ChunkTask::record_failure(const Status& status) {
+  if (status || !reply_.failure_reason.empty()) return;
+  reply_.failure_code = status.error().code;
+  reply_.failure_reason = fmt::format("chunk {}: {}", chunk_.index, status.error().message);
+}
+
+Status ChunkTask::check_placement(const CopyResult& result) {
+  std::vector<UnitSlot> slots;
+  for (size_t index = get_first_new_unit(result); index < get_stripe_width(*result.layer); ++index) {
+    slots.push_back(make_unit_slot(result.mirror_id, *result.layer, index));
+  }
+  return blob_writer_.check_placement(slots, placement_);
+}
+
+std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan) {
+  const ChunkCopy* copy = find_copy(chunk_, plan.mirror_id);
+  CopyJob job{.result = {.mirror_id = plan.mirror_id, .has_new_data = plan.needs_data}};
+  Layer& layer = job.result.layer.emplace(
+      plan.needs_data ? make_layer_shape(chunk_.generation, get_folded_ranges(get_current_copy(chunk_)), plan.geometry)
+                      : copy->layers.front());
+  if (plan.parity_mirror_id != MirrorId{}) add_parity_shape(layer, plan.parity_mirror_id, plan.geometry.parity_unit_count);
+  const Status status = check_placement(job.result);
+  if (status) return job;
+
+  // Too few domains are writable. The data alone is still of use to a stale copy, or to one with many layers.
+  record_failure(status);
+  layer.parity.reset();
+  const bool is_stale = copy == nullptr || copy->generation < chunk_.generation;
+  job.allows_weak_placement = !is_stale && copy->layers.size() >= kUrgentFoldLayerCount;
+  if (job.allows_weak_placement || (is_stale && check_placement(job.result))) return job;
+  return std::nullopt;
+}
+
+// A fold erases the record of which bytes a write touched, and with it the use of stale copies and old parity
+// for the others. So a fold that adds no parity is worthwhile only if the other mirrors catch up too.
+bool ChunkTask::is_optional_fold(const CopyResult& result) const {
+  const ChunkCopy* copy = find_copy(chunk_, result.mirror_id);
+  return !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation && !is_copy_folded(*copy) &&
+         copy->layers.size() < kUrgentFoldLayerCount;
+}
+
+Task<> ChunkTask::write_copies() {
+  std::vector<CopyJob> jobs;
+  for (const CopyPlan& plan : request_.plan.copies) {
+    if (std::optional<CopyJob> job = prepare_copy(plan)) jobs.push_back(std::move(*job));
+  }
+  if (!reply_.failure_reason.empty()) std::erase_if(jobs, [&](const CopyJob& job) { return is_optional_fold(job.result); });
+  if (jobs.empty()) co_return;
+
+  RangeList ranges;
+  for (const CopyJob& job : jobs) ranges = unite_ranges(ranges, job.result.layer->ranges);
+  const Result<ByteChain> contents = co_await reader_.read_ranges(chunk_, ranges);
+  if (!contents) co_return record_failure(contents.error());
+  TaskGroup writes;
+  for (CopyJob& job : jobs) {
+    ByteChain layer_contents = extract_ranges(*contents, ranges, job.result.layer->ranges);
+    writes.spawn(write_copy(std::move(job), std::move(layer_contents)));
+  }
+  co_await writes.join();
+  if (!reply_.failure_reason.empty()) {
+    std::erase_if(reply_.result.copies, [&](const CopyResult& result) { return is_optional_fold(result); });
+  }
+}
+
+Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
+  CopyResult& result = job.result;
+  std::vector<PendingUnit> units = encode_layer(result.mirror_id, *result.layer, contents);
+  if (!result.has_new_data && result.layer->units != find_copy(chunk_, result.mirror_id)->layers.front().units) {
+    co_return record_failure(make_error(ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}",
+                                        result.mirror_id));
+  }
+  units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
+  const Status status = co_await blob_writer_.store_units(
+      std::move(units), placement_, *this, {.io_class = IoClass::kResync, .allows_weak_placement = job.allows_weak_placement});
+  record_failure(status);
+  if (status) reply_.result.copies.push_back(std::move(result));
+}
+
+Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {
+  const Chunk sources = isolate_layer(chunk_, layer);
+  if (unit_index < layer.units.size()) co_return co_await reader_.read_ranges(sources, get_unit_offsets(layer, unit_index));
+  RIDGE_CO_ASSIGN(const ByteChain contents, co_await reader_.read_ranges(sources, layer.ranges));
+  Layer encoded_layer = layer;
+  co_return std::move(encode_layer({}, encoded_layer, contents)[unit_index].data);
+}
+
+Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
+  const std::optional<UnitLocation> location = locate_blob(chunk_, blob_id);
+  if (!location) co_return make_error(ErrorCode::kInvalidArgument, "blob {} is not in the chunk", blob_id);
+  const auto [mirror_id, layer, unit_index] = *location;
+  BlobRef new_blob{.checksum = get_unit(*layer, unit_index).checksum};
+  PendingUnit unit{.slot = make_unit_slot(mirror_id, *layer, unit_index),
+                   .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
+                   .blob = &new_blob};
+  RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, placement_));
+  RIDGE_CO_ASSIGN(unit.data, co_await rebuild_unit(*layer, unit_index));
+  if (compute_checksum(unit.data) != new_blob.checksum) {
+    co_return make_error(ErrorCode::kCorrupt, "the rebuilt bytes of blob {} do not match its write-time checksum", blob_id);
+  }
+  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, placement_, *this, {.io_class = IoClass::kResync}));
+  reply_.result.replacements.push_back({blob_id, new_blob});
+  co_return {};
+}
+
+}  // namespace ridge

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/resync_messages.h"
+#include "transfer/blob_writer.h"
+#include "transfer/source_reader.h"
+
+namespace ridge {
+
+// Carries out the plan for one chunk: reads the snapshot, and stores new copies, parity and replacements.
+class ChunkTask : private BlobIdSource {
+ public:
+  ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, BlobWriter& blob_writer, const ResyncChunkRequest& request);
+
+  // The reply has every part of the plan that succeeded.
+  Task<ResyncChunkReply> run();
+
+ private:
+  struct CopyJob {
+    CopyResult result;
+    bool allows_weak_placement = false;
+  };
+
+  Task<Result<BlobId>> allocate_blob_id() override;
+
+  std::optional<CopyJob> prepare_copy(const CopyPlan& plan);
+  Status check_placement(const CopyResult& result);
+  bool is_optional_fold(const CopyResult& result) const;
+  Task<> write_copies();
+  Task<> write_copy(CopyJob job, ByteChain contents);
+  Task<Status> replace_blob(BlobId blob_id);
+  Task<Result<ByteChain>> rebuild_unit(const Layer& layer, size_t unit_index);
+  void record_failure(const Status& status);
+
+  const ResyncChunkRequest& request_;
+  const Chunk& chunk_;
+  SourceReader reader_;
+  BlobWriter& blob_writer_;
+  ChunkPlacement placement_;
+  uint32_t used_blob_id_count_ = 0;
+  ResyncChunkReply reply_;
+};
+
+}  // namespace ridge

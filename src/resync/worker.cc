@@ -1,0 +1,47 @@
+#include "resync/worker.h"
+
+#include <algorithm>
+
+#include "resync/chunk_task.h"
+
+namespace ridge {
+namespace {
+
+// The chunk contents in memory at once. Parity and copies for the encoder come on top.
+constexpr uint64_t kMemoryBudgetBytes = 32 * kMiB;
+
+Status validate_request(const ResyncChunkRequest& request) {
+  const Chunk& chunk = request.chunk;
+  if (std::ranges::count(chunk.copies, chunk.generation, &ChunkCopy::generation) == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "chunk {} has no copy of generation {}", chunk.index, chunk.generation);
+  }
+  Status status;
+  visit_layers(chunk, [&](const Layer& layer) {
+    if (status) status = validate_layer(layer);
+  });
+  for (const CopyPlan& plan : request.plan.copies) {
+    RIDGE_TRY(validate_geometry(plan.geometry));
+    const ChunkCopy* copy = find_copy(chunk, plan.mirror_id);
+    if (!plan.needs_data && (copy == nullptr || copy->layers.size() != 1 || !plan.geometry.has_parity())) {
+      return make_error(ErrorCode::kInvalidArgument, "mirror {} has no single layer to compute parity for", plan.mirror_id);
+    }
+  }
+  return status;
+}
+
+}  // namespace
+
+ResyncWorker::ResyncWorker(ClusterConnection& connection, RpcService& node_service)
+    : connection_(connection), blob_writer_(connection), memory_budget_(kMemoryBudgetBytes) {
+  node_service.add_handler(this, &ResyncWorker::resync_chunk);
+}
+
+Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*caller*/, ResyncChunkRequest request) {
+  RIDGE_CO_TRY(validate_request(request));
+  if (auto result = resync_without_data(request.chunk, request.plan)) co_return ResyncChunkReply{std::move(*result)};
+  RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
+  const auto permit = co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));
+  co_return co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
+}
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_library(transfer ridge_cluster ridge_erasure ridge_protocol)

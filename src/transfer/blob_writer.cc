@@ -1,0 +1,118 @@
+#include "transfer/blob_writer.h"
+
+#include <algorithm>
+
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+// A writer gives up on a silent target sooner than resync, because an application is waiting.
+constexpr CallOptions kClientCallOptions{.silence_timeout = 800ms};
+// The targets that may fail before a stripe waits or gives up, beyond one for each unit.
+constexpr size_t kMaxExtraFailureCount = 16;
+
+// True if the failure belongs to the target, so that another one may succeed.
+bool is_target_failure(ErrorCode code) {
+  return code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout || code == ErrorCode::kBusy ||
+         code == ErrorCode::kNoSpace || code == ErrorCode::kIo || code == ErrorCode::kCorrupt ||
+         code == ErrorCode::kProtocol;
+}
+
+}  // namespace
+
+Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(std::span<const UnitSlot> slots,
+                                                                   const ChunkPlacement& placement,
+                                                                   std::span<const TargetId> failed_target_ids,
+                                                                   bool allows_weak_placement) {
+  const std::vector<const TargetInfo*> candidates =
+      selector_.list_candidates(*connection_.get_map(), slots.size() + placement.get_unit_count(), failed_target_ids);
+  const auto targets = placement.match_targets(slots, candidates);
+  if (!targets && (candidates.empty() || !allows_weak_placement)) {
+    return make_error(ErrorCode::kRefused,
+                      "{} new units cannot be placed beside {} existing ones: only {} failure domains are writable",
+                      slots.size(), placement.get_unit_count(), candidates.size());
+  }
+  std::vector<Choice> choices;
+  choices.reserve(slots.size());
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const TargetInfo* target = targets ? (*targets)[index] : candidates[index % candidates.size()];
+    choices.push_back({target->id, target->domain_id});
+  }
+  return choices;
+}
+
+Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement) {
+  RIDGE_TRY(choose_targets(slots, placement, {}, false));
+  return {};
+}
+
+Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
+                                             BlobIdSource& blob_ids, const StoreOptions& options) {
+  const size_t max_failure_count = units.size() + kMaxExtraFailureCount;
+  std::vector<TargetId> failed_target_ids;
+  std::optional<Error> target_error;
+  while (!units.empty()) {
+    if (failed_target_ids.size() >= max_failure_count) co_return *target_error;
+    std::vector<UnitSlot> slots;
+    for (PendingUnit& unit : units) {
+      const Result<BlobId> blob_id = co_await blob_ids.allocate_blob_id();
+      // A resync task has few ids, and the failure that used them up is the better report.
+      if (!blob_id) co_return options.io_class == IoClass::kResync && target_error ? *target_error : blob_id.error();
+      unit.blob->blob_id = *blob_id;
+      slots.push_back(unit.slot);
+    }
+    const auto choices = choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
+    if (!choices) co_return target_error.value_or(choices.error());
+    selector_.record_placement(units.size(), units.front().data.size());
+
+    std::vector<Task<Result<EmptyReply>>> puts;
+    for (size_t index = 0; index < units.size(); ++index) {
+      const PendingUnit& unit = units[index];
+      unit.blob->target_id = (*choices)[index].target_id;
+      placement.add_unit(unit.slot, (*choices)[index].domain_id);
+      puts.push_back(connection_.call_target(
+          unit.blob->target_id,
+          PutBlobRequest{.blob_id = unit.blob->blob_id,
+                         .checksum = unit.blob->checksum,
+                         .unit_set_id = unit.unit_set_id,
+                         .io_class = options.io_class,
+                         .redundancy_bytes = options.redundancy_bytes,
+                         .data = unit.data},
+          options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
+    }
+    const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
+
+    std::vector<PendingUnit> failed_units;
+    for (size_t index = 0; index < units.size(); ++index) {
+      if (replies[index]) continue;
+      const Error error = replies[index].error();
+      if (!is_target_failure(error.code)) co_return error;
+      // A full cluster is reported as full even if some server is also down.
+      if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
+      placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
+      selector_.record_failure((*choices)[index].target_id);
+      failed_target_ids.push_back((*choices)[index].target_id);
+      failed_units.push_back(std::move(units[index]));
+    }
+    units = std::move(failed_units);
+  }
+  co_return {};
+}
+
+Task<Status> BlobWriter::store_units(std::vector<PendingUnit> units, ChunkPlacement& placement,
+                                     BlobIdSource& blob_ids, StoreOptions options) {
+  options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
+  const TimePoint deadline = get_time() + options.retry_period;
+  Backoff backoff(50ms, 1s);
+  while (true) {
+    const Status status = co_await store_with_failover(units, placement, blob_ids, options);
+    if (status) co_return status;
+    const ErrorCode code = status.error().code;
+    const bool may_recover = code == ErrorCode::kRefused || (is_target_failure(code) && code != ErrorCode::kNoSpace);
+    if (!may_recover || get_time() >= deadline) co_return status;
+    co_await backoff.wait();
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "protocol/storage_messages.h"
+#include "transfer/stripe.h"
+#include "transfer/target_selector.h"
+
+namespace ridge {
+
+// Supplies unused blob ids of the shard that will commit the blobs.
+class BlobIdSource {
+ public:
+  virtual ~BlobIdSource() = default;
+  virtual Task<Result<BlobId>> allocate_blob_id() = 0;
+};
+
+struct StoreOptions {
+  IoClass io_class = IoClass::kClient;
+  // The space that resync will need for these units, in total.
+  uint64_t redundancy_bytes = 0;
+  // Lets units share a failure domain if too few are writable. Resync moves them later.
+  bool allows_weak_placement = false;
+  // How long to keep trying once every writable target has failed.
+  Duration retry_period{};
+};
+
+// Places blobs by the placement rule and stores them, failing over between targets.
+class BlobWriter {
+ public:
+  explicit BlobWriter(ClusterConnection& connection) : connection_(connection) {}
+
+  // Stores `units`, which belong to one stripe, and adds them to `placement`. Every attempt uses a new blob
+  // id, so that a late write on an abandoned target is garbage. kRefused means too few failure domains.
+  Task<Status> store_units(std::vector<PendingUnit> units, ChunkPlacement& placement, BlobIdSource& blob_ids,
+                           StoreOptions options);
+
+  // Returns kRefused if the writable targets cannot take `slots` under the placement rule.
+  Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement);
+
+ private:
+  struct Choice {
+    TargetId target_id{};
+    DomainId domain_id{};
+  };
+
+  Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
+                                             std::span<const TargetId> failed_target_ids, bool allows_weak_placement);
+  // Stores what it can without waiting, and leaves the rest in `units`.
+  Task<Status> store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
+                                   BlobIdSource& blob_ids, const StoreOptions& options);
+
+  ClusterConnection& connection_;
+  TargetSelector selector_;
+};
+
+}  // namespace ridge

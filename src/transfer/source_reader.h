@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "layout/sources.h"
+#include "protocol/storage_messages.h"
+#include "transfer/target_monitor.h"
+
+namespace ridge {
+
+// Reads bytes of a chunk from whichever source has them: the unit itself, another copy, or parity. Every
+// byte is verified by a checksum. One instance serves one operation.
+class SourceReader {
+ public:
+  SourceReader(ClusterConnection& connection, TargetMonitor& monitor, IoClass io_class)
+      : connection_(connection), monitor_(monitor), io_class_(io_class) {}
+
+  // Returns the current contents of `ranges`, concatenated. `preferred_mirror_id` is asked first if current.
+  Task<Result<ByteChain>> read_ranges(const Chunk& chunk, RangeList ranges, MirrorId preferred_mirror_id = {});
+
+  // Reads one whole blob from its target. `unit_index` counts the data units, then the parity units.
+  Task<Result<Bytes>> read_whole_unit(const Layer& layer, size_t unit_index);
+
+  // The blobs whose targets answered that they have no intact copy.
+  const std::vector<BlobId>& get_missing_blob_ids() const { return missing_blob_ids_; }
+
+ private:
+  struct Fragment {
+    uint64_t offset = 0;
+    Bytes bytes;
+  };
+  using Fragments = absl::InlinedVector<Fragment, 1>;
+  using Copies = std::span<const ChunkCopy* const>;
+  using Extents = std::span<const Extent>;  // Of one unit, in order.
+
+  static Task<Result<Fragments>> join_fragments(std::vector<Task<Result<Fragments>>> reads);
+  static Fragments cut_fragments(Extents extents, const Bytes& bytes, uint64_t unit_offset);
+
+  Task<Result<Fragments>> read_from_copies(Copies copies, RangeList ranges);
+  Task<Result<Fragments>> read_extents(Copies copies, Extents extents);
+  Task<Result<Fragments>> read_extents_directly(MirrorId mirror_id, Extents extents);
+  Task<Result<Fragments>> read_extents_through_parity(Extents extents);
+  Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range);
+
+  bool is_healthy(const BlobRef& blob) const;
+  Duration get_hedge_delay(uint64_t byte_count) const;
+
+  ClusterConnection& connection_;
+  TargetMonitor& monitor_;
+  IoClass io_class_;
+  std::vector<BlobId> missing_blob_ids_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,31 @@
+#include "transfer/target_monitor.h"
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kSuspicionPeriod = 5s;
+constexpr Duration kMinHedgeDelay = 20ms;
+constexpr Duration kMaxHedgeDelay = 700ms;
+constexpr Duration kTransferTimePerByte = 10ns;
+
+}  // namespace
+
+void TargetMonitor::record_failure(TargetId target_id) { failure_times_[target_id] = get_time(); }
+
+bool TargetMonitor::is_suspect(TargetId target_id) const {
+  const auto failure = failure_times_.find(target_id);
+  return failure != failure_times_.end() && get_time() - failure->second < kSuspicionPeriod;
+}
+
+void TargetMonitor::record_read_latency(Duration latency) { mean_read_latency_ += (latency - mean_read_latency_) / 16; }
+
+Duration TargetMonitor::get_hedge_delay(uint64_t byte_count) const {
+  return std::clamp(4 * mean_read_latency_ + kTransferTimePerByte * static_cast<int64_t>(byte_count),
+                    kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+}  // namespace ridge

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace ridge {
+
+// What one process has recently seen of the targets, ahead of the cluster map.
+class TargetMonitor {
+ public:
+  void record_failure(TargetId target_id);
+  // True for a short time after a failure. Suspect targets are tried last.
+  bool is_suspect(TargetId target_id) const;
+
+  void record_read_latency(Duration latency);
+  // Returns how long to wait for a read of `byte_count` bytes before asking another source too.
+  Duration get_hedge_delay(uint64_t byte_count) const;
+
+ private:
+  absl::flat_hash_map<TargetId, TimePoint> failure_times_;
+  Duration mean_read_latency_ = 20ms;
+};
+
+}  // namespace ridge
