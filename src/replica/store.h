@@ -35,7 +35,8 @@ class StoreCursor {
 };
 
 // An ordered key-value store without a write-ahead log, for one thread. A crash loses a suffix of the batches
-// that were written after the last flush. A read or write error aborts the process.
+// that were written after the last flush. The empty key is reserved. A read or write error aborts the
+// process.
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -50,6 +51,8 @@ class KeyValueStore {
   // Makes the batches that were written before this call durable.
   virtual Task<Status> flush() = 0;
 };
+
+inline constexpr Duration kStoreRetryInterval = 2ms;
 
 // Writes the batch, waiting while the store is stalled.
 Task<> write_to_store(KeyValueStore& store, std::span<const StoreWrite> batch);

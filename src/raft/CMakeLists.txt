@@ -1,0 +1,1 @@
+ridge_add_library(raft ridge_runtime)

@@ -1,0 +1,95 @@
+// Pre-votes and elections.
+
+#include <algorithm>
+
+#include "raft/node.h"
+
+namespace ridge::raft {
+
+void Node::reset_election_timer() {
+  election_tick_count_ = 0;
+  pre_votes_.clear();
+  // The range widens after failed elections, so that one finishes even if a sync takes several timeouts.
+  const uint64_t jitter_ticks = kElectionJitterTicks << std::min<uint64_t>(failed_election_count_, 4);
+  election_timeout_ticks_ = kElectionTicks + random_() % (jitter_ticks + 1);
+}
+
+void Node::tick_election() {
+  if (!is_vote_durable() && !leader_) return;
+  if (++election_tick_count_ < election_timeout_ticks_) return;
+  const bool is_new_round = (election_tick_count_ - election_timeout_ticks_) % kElectionTicks == 0;
+  if (is_new_round) pre_votes_.clear();
+  if (!can_campaign()) {
+    // A leader answers with kRemoved if this replica is no longer a member.
+    if (is_new_round && !restart_proof_) send_handshakes();
+    return;
+  }
+  // A candidate remains one meanwhile, so that votes that a slow disk delayed still count.
+  pre_votes_.insert(options_.self.id);
+  send_to_other_members({.type = MessageType::kPreVote, .position = log_.get_last_position()});
+  count_votes();
+}
+
+bool Node::can_campaign() const {
+  if (is_leader() || !is_vote_durable() || !can_vote_for(log_.get_last_position())) return false;
+  return std::ranges::any_of(list_active_configurations(), [this](const Configuration& configuration) {
+    return find_member(configuration.voters, options_.self.id) != nullptr;
+  });
+}
+
+bool Node::can_vote_for(Position candidate_position) const {
+  if (is_recovering() || candidate_position < log_.get_last_position()) return false;
+  return !restart_proof_ || candidate_position >= *restart_proof_->get_vote_floor();
+}
+
+bool Node::has_quorum(const absl::btree_set<MetaNodeId>& member_ids) const {
+  return get_quorum_value([&](MetaNodeId member_id) { return member_ids.count(member_id); }) != 0;
+}
+
+void Node::send_to_other_members(const Message& message) {
+  for (const Member& member : list_other_members()) send_message(member, message);
+}
+
+void Node::start_election() {
+  adopt_term(term_ + 1);
+  reset_election_timer();
+  ++failed_election_count_;
+  role_ = Role::kCandidate;
+  voted_for_ = options_.self.id;
+  votes_ = {options_.self.id};
+  send_to_other_members({.type = MessageType::kVote, .position = log_.get_last_position()});
+}
+
+void Node::count_votes() {
+  if (!is_vote_durable()) return;
+  if (role_ == Role::kCandidate && has_quorum(votes_))
+    become_leader();
+  else if (!pre_votes_.empty() && has_quorum(pre_votes_) && can_campaign())
+    start_election();
+}
+
+void Node::receive_vote_request(const Member& sender, const Message& message) {
+  if (!can_vote_for(message.position)) return;
+  if (message.type == MessageType::kPreVote) {
+    // The reply promises that this term is durable here, so a candidate in the next term proves that a
+    // majority has reached this one. The fence term of RestartProof relies on that.
+    if (find_active_leader() == nullptr) {
+      send_message(sender, {.type = MessageType::kPreVoteReply, .is_accepted = true});
+    }
+    return;
+  }
+  if (term_ <= fence_term_ || (voted_for_ != MetaNodeId{} && voted_for_ != sender.id)) return;
+  voted_for_ = sender.id;
+  has_unsaved_vote_ = true;
+  reset_election_timer();
+  send_message(sender, {.type = MessageType::kVoteReply, .is_accepted = true});
+}
+
+void Node::receive_vote_reply(const Member& sender, const Message& message) {
+  if (!message.is_accepted) return;
+  if (message.type == MessageType::kVoteReply && role_ == Role::kCandidate) votes_.insert(sender.id);
+  if (message.type == MessageType::kPreVoteReply && !pre_votes_.empty()) pre_votes_.insert(sender.id);
+  count_votes();
+}
+
+}  // namespace ridge::raft

@@ -1,0 +1,183 @@
+// The leader's side of log replication, and ReadIndex.
+
+#include <algorithm>
+
+#include "base/assertion.h"
+#include "raft/node.h"
+
+namespace ridge::raft {
+
+void Node::become_leader() {
+  role_ = Role::kLeader;
+  restart_proof_.reset();
+  pre_votes_.clear();
+  failed_election_count_ = 0;
+  read_sequence_ = 0;
+  has_read_request_ = false;
+  update_followers();
+  term_start_index_ = append_entry({}, false);
+}
+
+void Node::update_followers() {
+  const std::vector<Member> members = list_other_members();
+  std::vector<Member> removed_members;
+  for (const auto& [member_id, follower] : followers_) {
+    if (find_member(members, member_id) == nullptr) removed_members.push_back(follower.member);
+  }
+  for (const Member& member : removed_members) {
+    followers_.erase(member.id);
+    notify_if_removed(member);
+  }
+  for (const Member& member : members) {
+    const uint64_t last_index = log_.get_last_index();
+    followers_
+        .try_emplace(member.id, Follower{.next_index = last_index + 1, .window_start_index = last_index})
+        .first->second.member = member;
+  }
+}
+
+void Node::tick_leader() {
+  retained_index_ = commit_index_;
+  for (auto& [member_id, follower] : followers_) {
+    const bool is_healthy = ++follower.silent_tick_count <= kLeaderLeaseTicks && !follower.is_recovering &&
+                            !follower.is_probing && follower.durable_index > 0 &&
+                            follower.durable_index >= follower.healthy_index;
+    follower.healthy_tick_count = is_healthy ? follower.healthy_tick_count + 1 : 0;
+    follower.healthy_index = commit_index_;
+    follower.needs_heartbeat = true;
+    retained_index_ = std::min(retained_index_, follower.durable_index);
+  }
+  const auto is_active = [](const Follower& follower) {
+    return follower.silent_tick_count < kCheckQuorumTicks;
+  };
+  if (get_follower_quorum_value(1, is_active) == 0)
+    become_follower();
+  else
+    tick_transfer();
+}
+
+uint64_t Node::get_follower_quorum_value(uint64_t own_value,
+                                         absl::FunctionRef<uint64_t(const Follower&)> get_value) const {
+  return get_quorum_value([&](MetaNodeId member_id) -> uint64_t {
+    if (member_id == options_.self.id) return own_value;
+    const Follower& follower = followers_.at(member_id);
+    return follower.is_recovering ? 0 : get_value(follower);
+  });
+}
+
+uint64_t Node::append_entry(ByteChain data, bool is_continued) {
+  RIDGE_ASSERT(is_leader());
+  log_.append({.term = term_, .data = std::move(data), .is_continued = is_continued});
+  return log_.get_last_index();
+}
+
+uint64_t Node::request_read() {
+  has_read_request_ = true;
+  return read_sequence_ + 1;
+}
+
+uint64_t Node::get_confirmed_read_sequence() const {
+  return get_follower_quorum_value(read_sequence_,
+                                   [](const Follower& follower) { return follower.read_sequence; });
+}
+
+void Node::receive_append_reply(const Member& sender, const Message& message) {
+  const auto iterator = followers_.find(sender.id);
+  if (iterator == followers_.end()) return;
+  if (message.is_accepted && std::max(message.matched_index, message.durable_index) > log_.get_last_index()) {
+    return;
+  }
+  Follower& follower = iterator->second;
+  track_recovery(follower, message);
+  follower.silent_tick_count = 0;
+  follower.read_sequence = std::max(follower.read_sequence, std::min(message.read_sequence, read_sequence_));
+  if (!message.is_accepted) return handle_rejection(follower, message);
+
+  if (follower.is_probing && message.matched_index >= log_.get_base().index) {
+    follower.is_probing = follower.needs_snapshot = false;
+    follower.window_start_index = message.matched_index;
+    follower.next_index = message.matched_index + 1;
+  }
+  follower.durable_index = std::max(follower.durable_index, message.durable_index);
+  follower.window_start_index = std::max(follower.window_start_index, follower.durable_index);
+  follower.next_index = std::max(follower.next_index, message.matched_index + 1);
+  advance_commit_index();
+}
+
+void Node::track_recovery(Follower& follower, const Message& message) {
+  if (message.nonce != follower.nonce) {
+    // What an earlier run acknowledged may not be on this run's disk.
+    follower.nonce = message.nonce;
+    follower.durable_index = follower.read_sequence = follower.admission_index = 0;
+    follower.healthy_tick_count = 0;
+    follower.is_recovering = message.is_recovering;
+  }
+  // A delayed reply must not undo the end of a recovery.
+  follower.is_recovering &= message.is_recovering;
+  // Once this entry is committed without the follower, no vote or acknowledgement of its earlier runs can
+  // complete a quorum that contradicts the entry.
+  if (follower.is_recovering && follower.admission_index == 0) {
+    follower.admission_index = append_entry({}, false);
+  }
+}
+
+void Node::handle_rejection(Follower& follower, const Message& message) {
+  const uint64_t rejected_index = message.position.index;
+  const uint64_t probed_index = std::max(follower.next_index - 1, log_.get_base().index);
+  if (rejected_index <= follower.durable_index || rejected_index > log_.get_last_index()) return;
+  if (follower.is_probing && rejected_index != probed_index) return;
+  follower.is_probing = true;
+  follower.next_index =
+      std::max(follower.durable_index, std::min(message.matched_index, rejected_index - 1)) + 1;
+  follower.needs_snapshot = rejected_index <= log_.get_base().index;
+  follower.needs_heartbeat |= !follower.needs_snapshot;
+}
+
+void Node::report_unreachable(MetaNodeId member_id) {
+  const auto iterator = followers_.find(member_id);
+  if (iterator == followers_.end()) return;
+  iterator->second.is_probing = true;
+  iterator->second.needs_snapshot = false;
+}
+
+void Node::advance_commit_index() {
+  const uint64_t index = get_follower_quorum_value(
+      durable_index_, [](const Follower& follower) { return follower.durable_index; });
+  if (index <= commit_index_ || index < term_start_index_) return;
+  const bool was_changing_members = is_changing_members();
+  raise_commit_index(index);
+  if (was_changing_members && !is_changing_members()) update_followers();
+}
+
+void Node::send_appends(Follower& follower) {
+  if (follower.next_index <= log_.get_base().index) follower.is_probing = true;
+  const bool is_admitted = follower.is_recovering && follower.admission_index != 0 &&
+                           std::min(commit_index_, follower.durable_index) >= follower.admission_index;
+  const auto send_append = [&](std::vector<Entry> entries) {
+    const uint64_t previous_index = std::max(follower.next_index - 1, log_.get_base().index);
+    follower.next_index += entries.size();
+    send_message(follower.member, {.type = MessageType::kAppend,
+                                   .position = log_.get_position(previous_index),
+                                   .entries = std::move(entries),
+                                   .commit_index = commit_index_,
+                                   .retained_index = retained_index_,
+                                   .read_sequence = read_sequence_,
+                                   .nonce = is_admitted ? follower.nonce : 0});
+  };
+  if (std::exchange(follower.needs_heartbeat, false)) send_append({});
+  while (!follower.is_probing && follower.next_index <= log_.get_last_index() &&
+         log_.count_bytes(follower.window_start_index, follower.next_index - 1) <
+             options_.max_in_flight_bytes) {
+    send_append(log_.copy_entries_after(follower.next_index - 1, options_.max_message_bytes));
+  }
+}
+
+std::vector<Member> Node::list_members_needing_snapshot() const {
+  std::vector<Member> members;
+  for (const auto& [member_id, follower] : followers_) {
+    if (follower.needs_snapshot) members.push_back(follower.member);
+  }
+  return members;
+}
+
+}  // namespace ridge::raft

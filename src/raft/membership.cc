@@ -1,0 +1,87 @@
+// Membership changes and leadership transfer.
+
+#include <algorithm>
+
+#include "raft/node.h"
+
+namespace ridge::raft {
+
+void Node::change_members(const Configuration& desired) {
+  const Configuration& current = log_.get_latest_configuration();
+  if (!is_leader() || is_changing_members() || is_transferring_leadership()) return;
+  if (commit_index_ < term_start_index_ || desired.voters.empty() || desired.epoch < current.epoch) return;
+  if (find_member(current.voters, options_.self.id) == nullptr) return;
+
+  Configuration next{.voters = current.voters, .epoch = desired.epoch};
+  bool is_ready = true;
+  size_t caught_up_count = 0;
+  for (const Member& member : desired.voters) {
+    caught_up_count += is_caught_up(member.id);
+    const auto voter = std::ranges::find(next.voters, member.id, &Member::id);
+    if (voter != next.voters.end()) {
+      voter->address = member.address;
+    } else {
+      next.learners.push_back(member);
+      is_ready &= is_caught_up(member.id);
+    }
+  }
+  if (is_ready && caught_up_count > desired.voters.size() / 2) next = desired;
+  if (next.voters != current.voters || next.learners != current.learners)
+    append_configuration(std::move(next));
+}
+
+void Node::append_configuration(Configuration configuration) {
+  log_.append({.term = term_, .configuration = std::move(configuration)});
+  update_followers();
+}
+
+bool Node::is_caught_up(MetaNodeId member_id) const {
+  const auto iterator = followers_.find(member_id);
+  return member_id == options_.self.id ||
+         (iterator != followers_.end() && iterator->second.healthy_tick_count > 0);
+}
+
+std::vector<MetaNodeId> Node::list_lagging_members() const {
+  std::vector<MetaNodeId> member_ids;
+  for (const auto& [member_id, follower] : followers_) {
+    if (!is_caught_up(member_id)) member_ids.push_back(member_id);
+  }
+  return member_ids;
+}
+
+void Node::tick_transfer() {
+  const std::vector<Member>& voters = log_.get_latest_configuration().voters;
+  const bool is_voter = find_member(voters, options_.self.id) != nullptr;
+  if (transfer_target_) {
+    if (++transfer_tick_count_ < kTransferTimeoutTicks) return;
+    followers_.at(*transfer_target_).healthy_tick_count = 0;
+    transfer_target_.reset();
+    if (!is_voter) become_follower();
+    return;
+  }
+  if (is_changing_members() || voters.front().id == options_.self.id) return;
+  const auto healthy_voter =
+      std::ranges::find_if(voters, [this](const Member& voter) { return is_caught_up(voter.id); });
+  transfer_tick_count_ = 0;
+  if (!is_voter)
+    transfer_target_ = (healthy_voter == voters.end() ? voters.front() : *healthy_voter).id;
+  else if (followers_.at(voters.front().id).healthy_tick_count >= kTransferDelayTicks)
+    transfer_target_ = voters.front().id;
+}
+
+void Node::continue_transfer() {
+  if (!transfer_target_) return;
+  const Follower& target = followers_.at(*transfer_target_);
+  // Waiting for the commit lets the transactions in the log finish in this term.
+  if (std::min(target.durable_index, commit_index_) == log_.get_last_index()) {
+    send_message(target.member, {.type = MessageType::kCampaignNow});
+  }
+}
+
+void Node::notify_if_removed(const Member& member) {
+  if (!is_leader() || followers_.contains(member.id)) return;
+  if (is_changing_members() || commit_index_ < term_start_index_) return;
+  send_message(member, {.type = MessageType::kRemoved, .position = log_.get_position(commit_index_)});
+}
+
+}  // namespace ridge::raft

@@ -1,0 +1,235 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <random>
+
+#include "base/units.h"
+#include "raft/log.h"
+#include "raft/restart_proof.h"
+
+namespace ridge::raft {
+
+struct NodeOptions {
+  Member self;
+  uint64_t nonce = 0;  // Random, not zero, and new for each Node.
+  uint64_t max_message_bytes = kMiB;
+  uint64_t max_in_flight_bytes = 8 * kMiB;  // Sent to one follower and not yet durable there.
+  // A follower withholds acknowledgements while its state machine is further behind than this.
+  uint64_t max_unapplied_bytes = 32 * kMiB;
+};
+
+struct OutgoingMessage {
+  Member receiver;
+  Message message;
+};
+
+// One replica of a Raft group: a state machine without I/O or a clock. Its owner feeds it ticks and messages,
+// and afterwards sends its messages, saves its log record and applies its committed entries.
+//
+// A configuration takes effect when it is appended. Until a replica knows that it is committed, every quorum
+// needs a majority of both it and its predecessor, so one entry can replace any set of voters.
+//
+// Every Node starts out recovering: it follows a leader, but neither votes nor counts towards a quorum. That
+// ends when it holds an entry that the leader appended after seeing its nonce and committed without it, or
+// else through a RestartProof.
+class Node {
+ public:
+  // `snapshot` describes the state machine, and `saved.previous` is its position. Both are zero in a replica
+  // that waits for its first snapshot.
+  Node(NodeOptions options, SnapshotMetadata snapshot, LogRecord saved);
+
+  void tick();
+  void receive_message(const Member& sender, Message message);
+  // Hints that messages to the member were lost.
+  void report_unreachable(MetaNodeId member_id);
+  // Appends to `output`. Messages that promise a term or a vote are held until that is saved.
+  void take_messages(std::vector<OutgoingMessage>& output);
+
+  bool has_unsaved_state() const;
+  // Returns the changes since the last call; with `is_checkpoint`, also every entry that is not applied.
+  // Call confirm_saved() once they are durable, before the next call.
+  LogRecord take_log_record(bool is_checkpoint);
+  void confirm_saved();
+
+  void set_applied_index(uint64_t index);
+  // Drops the applied entries that every member holds or, without `should_retain`, all applied entries.
+  void compact_log(bool should_retain);
+  // Returns whether a snapshot that the leader of `term` sent is still needed.
+  bool can_install_snapshot(uint64_t term, Position position) const;
+  // The state machine now holds the snapshot. It must be durable before the next log record is.
+  void install_snapshot(SnapshotMetadata snapshot);
+
+  // The next six functions are for leaders.
+  // Returns the index of the new entry.
+  uint64_t append_entry(ByteChain data, bool is_continued);
+  // Returns a sequence number. Once get_confirmed_read_sequence() has reached it, this node is known to have
+  // been the leader after this call.
+  uint64_t request_read();
+  uint64_t get_confirmed_read_sequence() const;
+  // Takes the next step towards `desired.voters`, if one is possible now.
+  void change_members(const Configuration& desired);
+  std::vector<Member> list_members_needing_snapshot() const;
+  std::vector<MetaNodeId> list_lagging_members() const;
+
+  // See ReplicaHost.
+  void override_recovery();
+  void force_sole_voter();
+
+  bool is_leader() const { return role_ == Role::kLeader; }
+  // Do not append entries meanwhile.
+  bool is_transferring_leadership() const { return transfer_target_.has_value(); }
+  bool is_recovering() const { return restart_proof_ && !restart_proof_->get_vote_floor(); }
+  // The group has removed this replica, so its data can be deleted.
+  bool is_removed() const { return is_removed_; }
+  bool has_state() const { return log_.get_last_index() > 0; }
+  bool is_changing_members() const { return log_.get_latest_configuration_index() > commit_index_; }
+  uint64_t get_term() const { return term_; }
+  uint64_t get_commit_index() const { return commit_index_; }
+  uint64_t get_applied_index() const { return applied_index_; }
+  const Log& get_log() const { return log_; }
+  // Returns the leader if it is this node or was heard from recently, or null.
+  const Member* find_active_leader() const;
+  std::vector<Member> list_awaited_members() const;
+
+ private:
+  enum class Role : uint8_t { kFollower, kCandidate, kLeader };
+
+  static constexpr uint64_t kElectionTicks = 10;
+  static constexpr uint64_t kElectionJitterTicks = 4;
+  // A follower that heard from its leader within this time refuses pre-votes.
+  static constexpr uint64_t kLeaderLeaseTicks = 8;
+  // A leader steps down after this time without replies from a quorum.
+  static constexpr uint64_t kCheckQuorumTicks = 20;
+  static constexpr uint64_t kTransferTimeoutTicks = 15;
+  // How long the preferred leader must be healthy before it is handed the leadership.
+  static constexpr uint64_t kTransferDelayTicks = 20;
+  // How long a restart proof waits for all voters before it assumes that at most one disk is old.
+  static constexpr uint64_t kAllVotersTicks = 20;
+
+  // The leader's view of another member.
+  struct Follower {
+    Member member;
+    uint64_t nonce = 0;
+    uint64_t next_index = 0;
+    uint64_t durable_index = 0;
+    uint64_t window_start_index = 0;  // The entries after it, up to next_index, are in flight.
+    uint64_t read_sequence = 0;
+    uint64_t admission_index = 0;  // The entry that ends its recovery, or zero.
+    uint64_t healthy_index = 0;    // The commit index at the last tick.
+    uint64_t silent_tick_count = 0;
+    uint64_t healthy_tick_count = 0;
+    bool is_recovering = false;
+    bool is_probing = false;  // No entries are sent until its log is known to match at next_index - 1.
+    bool needs_snapshot = false;
+    bool needs_heartbeat = true;
+  };
+
+  // node.cc
+  void send_message(const Member& receiver, Message message);
+  void adopt_term(uint64_t term);
+  void become_follower();
+  bool is_vote_durable() const { return !has_unsaved_vote_ && !is_saving_vote_; }
+  void raise_commit_index(uint64_t index);
+  std::vector<Configuration> list_active_configurations() const;
+  // Returns the voters of the active configurations, then the learners.
+  std::vector<Member> list_other_members() const;
+  // Returns the greatest value that a majority of each active configuration has reached.
+  uint64_t get_quorum_value(absl::FunctionRef<uint64_t(MetaNodeId)> get_value) const;
+  void receive_append(const Member& sender, Message message);
+  void append_from_leader(uint64_t previous_index, std::vector<Entry> entries);
+  uint64_t find_possible_match(uint64_t rejected_index) const;
+  uint64_t get_acknowledged_index() const;
+  Message make_append_reply() const;
+  void receive_removal(const Message& message);
+
+  // election.cc
+  void reset_election_timer();
+  void tick_election();
+  bool can_campaign() const;
+  bool can_vote_for(Position candidate_position) const;
+  bool has_quorum(const absl::btree_set<MetaNodeId>& member_ids) const;
+  void send_to_other_members(const Message& message);
+  void start_election();
+  void count_votes();
+  void receive_vote_request(const Member& sender, const Message& message);
+  void receive_vote_reply(const Member& sender, const Message& message);
+
+  // recovery.cc
+  void tick_recovery();
+  void send_handshakes();
+  void receive_handshake(const Member& sender, const Message& message);
+  void receive_handshake_reply(const Member& sender, Message message);
+  void advance_restart_proof();
+  void complete_recovery();
+
+  // leader.cc
+  void become_leader();
+  void tick_leader();
+  void update_followers();
+  uint64_t get_follower_quorum_value(uint64_t own_value,
+                                     absl::FunctionRef<uint64_t(const Follower&)> get_value) const;
+  void receive_append_reply(const Member& sender, const Message& message);
+  void track_recovery(Follower& follower, const Message& message);
+  void handle_rejection(Follower& follower, const Message& message);
+  void advance_commit_index();
+  void send_appends(Follower& follower);
+
+  // membership.cc
+  void append_configuration(Configuration configuration);
+  bool is_caught_up(MetaNodeId member_id) const;
+  void tick_transfer();
+  void continue_transfer();
+  void notify_if_removed(const Member& member);
+
+  NodeOptions options_;
+  std::minstd_rand random_;
+  Log log_;
+  Role role_ = Role::kFollower;
+  uint64_t term_ = 0;
+  MetaNodeId voted_for_{};
+  uint64_t commit_index_ = 0;
+  uint64_t applied_index_ = 0;
+  uint64_t retained_index_ = 0;
+  bool is_removed_ = false;
+  std::vector<OutgoingMessage> outbox_;
+  std::vector<OutgoingMessage> held_messages_;
+
+  uint64_t durable_index_ = 0;
+  uint64_t pending_index_ = 0;     // The value of durable_index_ after the next confirm_saved().
+  uint64_t submitted_index_ = 0;   // The next log record starts after it.
+  bool has_unsaved_vote_ = false;  // Or term.
+  bool is_saving_vote_ = false;
+  bool has_unsaved_configuration_ = false;
+
+  // Followers and candidates.
+  std::optional<Member> leader_;
+  uint64_t matched_index_ = 0;
+  uint64_t acknowledged_index_ = 0;
+  uint64_t leader_read_sequence_ = 0;
+  bool needs_append_reply_ = false;
+  uint64_t election_tick_count_ = 0;
+  uint64_t election_timeout_ticks_ = 0;
+  uint64_t failed_election_count_ = 0;
+  absl::btree_set<MetaNodeId> pre_votes_;
+  absl::btree_set<MetaNodeId> votes_;
+
+  // Present until the log is known to hold every entry that an earlier run acknowledged.
+  std::optional<RestartProof> restart_proof_;
+  uint64_t fence_term_ = 0;  // No vote is cast in this term or an earlier one.
+  uint64_t recovery_tick_count_ = 0;
+  uint64_t leader_report_tick_count_ = 0;  // Counts down after a member has reported a leader.
+  bool is_recovery_overridden_ = false;
+
+  // Leaders.
+  absl::btree_map<MetaNodeId, Follower> followers_;
+  uint64_t term_start_index_ = 0;
+  uint64_t read_sequence_ = 0;
+  bool has_read_request_ = false;
+  std::optional<MetaNodeId> transfer_target_;
+  uint64_t transfer_tick_count_ = 0;
+};
+
+}  // namespace ridge::raft

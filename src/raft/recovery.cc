@@ -1,0 +1,109 @@
+// The restarted replica's side of the restart rule. The leader's side is track_recovery().
+
+#include <algorithm>
+
+#include "raft/node.h"
+
+namespace ridge::raft {
+namespace {
+
+// How long a reported leader postpones the restart proof, whose fence term would depose that leader.
+constexpr uint64_t kLeaderReportTicks = 3;
+
+}  // namespace
+
+void Node::tick_recovery() {
+  if (find_active_leader() != nullptr || !has_state()) return;
+  ++recovery_tick_count_;
+  if (leader_report_tick_count_ > 0) --leader_report_tick_count_;
+  advance_restart_proof();
+  if (restart_proof_) send_handshakes();
+}
+
+void Node::send_handshakes() {
+  std::vector<Member> members = list_other_members();
+  for (const Member& voter : restart_proof_ ? restart_proof_->list_voters() : std::vector<Member>()) {
+    if (voter.id != options_.self.id && !find_member(members, voter.id)) members.push_back(voter);
+  }
+  for (const Member& member : members) {
+    send_message(member, {.type = MessageType::kHandshake, .nonce = options_.nonce});
+  }
+}
+
+void Node::receive_handshake(const Member& sender, const Message& message) {
+  if (!has_state()) return;
+  const Member* leader = find_active_leader();
+  send_message(sender, {.type = MessageType::kHandshakeReply,
+                        .position = log_.get_last_position(),
+                        .nonce = message.nonce,
+                        .leader_id = leader == nullptr ? MetaNodeId{} : leader->id,
+                        .configurations = list_active_configurations()});
+  if (const auto iterator = followers_.find(sender.id); iterator != followers_.end()) {
+    iterator->second.needs_heartbeat = true;
+  }
+}
+
+void Node::receive_handshake_reply(const Member& sender, Message message) {
+  if (!restart_proof_ || message.nonce != options_.nonce || message.configurations.empty()) return;
+  if (message.leader_id != MetaNodeId{} && message.leader_id != options_.self.id) {
+    leader_report_tick_count_ = kLeaderReportTicks;
+  }
+  restart_proof_->add_report(sender.id, {message.term, message.position, std::move(message.configurations)});
+  advance_restart_proof();
+}
+
+void Node::advance_restart_proof() {
+  if (!has_state() || !is_vote_durable()) return;
+  restart_proof_->add_report(options_.self.id,
+                             {term_, log_.get_last_position(), list_active_configurations()});
+  const bool has_fence_term = restart_proof_->get_fence_term().has_value();
+  if (!has_fence_term && (find_active_leader() != nullptr || leader_report_tick_count_ > 0)) return;
+
+  using enum RestartProof::Quorum;
+  const bool was_recovering = is_recovering();
+  const bool has_waited = recovery_tick_count_ >= kAllVotersTicks;
+  restart_proof_->evaluate(!has_waited ? kAllVoters : is_recovery_overridden_ ? kAnyVoters : kOneOldDisk);
+  if (!has_fence_term && restart_proof_->get_fence_term()) {
+    fence_term_ = *restart_proof_->get_fence_term();
+    if (fence_term_ > term_) adopt_term(fence_term_);
+    send_handshakes();
+  }
+  if (is_recovering()) return;
+  if (was_recovering && !leader_) {
+    // The group has no leader to wait for. The preferred one campaigns first.
+    const std::vector<Member>& voters = log_.get_latest_configuration().voters;
+    const bool is_preferred = !voters.empty() && voters.front().id == options_.self.id;
+    election_tick_count_ = is_preferred ? election_timeout_ticks_ : kElectionTicks / 2;
+  }
+  if (log_.get_last_position() >= *restart_proof_->get_vote_floor()) restart_proof_.reset();
+}
+
+void Node::complete_recovery() {
+  restart_proof_.reset();
+  fence_term_ = term_;
+  needs_append_reply_ = true;
+}
+
+void Node::override_recovery() {
+  if (!restart_proof_) return;
+  // Members that reported earlier may be gone, and their logs would remain the vote floor.
+  restart_proof_.emplace();
+  recovery_tick_count_ = 0;
+  is_recovery_overridden_ = true;
+}
+
+void Node::force_sole_voter() {
+  restart_proof_.reset();
+  adopt_term(term_ + 1);
+  const uint64_t epoch = log_.get_latest_configuration().epoch;
+  log_.append({.term = term_, .configuration = Configuration{.voters = {options_.self}, .epoch = epoch}});
+  raise_commit_index(log_.get_last_index());
+  election_tick_count_ = election_timeout_ticks_;
+}
+
+std::vector<Member> Node::list_awaited_members() const {
+  if (!is_recovering() || find_active_leader() != nullptr) return {};
+  return restart_proof_->list_awaited_voters();
+}
+
+}  // namespace ridge::raft

@@ -1,0 +1,73 @@
+#include "raft/restart_proof.h"
+
+#include <algorithm>
+
+#include "raft/log.h"
+
+namespace ridge::raft {
+
+void RestartProof::add_report(MetaNodeId member_id, Report report) {
+  reports_[member_id] = std::move(report);
+}
+
+void RestartProof::evaluate(Quorum quorum) {
+  if (!has_quorum(quorum)) return;
+  if (fence_term_) {
+    vote_floor_ = find_best_report()->last_position;
+    return;
+  }
+  uint64_t max_term = 0;
+  for (const auto& [member_id, report] : reports_) max_term = std::max(max_term, report.term);
+  fence_term_ = max_term + 1;
+}
+
+std::vector<Member> RestartProof::list_voters() const {
+  std::vector<Member> voters;
+  const Report* best_report = find_best_report();
+  if (best_report == nullptr) return voters;
+  for (const Configuration& configuration : best_report->configurations) {
+    for (const Member& voter : configuration.voters) {
+      if (find_member(voters, voter.id) == nullptr) voters.push_back(voter);
+    }
+  }
+  return voters;
+}
+
+std::vector<Member> RestartProof::list_awaited_voters() const {
+  std::vector<Member> voters = list_voters();
+  std::erase_if(voters, [this](const Member& voter) { return has_current_report(voter.id); });
+  return voters;
+}
+
+bool RestartProof::has_current_report(MetaNodeId member_id) const {
+  const auto iterator = reports_.find(member_id);
+  return iterator != reports_.end() && iterator->second.term >= fence_term_.value_or(0);
+}
+
+const RestartProof::Report* RestartProof::find_best_report() const {
+  // Of equal logs, the one that knows its configuration to be committed is better.
+  const auto get_rank = [](const Report& report) {
+    return std::pair(report.last_position, report.configurations.size() == 1);
+  };
+  const Report* best_report = nullptr;
+  for (const auto& [member_id, report] : reports_) {
+    if (best_report == nullptr || get_rank(report) > get_rank(*best_report)) best_report = &report;
+  }
+  return best_report;
+}
+
+bool RestartProof::has_quorum(Quorum quorum) const {
+  const Report* best_report = find_best_report();
+  if (best_report == nullptr) return false;
+  if (quorum == Quorum::kAnyVoters) return true;
+  return std::ranges::all_of(best_report->configurations, [&](const Configuration& configuration) {
+    const auto voter_count = std::ssize(configuration.voters);
+    const auto report_count = std::ranges::count_if(
+        configuration.voters, [this](const Member& voter) { return has_current_report(voter.id); });
+    const auto majority = voter_count / 2 + 1;
+    return report_count == voter_count ||
+           (quorum == Quorum::kOneOldDisk && report_count + majority >= voter_count + 2);
+  });
+}
+
+}  // namespace ridge::raft

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "raft/types.h"
+
+namespace ridge::raft {
+
+// Decides from handshake replies when a restarted replica, whose disk may be old, can vote although no leader
+// has readmitted it. specs/restart.pml models it, and docs/replication.md explains it.
+//
+// The first quorum of replies fixes the fence term, which is above every term in which an earlier run of the
+// replica acknowledged an entry, and not below any in which it voted. A second quorum, of members that have
+// adopted the fence term, fixes the vote floor: a log position that covers every committed entry.
+class RestartProof {
+ public:
+  // How many voters of each configuration form a quorum.
+  enum class Quorum : uint8_t {
+    kAllVoters,
+    kOneOldDisk,  // Enough to meet every majority in two members, or else all.
+    kAnyVoters,   // The operator's override.
+  };
+
+  struct Report {
+    uint64_t term = 0;
+    Position last_position;
+    std::vector<Configuration> configurations;
+  };
+
+  // Replaces the member's earlier report. The replica reports on itself too.
+  void add_report(MetaNodeId member_id, Report report);
+  // Fixes the fence term if it can, and updates the vote floor.
+  void evaluate(Quorum quorum);
+
+  std::optional<uint64_t> get_fence_term() const { return fence_term_; }
+  std::optional<Position> get_vote_floor() const { return vote_floor_; }
+  // Returns the voters of the most up-to-date log that was reported.
+  std::vector<Member> list_voters() const;
+  // Returns those of list_voters() that have not reported in the present phase.
+  std::vector<Member> list_awaited_voters() const;
+
+ private:
+  bool has_current_report(MetaNodeId member_id) const;
+  const Report* find_best_report() const;
+  bool has_quorum(Quorum quorum) const;
+
+  absl::btree_map<MetaNodeId, Report> reports_;
+  std::optional<uint64_t> fence_term_;
+  std::optional<Position> vote_floor_;
+};
+
+}  // namespace ridge::raft

@@ -1,0 +1,3 @@
+pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET GLOBAL rocksdb)
+
+ridge_add_library(replica ridge_raft ridge_rpc PkgConfig::rocksdb)

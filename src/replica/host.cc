@@ -1,0 +1,331 @@
+#include "replica/host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replica/log_file.h"
+#include "replica/peer_sender.h"
+#include "replica/replica.h"
+
+namespace ridge {
+namespace {
+
+// The position of a newly formatted group. It is not zero, so that a new member starts from a snapshot,
+// which carries the configuration.
+constexpr raft::Position kFormatPosition{1, 1};
+constexpr uint64_t kWaitWarningTicks = 100;
+
+void assert_success(const Status& status) {
+  RIDGE_ASSERT(status.has_value(), "cannot write the metadata log: {}", status.error().message);
+}
+
+}  // namespace
+
+Task<Status> format_groups(KeyValueStore& store, std::vector<GroupDefinition> groups) {
+  RIDGE_CO_ASSIGN(const auto records, GroupStore::load_records(store));
+  for (const GroupDefinition& group : groups) {
+    if (!records.contains(group.shard_id)) continue;
+    co_return make_error(ErrorCode::kAlreadyExists, "group {} is already formatted", group.shard_id);
+  }
+  for (GroupDefinition& group : groups) {
+    GroupStore group_store(store, group.shard_id, {});
+    const raft::SnapshotMetadata snapshot{kFormatPosition, {.voters = std::move(group.members)}};
+    while (!group_store.try_apply({}, snapshot)) co_await sleep_for(kStoreRetryInterval);
+  }
+  co_return co_await store.flush();
+}
+
+class ReplicaHost::Implementation {
+ public:
+  Implementation(ReplicaHostOptions options, RpcClient& client, KeyValueStore& store,
+                 LeaderServiceFactory factory)
+      : context_{std::move(options), client, store, std::move(factory),
+                 [this](ShardId shard_id) { request_processing(shard_id); }},
+        log_file_(context_.options.log_directory),
+        sender_(context_.options.self, client,
+                {std::bind_front(&Implementation::receive_messages, this),
+                 std::bind_front(&Implementation::report_unreachable, this)}) {}
+
+  Task<Status> start(RpcServer& server) {
+    RIDGE_CO_ASSIGN(auto records, GroupStore::load_records(context_.store));
+    absl::btree_map<ShardId, raft::Position> applied;
+    for (const auto& [shard_id, record] : records) applied[shard_id] = record.snapshot.position;
+    RIDGE_CO_ASSIGN(auto logs, co_await log_file_.replay(std::move(applied)));
+    for (auto& [shard_id, record] : records)
+      add_replica(shard_id, std::move(record), std::move(logs[shard_id]));
+    RIDGE_CO_TRY(co_await save_log(true));
+
+    service_.emplace(server, kReplicaRoute);
+    service_->add_handler(this, &Implementation::handle_raft_messages);
+    service_->add_handler(this, &Implementation::handle_snapshot_part);
+    tasks_.spawn(run_processing());
+    tasks_.spawn(run_log_writer());
+    tasks_.spawn(run_ticks());
+    co_return {};
+  }
+
+  void set_desired_members(ShardId shard_id, raft::Configuration configuration) {
+    raft::Configuration& desired = desired_configurations_[shard_id];
+    if (configuration.epoch >= desired.epoch) desired = std::move(configuration);
+  }
+
+  std::vector<GroupStatus> get_status() const {
+    std::vector<GroupStatus> statuses;
+    statuses.reserve(replicas_.size());
+    for (const auto& [shard_id, replica] : replicas_) statuses.push_back(replica->get_status());
+    return statuses;
+  }
+
+  Replica* find_replica(ShardId shard_id) const {
+    const auto iterator = replicas_.find(shard_id);
+    return iterator == replicas_.end() ? nullptr : iterator->second.get();
+  }
+
+  Status apply_override(ShardId shard_id, void (raft::Node::*override_function)()) {
+    Replica* replica = find_replica(shard_id);
+    if (replica == nullptr || !replica->get_node().has_state()) return make_missing_replica_error(shard_id);
+    spdlog::warn("group {}: an operator overrides the safety rules", shard_id);
+    (replica->get_node().*override_function)();
+    request_processing(shard_id);
+    return {};
+  }
+
+ private:
+  Error make_missing_replica_error(ShardId shard_id) const {
+    return make_error(ErrorCode::kNotFound, "metadata node {} has no replica of group {}",
+                      context_.options.self.id, shard_id);
+  }
+
+  Status check_receiver(MetaNodeId receiver_id) const {
+    if (receiver_id == context_.options.self.id) return {};
+    return make_error(ErrorCode::kUnreachable, "the address of metadata node {} now belongs to node {}",
+                      receiver_id, context_.options.self.id);
+  }
+
+  Replica* add_replica(ShardId shard_id, GroupStore::Record record, raft::LogRecord saved) {
+    request_processing(shard_id);
+    replicas_[shard_id] = std::make_unique<Replica>(context_, shard_id, std::move(record), std::move(saved));
+    return find_replica(shard_id);
+  }
+
+  void request_processing(ShardId shard_id) {
+    changed_shards_.insert(shard_id);
+    has_changes_.notify_all();
+  }
+
+  void receive_messages(const GroupMember& sender, std::vector<GroupMessage> messages) {
+    for (auto& [shard_id, message] : messages) {
+      Replica* replica = find_replica(shard_id);
+      if (replica == nullptr) {
+        if (message.type != raft::MessageType::kAppend || to_integer(shard_id) > kMaxShardCount) continue;
+        replica = add_replica(shard_id, {}, {});
+      }
+      // A slice would keep the transport's whole receive buffer alive.
+      for (raft::Entry& entry : message.entries) entry.data = Bytes::copy_from(entry.data.flatten().view());
+      replica->get_node().receive_message(sender, std::move(message));
+      request_processing(shard_id);
+    }
+  }
+
+  void report_unreachable(MetaNodeId peer_id) {
+    for (const auto& [shard_id, replica] : replicas_) replica->get_node().report_unreachable(peer_id);
+  }
+
+  Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& /*caller*/,
+                                                                RaftMessagesRequest request) {
+    RIDGE_CO_TRY(check_receiver(request.receiver_id));
+    std::vector<ShardId> heartbeat_shards;
+    for (const auto& [shard_id, message] : request.messages) {
+      if (message.type == raft::MessageType::kAppend && message.entries.empty()) {
+        heartbeat_shards.push_back(shard_id);
+      }
+    }
+    receive_messages(request.sender, std::move(request.messages));
+    RaftMessagesRequest::Reply reply;
+    for (const ShardId shard_id : heartbeat_shards) {
+      Replica* replica = find_replica(shard_id);
+      if (replica == nullptr) continue;
+      replica->get_node().take_messages(outbox_);
+      for (auto& [receiver, message] : outbox_) {
+        if (receiver.id == request.sender.id && message.type == raft::MessageType::kAppendReply)
+          reply.messages.push_back({shard_id, std::move(message)});
+        else
+          sender_.add_message(receiver, {shard_id, std::move(message)});
+      }
+      outbox_.clear();
+    }
+    co_return reply;
+  }
+
+  Task<Result<EmptyReply>> handle_snapshot_part(const Identity& /*caller*/, SnapshotPartRequest request) {
+    RIDGE_CO_TRY(check_receiver(request.receiver_id));
+    // Shortens the flush after the installation, which delays the log of every group.
+    if (request.is_last && request.part_index > 0) RIDGE_CO_TRY(co_await context_.store.flush());
+    while (Replica* replica = find_replica(request.shard_id)) {
+      const Status status = replica->receive_snapshot_part(request);
+      if (status) co_return EmptyReply{};
+      if (!status.has_error_code(ErrorCode::kBusy)) co_return status.error();
+      co_await sleep_for(kStoreRetryInterval);
+    }
+    co_return make_missing_replica_error(request.shard_id);
+  }
+
+  Task<> run_processing() {
+    while (true) {
+      // The suspension lets the transactions of one loop iteration share an entry.
+      if (changed_shards_.empty())
+        co_await has_changes_.wait();
+      else
+        co_await yield_now();
+      for (const ShardId shard_id : std::exchange(changed_shards_, {})) process_replica(shard_id);
+      sender_.flush();
+    }
+  }
+
+  void process_replica(ShardId shard_id) {
+    Replica* replica = find_replica(shard_id);
+    if (replica == nullptr) return;
+    if (replica->get_node().is_removed()) {
+      if (!replica->get_store().try_erase_group()) return;
+      spdlog::info("group {}: this node was removed, and has deleted its replica", shard_id);
+      replicas_.erase(shard_id);
+      saving_shards_.erase(shard_id);
+      return;
+    }
+    replica->process(outbox_);
+    for (auto& [receiver, message] : outbox_) sender_.add_message(receiver, {shard_id, std::move(message)});
+    outbox_.clear();
+    if (replica->get_node().has_unsaved_state()) {
+      unsaved_shards_.insert(shard_id);
+      has_unsaved_state_.notify_all();
+    }
+  }
+
+  Task<> run_log_writer() {
+    while (true) {
+      while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
+      while (std::exchange(context_.needs_store_flush, false))
+        assert_success(co_await context_.store.flush());
+      const bool is_segment_full = log_file_.get_appended_bytes() >= context_.options.segment_bytes;
+      assert_success(co_await save_log(is_segment_full && truncation_tasks_.size() == 0));
+    }
+  }
+
+  Task<Status> save_log(bool is_checkpoint) {
+    std::vector<GroupLogRecord> records;
+    if (is_checkpoint) {
+      for (const auto& [shard_id, replica] : replicas_) unsaved_shards_.insert(shard_id);
+    }
+    for (const ShardId shard_id : std::exchange(unsaved_shards_, {})) {
+      Replica* replica = find_replica(shard_id);
+      if (replica == nullptr || !replica->get_node().has_state()) continue;
+      records.push_back({shard_id, replica->get_node().take_log_record(is_checkpoint)});
+      saving_shards_.insert(shard_id);
+    }
+    RIDGE_CO_TRY(co_await (is_checkpoint ? log_file_.start_segment(std::move(records))
+                                         : log_file_.append(std::move(records))));
+    if (is_checkpoint) truncation_tasks_.spawn(truncate_log());
+    for (const ShardId shard_id : std::exchange(saving_shards_, {})) {
+      find_replica(shard_id)->get_node().confirm_saved();
+      request_processing(shard_id);
+    }
+    co_return {};
+  }
+
+  Task<> truncate_log() {
+    assert_success(co_await context_.store.flush());
+    assert_success(co_await log_file_.remove_old_segments());
+  }
+
+  // A pause of this process counts as one tick, so it is not mistaken for the silence of others.
+  Task<> run_ticks() {
+    for (uint64_t tick_count = 1;; ++tick_count) {
+      co_await sleep_for(context_.options.tick_interval);
+      for (const auto& [shard_id, replica] : replicas_) {
+        replica->tick();
+        if (const auto desired = desired_configurations_.find(shard_id);
+            desired != desired_configurations_.end()) {
+          replica->get_node().change_members(desired->second);
+        }
+        if (tick_count % kWaitWarningTicks == 0) warn_if_waiting(shard_id, replica->get_node());
+        request_processing(shard_id);
+      }
+      limit_retained_log();
+    }
+  }
+
+  static void warn_if_waiting(ShardId shard_id, const raft::Node& node) {
+    for (const GroupMember& member : node.list_awaited_members()) {
+      spdlog::warn("group {} waits for metadata node {} at {}, to prove that this node's disk is not old",
+                   shard_id, member.id, format_address(member.address));
+    }
+  }
+
+  void limit_retained_log() {
+    std::vector<std::pair<uint64_t, ShardId>> sizes;
+    uint64_t total_bytes = 0;
+    for (const auto& [shard_id, replica] : replicas_) {
+      const raft::Node& node = replica->get_node();
+      total_bytes +=
+          sizes.emplace_back(node.get_log().count_bytes(0, node.get_applied_index()), shard_id).first;
+    }
+    if (total_bytes <= context_.options.retained_log_bytes) return;
+    std::ranges::sort(sizes);
+    for (; total_bytes > context_.options.retained_log_bytes; sizes.pop_back()) {
+      find_replica(sizes.back().second)->get_node().compact_log(false);
+      total_bytes -= sizes.back().first;
+    }
+  }
+
+  ReplicaContext context_;
+  LogFile log_file_;
+  absl::btree_map<ShardId, raft::Configuration> desired_configurations_;
+  absl::btree_set<ShardId> changed_shards_;
+  Condition has_changes_;
+  absl::btree_set<ShardId> unsaved_shards_;
+  absl::btree_set<ShardId> saving_shards_;
+  Condition has_unsaved_state_;
+  std::vector<raft::OutgoingMessage> outbox_;
+  absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;
+  PeerSender sender_;
+  TaskGroup truncation_tasks_;
+  TaskGroup tasks_;
+  std::optional<RpcService> service_;
+};
+
+ReplicaHost::ReplicaHost(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+ReplicaHost::~ReplicaHost() = default;
+
+Task<Result<std::unique_ptr<ReplicaHost>>> ReplicaHost::open(ReplicaHostOptions options, RpcServer& server,
+                                                             RpcClient& client, KeyValueStore& store,
+                                                             LeaderServiceFactory factory) {
+  auto implementation =
+      std::make_unique<Implementation>(std::move(options), client, store, std::move(factory));
+  RIDGE_CO_TRY(co_await implementation->start(server));
+  co_return std::unique_ptr<ReplicaHost>(new ReplicaHost(std::move(implementation)));
+}
+
+void ReplicaHost::set_desired_members(ShardId shard_id, uint64_t epoch, std::vector<GroupMember> members) {
+  implementation_->set_desired_members(shard_id, {.voters = std::move(members), .epoch = epoch});
+}
+
+std::vector<GroupStatus> ReplicaHost::get_status() const { return implementation_->get_status(); }
+
+std::optional<GroupMember> ReplicaHost::find_leader(ShardId shard_id) const {
+  Replica* replica = implementation_->find_replica(shard_id);
+  const GroupMember* leader = replica == nullptr ? nullptr : replica->get_node().find_active_leader();
+  return leader == nullptr ? std::nullopt : std::optional(*leader);
+}
+
+Status ReplicaHost::override_recovery(ShardId shard_id) {
+  return implementation_->apply_override(shard_id, &raft::Node::override_recovery);
+}
+
+Status ReplicaHost::force_sole_voter(ShardId shard_id) {
+  return implementation_->apply_override(shard_id, &raft::Node::force_sole_voter);
+}
+
+}  // namespace ridge

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+
+#include "raft/node.h"
+#include "replica/group_store.h"
+#include "replica/transaction.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// Implements Leadership and Transaction. Writes collect in an open batch, which becomes one log entry (or
+// several, if it is large). Batches overlay the store until they are applied.
+class LeaderTerm final : public Leadership, private Transaction {
+ public:
+  struct Options {
+    ShardId shard_id{};
+    uint64_t max_uncommitted_bytes = 0;
+    uint64_t fragment_bytes = 0;
+  };
+
+  // `node` leads, and has applied the first entry of its term. `request_processing` arranges a later call of
+  // seal_batch() and report_progress().
+  LeaderTerm(Options options, raft::Node& node, GroupStore& store, std::function<void()> request_processing);
+
+  void start_service(const LeaderServiceFactory& factory) { service_ = factory(*this); }
+  // The next two functions must not be called once the term has ended.
+  // Appends the open batch to the log, unless it is empty or the pipeline is full.
+  void seal_batch();
+  // Resumes the transactions that are committed or confirmed, and drops the applied batches.
+  void report_progress();
+
+  ShardId get_shard_id() const override { return options_.shard_id; }
+  uint64_t get_term() const override { return term_; }
+  Transaction& begin_transaction() override;
+  Task<> commit_transaction() override;
+  void commit_transaction_without_waiting() override {}
+  void mark_transaction_as_write() override;
+  Task<> wait_for_capacity() override;
+
+ private:
+  // An absent value is an erasure.
+  using WriteMap = absl::btree_map<std::string, std::optional<std::string>>;
+
+  struct Batch {
+    uint64_t sequence = 0;
+    uint64_t last_index = 0;  // Zero while it is open.
+    uint64_t size_bytes = 0;
+    bool has_transactions = false;
+    WriteMap writes;
+    Condition committed;
+  };
+
+  std::optional<std::string> get(std::string_view key) override;
+  void scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) override;
+  void put(std::string key, std::string value) override { write(std::move(key), std::move(value)); }
+  void erase(std::string key) override { write(std::move(key), std::nullopt); }
+
+  void write(std::string key, std::optional<std::string> value);
+  void depend_on(const Batch& batch) { required_batch_ = std::max(required_batch_, batch.sequence); }
+  Task<> wait_for_result(uint64_t batch_sequence, uint64_t read_sequence);
+
+  Options options_;
+  raft::Node& node_;
+  GroupStore& store_;
+  std::function<void()> request_processing_;
+  uint64_t term_;
+
+  std::deque<Batch> batches_;  // Oldest first. The last one is open.
+  uint64_t committed_batch_ = 0;
+  uint64_t required_batch_ = 0;  // The latest batch that the present transaction read or wrote.
+  uint64_t overlay_bytes_ = 0;
+  Condition capacity_available_;
+  uint64_t confirmed_read_ = 0;
+  std::array<Condition, 2> read_confirmed_;  // By the parity of the read sequence number.
+
+  std::unique_ptr<LeaderService> service_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+
+#include "replica/messages.h"
+#include "rpc/client.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Sends the Raft messages of all groups of one thread, in one request for each peer. It drops messages for a
+// peer that has just failed or has too many requests outstanding.
+class PeerSender {
+ public:
+  struct Callbacks {
+    std::function<void(const raft::Member& peer, std::vector<GroupMessage> messages)> receive_messages;
+    std::function<void(MetaNodeId peer_id)> report_unreachable;
+  };
+
+  PeerSender(raft::Member self, RpcClient& client, Callbacks callbacks)
+      : self_(std::move(self)), client_(client), callbacks_(std::move(callbacks)) {}
+
+  void add_message(const raft::Member& receiver, GroupMessage message);
+  // Sends the messages that were added.
+  void flush();
+
+ private:
+  struct Peer {
+    raft::Member member;
+    std::vector<GroupMessage> messages;
+    uint64_t queued_bytes = 0;
+    size_t call_count = 0;
+    TimePoint retry_time;
+  };
+
+  void flush_peer(Peer& peer);
+  Task<> send_request(raft::Member receiver, std::vector<GroupMessage> messages);
+
+  raft::Member self_;
+  RpcClient& client_;
+  Callbacks callbacks_;
+  absl::btree_map<MetaNodeId, Peer> peers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,200 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/checksum.h"
+#include "replica/write_list.h"
+
+namespace ridge {
+namespace {
+
+// The staged part of a snapshot is erased after this time without a message.
+constexpr uint64_t kSnapshotTimeoutTicks = 600;
+
+raft::NodeOptions make_node_options(const ReplicaHostOptions& options) {
+  uint64_t nonce = 0;
+  get_runtime().fill_secure_random({reinterpret_cast<char*>(&nonce), sizeof(nonce)});
+  return {.self = options.self,
+          .nonce = nonce | 1,
+          .max_message_bytes = options.fragment_bytes,
+          .max_in_flight_bytes = options.max_uncommitted_bytes,
+          .max_unapplied_bytes = 4 * options.max_uncommitted_bytes};
+}
+
+}  // namespace
+
+Replica::Replica(ReplicaContext& context, ShardId shard_id, GroupStore::Record record, raft::LogRecord saved)
+    : context_(context),
+      shard_id_(shard_id),
+      store_(context.store, shard_id, std::move(record)),
+      node_(make_node_options(context.options), store_.get_applied(), std::move(saved)) {}
+
+GroupStatus Replica::get_status() const {
+  const raft::Configuration& configuration = node_.get_log().get_latest_configuration();
+  const bool is_voter = raft::find_member(configuration.voters, context_.options.self.id) != nullptr;
+  const GroupMember* leader = node_.find_active_leader();
+  return {.shard_id = shard_id_,
+          .role = node_.is_leader()       ? ReplicaRole::kLeader
+                  : node_.is_recovering() ? ReplicaRole::kRecovering
+                  : is_voter              ? ReplicaRole::kFollower
+                                          : ReplicaRole::kLearner,
+          .term = node_.get_term(),
+          .leader_id = leader == nullptr ? MetaNodeId{} : leader->id,
+          .last_index = node_.get_log().get_last_index(),
+          .commit_index = node_.get_commit_index(),
+          .applied_index = node_.get_applied_index(),
+          .voters = configuration.voters,
+          .learners = configuration.learners,
+          .is_changing_members = node_.is_changing_members(),
+          .awaited_members = node_.list_awaited_members(),
+          .lagging_members = node_.list_lagging_members()};
+}
+
+void Replica::tick() {
+  node_.tick();
+  for (const GroupMember& member : node_.list_members_needing_snapshot()) {
+    if (snapshot_receivers_.insert(member.id).second) tasks_.spawn(run_snapshot_transfer(member));
+  }
+  if (incoming_snapshot_ && ++incoming_snapshot_->idle_tick_count > kSnapshotTimeoutTicks) {
+    incoming_snapshot_.reset();
+    has_stale_staging_ = true;
+  }
+  if (has_stale_staging_ && !incoming_snapshot_) has_stale_staging_ = !store_.try_clear_staging();
+}
+
+void Replica::process(std::vector<raft::OutgoingMessage>& output) {
+  // The service must be gone before entries of a later term change the store below it.
+  update_leader_term();
+  apply_entries();
+  update_leader_term();
+  if (leader_term_) {
+    leader_term_->report_progress();
+    leader_term_->seal_batch();
+  }
+  node_.take_messages(output);
+  // A sole voter confirms a read without a message.
+  if (leader_term_) leader_term_->report_progress();
+  node_.compact_log(true);
+}
+
+void Replica::update_leader_term() {
+  if (leader_term_ && (!node_.is_leader() || leader_term_->get_term() != node_.get_term())) {
+    spdlog::info("group {}: term {} of this leader has ended", shard_id_, leader_term_->get_term());
+    leader_term_.reset();
+  }
+  if (leader_term_ || !node_.is_leader() || store_.get_applied().position.term != node_.get_term()) return;
+  spdlog::info("group {}: leading in term {}", shard_id_, node_.get_term());
+  const ReplicaHostOptions& options = context_.options;
+  leader_term_ = std::make_unique<LeaderTerm>(
+      LeaderTerm::Options{shard_id_, options.max_uncommitted_bytes, options.fragment_bytes}, node_, store_,
+      [this] { context_.request_processing(shard_id_); });
+  leader_term_->start_service(context_.factory);
+}
+
+uint64_t Replica::find_batch_end(uint64_t index) const {
+  const raft::Log& log = node_.get_log();
+  for (; index <= node_.get_commit_index(); ++index) {
+    const raft::Entry& entry = log.get_entry(index);
+    if (!entry.is_continued) return index;
+    if (index < node_.get_commit_index() && log.get_entry(index + 1).term != entry.term) return index;
+  }
+  return 0;
+}
+
+void Replica::apply_entries() {
+  if (is_store_stalled_ || node_.get_applied_index() == node_.get_commit_index()) return;
+  const raft::Log& log = node_.get_log();
+  const uint64_t applied_index = node_.get_applied_index();
+  uint64_t index = applied_index;
+  uint64_t batch_end_index = batch_end_index_;
+  std::vector<Bytes> write_lists;
+  while (log.count_bytes(applied_index, index) < context_.options.fragment_bytes) {
+    if (batch_end_index <= index) batch_end_index = find_batch_end(index + 1);
+    if (batch_end_index <= index) break;
+    const raft::Entry& entry = log.get_entry(++index);
+    // A batch whose last entry is continued was cut off by a change of leader.
+    if (!log.get_entry(batch_end_index).is_continued) write_lists.push_back(entry.data.flatten());
+  }
+  if (index == applied_index) return;
+  if (!store_.try_apply(write_lists, {log.get_position(index), log.get_configuration_at(index)})) {
+    is_store_stalled_ = true;
+    tasks_.spawn(resume_applying());
+    return;
+  }
+  node_.set_applied_index(index);
+  batch_end_index_ = batch_end_index;
+  if (index < node_.get_commit_index()) context_.request_processing(shard_id_);
+}
+
+Task<> Replica::resume_applying() {
+  co_await sleep_for(kStoreRetryInterval);
+  is_store_stalled_ = false;
+  context_.request_processing(shard_id_);
+}
+
+Task<> Replica::run_snapshot_transfer(GroupMember receiver) {
+  {
+    const Semaphore::Permit permit = co_await context_.snapshot_slots.acquire();
+    if (const Status status = co_await send_snapshot(receiver); !status) {
+      spdlog::info("group {}: the snapshot for node {} failed: {}", shard_id_, receiver.id,
+                   status.error().message);
+    }
+  }
+  // Lets the receiver's acknowledgement arrive before another transfer is considered.
+  co_await sleep_for(2 * context_.options.tick_interval);
+  snapshot_receivers_.erase(receiver.id);
+}
+
+Task<Status> Replica::send_snapshot(const GroupMember& receiver) {
+  if (!raft::find_member(node_.list_members_needing_snapshot(), receiver.id)) co_return {};
+  SnapshotPartRequest request{.receiver_id = receiver.id,
+                              .shard_id = shard_id_,
+                              .term = node_.get_term(),
+                              .transfer_id = get_runtime().get_random()(),
+                              .snapshot = store_.get_applied()};
+  const std::unique_ptr<StoreCursor> cursor = store_.scan_snapshot();
+  for (; !request.is_last; ++request.part_index) {
+    request.write_list = Bytes::take_string(read_write_list(*cursor, context_.options.fragment_bytes));
+    request.checksum = compute_checksum(request.write_list);
+    request.is_last = !cursor->is_valid();
+    RIDGE_CO_TRY(co_await context_.client.call(receiver.address, kReplicaRoute, request));
+  }
+  co_return {};
+}
+
+Status Replica::receive_snapshot_part(const SnapshotPartRequest& request) {
+  const Error stall_error{ErrorCode::kBusy, "the store is stalled"};
+  if (!node_.can_install_snapshot(request.term, request.snapshot.position)) {
+    return make_error(ErrorCode::kConflict, "the snapshot at index {} of term {} is not needed",
+                      request.snapshot.position.index, request.term);
+  }
+  const Bytes write_list = request.write_list.flatten();
+  if (compute_checksum(write_list.view()) != request.checksum) {
+    return make_error(ErrorCode::kCorrupt, "snapshot part {} has a wrong checksum", request.part_index);
+  }
+  RIDGE_TRY(visit_writes(write_list.view(), [](auto /*key*/, auto /*value*/) {}));
+  if (request.part_index == 0) {
+    if (!store_.try_clear_staging()) return stall_error;
+    incoming_snapshot_ = {.transfer_id = request.transfer_id};
+  }
+  if (!incoming_snapshot_ || incoming_snapshot_->transfer_id != request.transfer_id ||
+      incoming_snapshot_->next_part_index != request.part_index) {
+    return make_error(ErrorCode::kConflict, "snapshot part {} is out of order", request.part_index);
+  }
+  if (!store_.try_stage(write_list)) return stall_error;
+  if (!request.is_last) {
+    incoming_snapshot_ = {request.transfer_id, request.part_index + 1};
+    return {};
+  }
+  leader_term_.reset();
+  if (!store_.try_activate_staging(request.snapshot)) return stall_error;
+  incoming_snapshot_.reset();
+  node_.install_snapshot(request.snapshot);
+  batch_end_index_ = 0;
+  context_.needs_store_flush = true;
+  context_.request_processing(shard_id_);
+  spdlog::info("group {}: installed a snapshot at index {}", shard_id_, request.snapshot.position.index);
+  return {};
+}
+
+}  // namespace ridge

@@ -1,0 +1,27 @@
+#pragma once
+
+// The encoding of a list of puts and erasures, in log entries, snapshots and backups.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "replica/store.h"
+
+namespace ridge {
+
+// Appends a put, or without `value` an erasure.
+void append_write(std::string& list, std::string_view key, std::optional<std::string_view> value);
+
+// Visits the writes in order. Fails with kCorrupt, possibly after some visits, if `list` is malformed.
+Status visit_writes(
+    std::string_view list,
+    absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> value)> visitor);
+
+// Returns the cursor's next pairs as puts, until they hold `max_bytes`.
+std::string read_write_list(StoreCursor& cursor, size_t max_bytes);
+
+}  // namespace ridge
