@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "runtime/file_system.h"
+#include "runtime/real/disk_queue.h"
+#include "runtime/real/thread_pool.h"
+
+namespace ridge {
+
+// Reads and writes go through a DiskQueue. Syncs and changes of metadata, which always block, run on
+// `thread_pool`. For each device in use there are at most one thread for the former and two for the latter.
+class RealFileSystem final : public FileSystem {
+ public:
+  RealFileSystem(ThreadPool& thread_pool, bool is_io_uring_enabled)
+      : thread_pool_(thread_pool), disk_queue_(is_io_uring_enabled) {}
+
+  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, OpenOptions options) override;
+  Task<Status> remove(std::string path) override;
+  Task<Status> rename(std::string old_path, std::string new_path) override;
+  Task<Status> sync_directory(std::string path) override;
+  Task<Status> create_directories(std::string path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<DiskSpace> get_space(const std::string& path) override;
+
+  // The event loop calls it at the end of each iteration.
+  void submit_queued_operations() { disk_queue_.submit_queued_transfers(); }
+
+ private:
+  ThreadPool& thread_pool_;
+  DiskQueue disk_queue_;
+  absl::flat_hash_set<uint64_t> device_ids_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "base/result.h"
+#include "runtime/real/thread_pool.h"
+#include "runtime/runtime.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+struct RealRuntimeOptions {
+  // When false, disk reads and writes take the path of a kernel that refuses io_uring.
+  bool is_io_uring_enabled = true;
+};
+
+// The event loop of one operating system thread. It may be constructed on another thread than the one that
+// calls run(). It starts helper threads only on demand. Its descriptors are close-on-exec, and neither its
+// sockets nor its helper threads raise SIGPIPE. Destroy everything that uses it first.
+class RealRuntime final : public Runtime {
+ public:
+  explicit RealRuntime(RealRuntimeOptions options = {});
+  ~RealRuntime() override;
+
+  // Runs the loop on the calling thread until `task` ends, and returns its result. It may be called again.
+  template <typename T>
+  T run(Task<T> task) {
+    if constexpr (std::is_void_v<T>) {
+      run_loop(std::move(task));
+    } else {
+      std::optional<T> result;
+      run_loop(task_internal::store_result(std::move(task), result));
+      return std::move(*result);
+    }
+  }
+
+  // Thread-safe. Calls `function` on the loop thread inside run(), in the order of posting. Functions that
+  // are still queued when the runtime is destroyed are destroyed without being called.
+  void post(absl::AnyInvocable<void()> function);
+
+  // Returns the number of the next SIGTERM or SIGINT. Once this task has started, these signals no longer
+  // end the process.
+  Task<int> wait_for_termination_signal();
+
+  // The pool of run_blocking().
+  ThreadPool& get_thread_pool();
+
+  TimePoint get_time() const override;
+  WallTime get_wall_time() const override;
+  Network& get_network() override;
+  FileSystem& get_file_system() override;
+  void fill_secure_random(std::span<char> output) override;
+
+ private:
+  friend class DescriptorWatcher;
+  struct Implementation;
+
+  void run_loop(Task<> task);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Returns get_runtime(), which must be a RealRuntime.
+RealRuntime& get_real_runtime();
+
+// ThreadPool::run() on the runtime's pool of two threads. Use a ThreadPool of your own for more parallelism.
+template <typename Function>
+Task<std::invoke_result_t<Function&>> run_blocking(Function function) {
+  return get_real_runtime().get_thread_pool().run(std::move(function));
+}
+
+// Waits for a file descriptor on the calling thread's runtime. A wait ends at once if the descriptor is
+// ready, and may end spuriously. The first wait sets O_NONBLOCK. Destroy the watcher before closing the
+// descriptor.
+class DescriptorWatcher {
+ public:
+  static Result<DescriptorWatcher> create(int descriptor);
+  DescriptorWatcher(DescriptorWatcher&&) noexcept = default;
+  ~DescriptorWatcher();
+
+  Condition::Awaiter wait_readable();
+  Condition::Awaiter wait_writable();
+
+ private:
+  struct State;
+  explicit DescriptorWatcher(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ridge

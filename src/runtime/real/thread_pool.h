@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <type_traits>
+#include <vector>
+
+#include "runtime/synchronization.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+class RealRuntime;
+
+// Runs blocking functions for the coroutines of one RealRuntime. Threads start on demand, with all signals
+// blocked. The destructor drops the queued functions and waits for the running ones.
+class ThreadPool {
+ public:
+  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  ~ThreadPool();
+
+  // Calls `function` on a helper thread and returns its result. After cancellation the function still runs,
+  // so it must own, or share ownership of, everything that it uses.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&>> run(Function function) {
+    using Value = std::invoke_result_t<Function&>;
+    const auto slot = std::make_shared<task_internal::ReturnSlot<Value>>();
+    const auto finished = std::make_shared<Event>();
+    submit(
+        [slot, function = std::move(function)]() mutable {
+          if constexpr (std::is_void_v<Value>) {
+            function();
+          } else {
+            slot->return_value(function());
+          }
+        },
+        finished);
+    co_await finished->wait();
+    co_return slot->take_value();
+  }
+
+  void raise_max_thread_count(size_t max_thread_count);
+
+ private:
+  struct Job {
+    absl::AnyInvocable<void()> function;
+    std::shared_ptr<Event> finished;
+    RealRuntime* runtime;
+  };
+
+  void submit(absl::AnyInvocable<void()> function, std::shared_ptr<Event> finished);
+  void run_jobs();
+
+  size_t max_thread_count_;
+  std::vector<std::thread> threads_;
+
+  std::mutex mutex_;
+  std::condition_variable job_added_;
+  std::deque<Job> jobs_;
+  size_t running_job_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace ridge
