@@ -3,6 +3,7 @@
 // Requests to a target, at get_route(target_id).
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -99,6 +100,29 @@ struct ListBlobsRequest {
 
   BlobId first_blob_id{};
   uint32_t max_count = 0;  // 0, or a value above kMaxListedBlobCount, means kMaxListedBlobCount.
+};
+
+// What a heartbeat reports about a target.
+struct TargetStatus {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;  // For new client writes.
+  uint64_t stored_bytes = 0;     // The size of the segment files, with overhead and deleted blobs.
+  uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
+  uint64_t blob_count = 0;
+  uint64_t backlog_bytes = 0;  // The size of the blobs that await resync.
+  // Rises when a blob is found to be damaged, or intact again. It is 0 after Target::open(). Each rise, and
+  // each open(), must raise TargetInfo::reconcile_sequence.
+  uint64_t damage_sequence = 0;
+  // Why the target takes no writes until it is opened again. Empty if it takes writes. It still serves reads.
+  std::string write_failure;
+
+  // The highest sequence passed to Target::request_scrub() whose pass has finished. It survives a restart.
+  uint64_t completed_scrub_sequence = 0;
+  bool is_scrubbing = false;
+  uint64_t scrubbed_bytes = 0;      // In the running or the last pass.
+  uint64_t damaged_blob_count = 0;  // Found in the running or the last pass.
+
+  Duration oldest_io_age{};  // Of the oldest disk operation in progress, or 0 if there is none.
 };
 
 }  // namespace ridge

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/storage_messages.h"
 #include "runtime/task.h"
 
 namespace ridge {
@@ -26,27 +27,6 @@ struct TargetOptions {
   // The time from the end of one scrub pass to the start of the next.
   Duration scrub_interval = 14 * 24h;
   uint64_t scrub_bytes_per_second = 128 * kMiB;
-};
-
-// What a heartbeat reports about a target.
-struct TargetStatus {
-  uint64_t capacity_bytes = 0;
-  uint64_t available_bytes = 0;  // For new client writes.
-  uint64_t stored_bytes = 0;     // The size of the segment files, with overhead and deleted blobs.
-  uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
-  uint64_t blob_count = 0;
-  uint64_t backlog_bytes = 0;  // The size of the blobs that await resync.
-  // Rises when a blob is found to be damaged, or intact again. It is 0 after open(). Each rise, and each
-  // open(), must raise TargetInfo::reconcile_sequence.
-  uint64_t damage_sequence = 0;
-  // Why the target takes no writes until it is opened again. Empty if it takes writes. It still serves reads.
-  std::string write_failure;
-
-  // The highest sequence passed to request_scrub() whose pass has finished. It survives a restart.
-  uint64_t completed_scrub_sequence = 0;
-  bool is_scrubbing = false;
-  uint64_t scrubbed_bytes = 0;      // In the running or the last pass.
-  uint64_t damaged_blob_count = 0;  // Found in the running or the last pass.
 };
 
 // One disk of a storage server. Any number of targets can share a thread and an RpcServer.

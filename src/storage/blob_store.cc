@@ -1,0 +1,248 @@
+#include "storage/blob_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "storage/recovery.h"
+
+namespace ridge::storage {
+namespace {
+
+// No layout needs more, and the sum of the reservations cannot overflow.
+constexpr uint64_t kMaxRedundancyBytes = 1 * kGiB;
+constexpr Duration kSpacePollInterval = 100ms;
+constexpr size_t kMaxConcurrentCheckCount = 8;
+// Index lookups in one iteration of the event loop.
+constexpr size_t kCheckStepSize = 4096;
+
+DiskClass get_disk_class(IoClass io_class, DiskClass client_class) {
+  if (io_class == IoClass::kClient) return client_class;
+  return io_class == IoClass::kResync ? DiskClass::kResync : DiskClass::kScrub;
+}
+
+Status validate_options(const TargetOptions& options) {
+  if (options.capacity_bytes != 0 && options.capacity_bytes < kMinCapacity) {
+    return make_error(ErrorCode::kInvalidArgument, "the capacity of {} is {} bytes; the minimum is {} bytes",
+                      options.directory, options.capacity_bytes, kMinCapacity);
+  }
+  if (options.scrub_interval <= 0s || options.scrub_bytes_per_second == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the scrub interval and scrub rate of {} must be positive",
+                      options.directory);
+  }
+  return {};
+}
+
+Status validate_put(const PutBlobRequest& request) {
+  if (request.data.empty() || request.data.size() > kMaxBlobSize) {
+    return make_error(ErrorCode::kInvalidArgument, "blob {} has {} bytes; a blob has 1 to {}",
+                      request.blob_id, request.data.size(), kMaxBlobSize);
+  }
+  if (request.redundancy_bytes > kMaxRedundancyBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "redundancy_bytes of blob {} is {}; the maximum is {}",
+                      request.blob_id, request.redundancy_bytes, kMaxRedundancyBytes);
+  }
+  return {};
+}
+
+// The message omits the stored value, which a caller must know already to read the blob.
+Error make_mismatch_error(BlobId blob_id, std::string_view field_name) {
+  return make_error(ErrorCode::kCorrupt, "blob {} does not have the expected {}", blob_id, field_name);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, uint64_t cluster_id) {
+  RIDGE_CO_TRY(validate_options(options));
+  RIDGE_CO_ASSIGN(auto directory, co_await TargetDirectory::open(options.directory, cluster_id));
+  BlobIndex index;
+  RIDGE_CO_TRY(co_await recover_index(*directory, index));
+  const ScrubState scrub_state = co_await Scrubber::load_state(*directory);
+  co_return std::make_unique<BlobStore>(std::move(options), std::move(directory), std::move(index),
+                                        scrub_state);
+}
+
+BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> directory, BlobIndex index,
+                     ScrubState scrub_state)
+    : options_(std::move(options)),
+      engine_(std::move(directory), std::move(index), options_.capacity_bytes),
+      backlog_(options_.cache_bytes),
+      compactor_(engine_),
+      scrubber_(engine_, options_, scrub_state) {}
+
+Task<Status> BlobStore::put_blob(PutBlobRequest request) {
+  RIDGE_CO_TRY(validate_put(request));
+  const BlobId blob_id = request.blob_id;
+  Record record = make_record(blob_id, request.unit_set_id, std::move(request.data));
+  if (record.header.get_blob_checksum() != request.checksum) {
+    co_return make_error(ErrorCode::kCorrupt, "blob {} arrived with checksum {:08x} instead of {:08x}",
+                         blob_id, record.header.get_blob_checksum(), request.checksum);
+  }
+
+  while (!active_put_ids_.insert(blob_id).second) co_await put_finished_.wait();
+  const absl::Cleanup finish_put = [&] {
+    active_put_ids_.erase(blob_id);
+    put_finished_.notify_all();
+  };
+  if (engine_.writer.get_failure()) co_return *engine_.writer.get_failure();
+  if (engine_.index.find_blob(blob_id)) {
+    const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientWrite);
+    RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
+    if (is_duplicate) co_return {};
+  }
+  co_return co_await write_blob(std::move(record), request.io_class, request.redundancy_bytes);
+}
+
+Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskClass disk_class) {
+  const BlobLocation location = *engine_.index.find_blob(header.blob_id);
+  if (location.blob_size == header.blob_size && location.checksum == header.get_blob_checksum()) {
+    const Result<Record> stored = co_await engine_.reader.read_blob(header.blob_id, disk_class);
+    if (!stored || !engine_.index.find_blob(header.blob_id)) co_return false;
+    if (stored->header.unit_set_id == header.unit_set_id) co_return true;
+  }
+  co_return make_error(ErrorCode::kAlreadyExists, "blob {} exists with other contents", header.blob_id);
+}
+
+Task<Status> BlobStore::write_blob(Record record, IoClass io_class, uint64_t redundancy_bytes) {
+  const BlobId blob_id = record.header.blob_id;
+  const uint32_t blob_size = record.header.blob_size;
+  if (io_class == IoClass::kClient && redundancy_bytes > 0) {
+    co_await backlog_.throttle_write(options_.max_backlog_bytes != 0 ? options_.max_backlog_bytes
+                                                                     : engine_.budget.get_capacity() / 4);
+  }
+  const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
+  RIDGE_CO_TRY(co_await wait_for_space(required_bytes + redundancy_bytes, io_class));
+  const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
+  // Compaction may have dropped an earlier blob with this id as corrupt.
+  backlog_.remove_blob(blob_id);
+  if (redundancy_bytes > 0)
+    backlog_.add_blob(blob_id, record.data, redundancy_bytes, record.header.unit_set_id == 0);
+
+  const DiskScheduler::Permit permit =
+      co_await engine_.scheduler.acquire_write(get_disk_class(io_class, DiskClass::kClientWrite), blob_size);
+  NewRecordList records;
+  records.push_back({std::move(record)});
+  const Status status = co_await engine_.writer.append_records(std::move(records));
+  if (!status) backlog_.remove_blob(blob_id);
+  co_return status;
+}
+
+// A client write waits only for reservations that are about to end.
+Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
+  const TimePoint deadline = get_time() + 2 * ResyncBacklog::kHandoverPeriod;
+  const bool is_client = io_class == IoClass::kClient;
+  while (true) {
+    const uint64_t available_bytes =
+        is_client ? subtract_saturating(engine_.budget.get_client_bytes(), backlog_.get_reserved_bytes())
+                  : engine_.budget.get_resync_bytes();
+    if (byte_count + (is_client ? backlog_.get_handover_bytes() : 0) <= available_bytes) co_return {};
+    if (byte_count > available_bytes || get_time() > deadline) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "no space in {}: the write and its redundancy need {} bytes, {} are available and "
+                           "{} are reserved for resync; delete files or add servers",
+                           options_.directory, byte_count, available_bytes,
+                           backlog_.get_reserved_bytes() + backlog_.get_handover_bytes());
+    }
+    co_await sleep_for(kSpacePollInterval);
+  }
+}
+
+Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
+  const BlobId blob_id = request.blob_id;
+  const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id);
+  if (!location) co_return make_missing_blob_error(blob_id);
+  if (location->checksum != request.expected_checksum) co_return make_mismatch_error(blob_id, "checksum");
+  const uint32_t blob_size = location->blob_size;
+  if (request.length == 0 || uint64_t{request.offset} + request.length > blob_size) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "cannot read {} bytes at offset {} of blob {} of {} bytes", request.length,
+                         request.offset, blob_id, blob_size);
+  }
+
+  ReadBlobReply reply;
+  const std::optional<Bytes> cached_data = backlog_.find_cached_data(blob_id);
+  if (cached_data && request.io_class != IoClass::kScrub && request.expected_unit_set_id == 0) {
+    reply.data = cached_data->slice(request.offset, request.length);
+  } else {
+    const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientRead);
+    RIDGE_CO_ASSIGN(Record record,
+                    co_await engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length));
+    // The id may have been deleted and written again meanwhile.
+    if (record.header.get_blob_checksum() != request.expected_checksum ||
+        record.header.blob_size != blob_size)
+      co_return make_mismatch_error(blob_id, "checksum");
+    if (record.header.unit_set_id != request.expected_unit_set_id)
+      co_return make_mismatch_error(blob_id, "unit set id");
+    reply.data = std::move(record.data);
+  }
+  reply.checksum = request.length == blob_size ? request.expected_checksum : compute_checksum(reply.data);
+  if (request.io_class == IoClass::kResync) backlog_.record_resync_read(blob_id);
+  co_return reply;
+}
+
+void BlobStore::delete_blob(BlobId blob_id) {
+  // A put in progress keeps its reservation.
+  if (!engine_.index.find_blob(blob_id)) return;
+  engine_.index.erase_blob(blob_id);
+  backlog_.remove_blob(blob_id);
+}
+
+Task<CheckBlobsReply> BlobStore::check_blobs(CheckBlobsRequest request) {
+  CheckBlobsReply reply;
+  TaskGroup reads;
+  size_t checked_count = 0;
+  for (const BlobId blob_id : request.blob_ids) {
+    if (++checked_count % kCheckStepSize == 0) co_await yield_now();
+    const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id);
+    if (location && request.should_read) {
+      co_await reads.join(kMaxConcurrentCheckCount - 1);
+      reads.spawn(verify_blob(blob_id, reply.missing_blob_ids));
+    } else if (!location || location->is_damaged) {
+      reply.missing_blob_ids.push_back(blob_id);
+    }
+  }
+  co_await reads.join();
+  std::ranges::sort(reply.missing_blob_ids);
+  co_return reply;
+}
+
+Task<> BlobStore::verify_blob(BlobId blob_id, std::vector<BlobId>& missing_blob_ids) {
+  if (!co_await engine_.reader.read_blob(blob_id, DiskClass::kScrub)) missing_blob_ids.push_back(blob_id);
+}
+
+ListBlobsReply BlobStore::list_blobs(const ListBlobsRequest& request) const {
+  const size_t max_count =
+      request.max_count == 0 ? kMaxListedBlobCount : std::min(request.max_count, kMaxListedBlobCount);
+  const BlobIndex::BlobMap& blobs = engine_.index.get_blobs();
+  ListBlobsReply reply;
+  for (auto entry = blobs.lower_bound(request.first_blob_id);
+       entry != blobs.end() && reply.blobs.size() < max_count; ++entry) {
+    const BlobLocation& location = entry->second;
+    reply.blobs.push_back({entry->first, location.blob_size, location.checksum, location.is_damaged != 0});
+  }
+  return reply;
+}
+
+TargetStatus BlobStore::get_status() {
+  const std::optional<Error>& failure = engine_.writer.get_failure();
+  const ScrubState& scrub = scrubber_.get_state();
+  return {
+      .capacity_bytes = engine_.budget.get_capacity(),
+      .available_bytes =
+          failure ? 0 : subtract_saturating(engine_.budget.get_client_bytes(), backlog_.get_reserved_bytes()),
+      .stored_bytes = engine_.index.get_stored_bytes(),
+      .live_bytes = engine_.index.get_live_bytes(),
+      .blob_count = engine_.index.get_blobs().size(),
+      .backlog_bytes = backlog_.get_backlog_bytes(),
+      .damage_sequence = engine_.index.get_damage_sequence(),
+      .write_failure = failure ? failure->message : "",
+      .completed_scrub_sequence = scrub.completed_sequence,
+      .is_scrubbing = scrub.is_running,
+      .scrubbed_bytes = scrub.scrubbed_bytes,
+      .damaged_blob_count = scrub.damaged_blob_count,
+      .oldest_io_age = engine_.scheduler.get_oldest_permit_age(),
+  };
+}
+
+}  // namespace ridge::storage

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <span>
+
+#include "protocol/storage_messages.h"
+#include "storage/compactor.h"
+#include "storage/engine.h"
+#include "storage/resync_backlog.h"
+#include "storage/scrubber.h"
+#include "storage/target.h"
+
+namespace ridge::storage {
+
+// A target without its network: the requests of protocol/storage_messages.h, with compaction and scrub in the
+// background. Cancel all calls before destroying it.
+class BlobStore {
+ public:
+  // See Target::open().
+  static Task<Result<std::unique_ptr<BlobStore>>> open(TargetOptions options, uint64_t cluster_id);
+
+  BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> directory, BlobIndex index,
+            ScrubState scrub_state);
+
+  Task<Status> put_blob(PutBlobRequest request);
+  Task<Result<ReadBlobReply>> read_blob(ReadBlobRequest request);
+  void delete_blob(BlobId blob_id);
+  Task<CheckBlobsReply> check_blobs(CheckBlobsRequest request);
+  ListBlobsReply list_blobs(const ListBlobsRequest& request) const;
+
+  TargetStatus get_status();
+  void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
+  TargetDirectory& get_directory() const { return *engine_.directory; }
+  const BlobIndex& get_index() const { return engine_.index; }
+
+ private:
+  // Returns false if the blob has to be written.
+  Task<Result<bool>> find_duplicate(const RecordHeader& header, DiskClass disk_class);
+  Task<Status> wait_for_space(uint64_t byte_count, IoClass io_class);
+  Task<Status> write_blob(Record record, IoClass io_class, uint64_t redundancy_bytes);
+  Task<> verify_blob(BlobId blob_id, std::vector<BlobId>& missing_blob_ids);
+
+  TargetOptions options_;
+  Engine engine_;
+  ResyncBacklog backlog_;
+  absl::flat_hash_set<BlobId> active_put_ids_;
+  Condition put_finished_;
+  Compactor compactor_;
+  Scrubber scrubber_;
+};
+
+}  // namespace ridge::storage

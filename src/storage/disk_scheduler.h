@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <memory>
+
+#include "runtime/synchronization.h"
+
+namespace ridge::storage {
+
+enum class DiskClass : uint8_t { kClientRead = 0, kClientWrite, kResync, kCompaction, kScrub };
+
+// Bounds the work that one disk has in progress, and shares it between the classes by weight (start-time fair
+// queueing). A class that has no work leaves its share to the others. It must outlive its permits.
+class DiskScheduler {
+ public:
+  // A cost is in bytes, and includes one of these for the operation. Writes share their device requests.
+  static constexpr uint64_t kReadCost = 32 * kKiB;
+  static constexpr uint64_t kWriteCost = 4 * kKiB;
+  static constexpr uint64_t kMaxActiveCost = 16 * kMiB;
+  // Client reads of up to this cost in total start at once, however much other work is active.
+  static constexpr uint64_t kReservedReadCost = 2 * kMiB;
+  // By DiskClass.
+  static constexpr std::array<uint64_t, 5> kWeights = {8, 8, 4, 2, 1};
+
+  struct Releaser {
+    void operator()(DiskScheduler* scheduler) const;
+
+    uint64_t cost = 0;
+    bool is_reserved = false;
+    TimePoint start_time;
+  };
+  // Hold it until the operation has completed.
+  using Permit = std::unique_ptr<DiskScheduler, Releaser>;
+
+  Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count) {
+    return acquire_permit(disk_class, kReadCost + byte_count);
+  }
+  Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count) {
+    return acquire_permit(disk_class, kWriteCost + byte_count);
+  }
+
+  // Returns 0 if no permit is held.
+  Duration get_oldest_permit_age() const;
+
+ private:
+  struct Request
+      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    uint64_t cost = 0;
+    Permit permit{nullptr, Releaser{0, false}};
+    Event granted;
+  };
+  struct Queue {
+    boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests;
+    uint64_t virtual_time = 0;
+  };
+
+  Task<Permit> acquire_permit(DiskClass disk_class, uint64_t cost);
+  Permit make_permit(uint64_t cost, bool is_reserved);
+  void grant_requests();
+
+  std::array<Queue, kWeights.size()> queues_;
+  uint64_t virtual_time_ = 0;
+  uint64_t active_cost_ = 0;
+  uint64_t reserved_cost_ = 0;
+  absl::btree_multiset<TimePoint> start_times_;
+};
+
+}  // namespace ridge::storage

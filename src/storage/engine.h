@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/blob_index.h"
+#include "storage/blob_reader.h"
+#include "storage/disk_scheduler.h"
+#include "storage/segment_writer.h"
+#include "storage/space_budget.h"
+#include "storage/target_directory.h"
+
+namespace ridge::storage {
+
+// The parts of the segment engine of one target, which requests, compaction and scrub share.
+struct Engine {
+  Engine(std::unique_ptr<TargetDirectory> open_directory, BlobIndex recovered_index, uint64_t capacity_bytes)
+      : directory(std::move(open_directory)),
+        index(std::move(recovered_index)),
+        budget(directory->get_path(), capacity_bytes, index),
+        reader(*directory, index, scheduler),
+        writer(*directory, index, budget) {}
+
+  std::unique_ptr<TargetDirectory> directory;
+  BlobIndex index;
+  SpaceBudget budget;
+  DiskScheduler scheduler;
+  BlobReader reader;
+  SegmentWriter writer;
+};
+
+}  // namespace ridge::storage

@@ -1,0 +1,127 @@
+#include "storage/garbage_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace ridge::storage {
+namespace {
+
+constexpr size_t kMaxRequestGrantCount = 1024;
+constexpr uint64_t kMaxConcurrentQueryCount = 16;
+// An unavailable shard keeps its query slot no longer than this.
+constexpr Duration kQueryTimeout = 5s;
+// Grants that one iteration of the event loop visits.
+constexpr size_t kScanStepSize = 4096;
+
+bool is_blob_live(const GrantState& state, BlobId blob_id) {
+  const uint64_t index = get_index_in_grant(blob_id);
+  return index / 8 < state.live_bitmap.size() && (state.live_bitmap[index / 8] >> (index % 8) & 1) != 0;
+}
+
+BlobId get_last_blob_id(GrantId grant_id) { return make_blob_id(grant_id, kBlobsPerGrant - 1); }
+
+GrantId get_last_grant_id(ShardId shard_id) {
+  return make_grant_id(shard_id, (uint64_t{1} << kShardShift) / kBlobsPerGrant - 1);
+}
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(BlobStore& store, GrantQuery query)
+    : store_(store),
+      query_(std::move(query)),
+      next_full_pass_time_(get_time()),
+      query_slots_(kMaxConcurrentQueryCount) {
+  tasks_.spawn(run_rounds());
+}
+
+void GarbageCollector::record_put(BlobId blob_id) {
+  // Later puts do not postpone the query.
+  pending_grants_.try_emplace(get_grant_id(blob_id), get_time() + kRoundInterval);
+  work_added_.notify_all();
+}
+
+void GarbageCollector::request_full_pass() {
+  next_full_pass_time_ = get_time();
+  should_repeat_pass_ = true;
+  work_added_.notify_all();
+}
+
+Task<> GarbageCollector::run_rounds() {
+  while (true) {
+    if (pending_grants_.empty() && get_time() < next_full_pass_time_)
+      co_await work_added_.wait_until(next_full_pass_time_);
+    // The jitter spreads the queries of the targets.
+    co_await sleep_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
+    if (get_time() >= next_full_pass_time_) {
+      next_full_pass_time_ =
+          get_time() + (std::exchange(should_repeat_pass_, false)
+                            ? kRepeatDelay
+                            : get_random_duration(kFullPassInterval / 2, kFullPassInterval));
+      co_await add_all_grants();
+    }
+    start_shard_tasks();
+  }
+}
+
+Task<> GarbageCollector::add_all_grants() {
+  const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
+  size_t grant_count = 0;
+  for (auto entry = blobs.begin(); entry != blobs.end();) {
+    const GrantId grant_id = get_grant_id(entry->first);
+    pending_grants_[grant_id] = get_time();
+    if (++grant_count % kScanStepSize == 0) co_await yield_now();
+    entry = blobs.upper_bound(get_last_blob_id(grant_id));
+  }
+}
+
+// Each shard has its own task, so that an unavailable one does not delay the others.
+void GarbageCollector::start_shard_tasks() {
+  for (auto entry = pending_grants_.begin(); entry != pending_grants_.end();) {
+    const ShardId shard_id = get_shard_id(entry->first);
+    if (active_shard_ids_.insert(shard_id).second) shard_tasks_.spawn(reconcile_shard(shard_id));
+    entry = pending_grants_.upper_bound(get_last_grant_id(shard_id));
+  }
+}
+
+Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
+  const Semaphore::Permit slot = co_await query_slots_.acquire();
+  auto entry = pending_grants_.lower_bound(make_grant_id(shard_id, 0));
+  while (true) {
+    std::vector<GrantId> grant_ids;
+    for (; entry != pending_grants_.end() && get_shard_id(entry->first) == shard_id &&
+           grant_ids.size() < kMaxRequestGrantCount;
+         ++entry) {
+      if (entry->second <= get_time()) grant_ids.push_back(entry->first);
+    }
+    if (grant_ids.empty()) break;
+
+    const std::optional<Result<GetGrantStatesReply>> reply =
+        co_await with_timeout(kQueryTimeout, query_(shard_id, {grant_ids}));
+    if (!reply || !*reply) {
+      spdlog::debug("cannot get grant states from shard {}: {}", shard_id,
+                    reply ? reply->error().message : "timeout");
+      break;
+    }
+    for (const GrantState& state : (*reply)->grants) {
+      if (state.is_closed && std::ranges::binary_search(grant_ids, state.grant_id)) apply_grant_state(state);
+    }
+    entry = pending_grants_.upper_bound(grant_ids.back());
+  }
+  active_shard_ids_.erase(shard_id);
+}
+
+// A blob outside the bitmap of a closed grant never becomes live, so the state also holds for blobs that
+// arrived after the query.
+void GarbageCollector::apply_grant_state(const GrantState& state) {
+  pending_grants_.erase(state.grant_id);
+  const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
+  std::vector<BlobId> garbage_ids;
+  for (auto entry = blobs.lower_bound(make_blob_id(state.grant_id, 0));
+       entry != blobs.end() && get_grant_id(entry->first) == state.grant_id; ++entry) {
+    if (!is_blob_live(state, entry->first)) garbage_ids.push_back(entry->first);
+  }
+  for (const BlobId blob_id : garbage_ids) store_.delete_blob(blob_id);
+}
+
+}  // namespace ridge::storage

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+
+#include "protocol/collection_messages.h"
+#include "runtime/task_group.h"
+#include "storage/blob_store.h"
+
+namespace ridge::storage {
+
+// Deletes the blobs that no layout references or can come to reference. It asks the shards about each grant
+// with a new blob until the grant is closed, and otherwise sends nothing between its periodic full passes.
+class GarbageCollector {
+ public:
+  // Sends a request to a shard.
+  using GrantQuery = std::function<Task<Result<GetGrantStatesReply>>(ShardId, GetGrantStatesRequest)>;
+
+  // The mean time between two requests about an open grant.
+  static constexpr Duration kRoundInterval = 10s;
+  // A requested pass is repeated after this time, for blobs that were still within their grace period.
+  static constexpr Duration kRepeatDelay = 60s;
+  static constexpr Duration kFullPassInterval = 6h;
+
+  // Starts with a full pass, because deletions are not durable.
+  GarbageCollector(BlobStore& store, GrantQuery query);
+
+  // Call it after the blob is in the index.
+  void record_put(BlobId blob_id);
+  // Checks all grants, for a target that may have missed deletions.
+  void request_full_pass();
+
+ private:
+  Task<> run_rounds();
+  Task<> add_all_grants();
+  void start_shard_tasks();
+  Task<> reconcile_shard(ShardId shard_id);
+  void apply_grant_state(const GrantState& state);
+
+  BlobStore& store_;
+  GrantQuery query_;
+  // The grants that have not been seen closed since their last put, with the earliest time to ask.
+  absl::btree_map<GrantId, TimePoint> pending_grants_;
+  absl::flat_hash_set<ShardId> active_shard_ids_;
+  TimePoint next_full_pass_time_;
+  bool should_repeat_pass_ = true;
+  Condition work_added_;
+  // Bounds the memory of the replies.
+  Semaphore query_slots_;
+  TaskGroup shard_tasks_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge::storage

@@ -1,0 +1,109 @@
+#include "storage/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "storage/state_file.h"
+
+namespace ridge::storage {
+namespace {
+
+constexpr Duration kSaveInterval = 30s;
+
+std::string get_state_path(const TargetDirectory& directory) { return directory.get_path() + "/scrub"; }
+
+}  // namespace
+
+Task<ScrubState> Scrubber::load_state(const TargetDirectory& directory) {
+  const Result<ScrubState> state = co_await read_state_file<ScrubState>(get_state_path(directory));
+  co_return state ? *state : ScrubState{};
+}
+
+Scrubber::Scrubber(Engine& engine, const TargetOptions& options, ScrubState state)
+    : engine_(engine),
+      interval_(options.scrub_interval),
+      bytes_per_second_(options.scrub_bytes_per_second),
+      state_(state) {
+  tasks_.spawn(run_passes());
+}
+
+void Scrubber::request_pass(uint64_t sequence) {
+  if (sequence <= state_.started_sequence) return;
+  state_.started_sequence = sequence;
+  // A running pass starts again, because damage may have occurred behind its position.
+  begin_pass();
+  requested_.notify_all();
+}
+
+void Scrubber::begin_pass() {
+  const BlobIndex::SegmentMap& segments = engine_.index.get_segments();
+  state_ = {.is_running = true,
+            .started_sequence = state_.started_sequence,
+            .completed_sequence = state_.completed_sequence,
+            .final_segment_id = segments.empty() ? SegmentId{} : segments.rbegin()->first,
+            .finish_time = state_.finish_time};
+  ++begun_pass_count_;
+  next_save_time_ = get_time();
+}
+
+Task<> Scrubber::run_passes() {
+  if (state_.finish_time == WallTime()) {
+    state_.finish_time = get_runtime().get_wall_time();
+    co_await save_state();
+  }
+  while (true) {
+    if (!state_.is_running) {
+      const Duration age = std::clamp(get_runtime().get_wall_time() - state_.finish_time, 0ns, interval_);
+      // The jitter keeps the targets of a cluster from starting together.
+      if (!co_await requested_.wait_for(interval_ - age + get_random_duration(0s, interval_ / 8)))
+        begin_pass();
+      continue;
+    }
+    if (get_time() >= next_save_time_) co_await save_state();
+    const auto segment = engine_.index.get_segments().upper_bound(state_.last_segment_id);
+    if (segment != engine_.index.get_segments().end() && segment->first <= state_.final_segment_id) {
+      co_await scrub_segment(segment->first);
+      continue;
+    }
+    state_.is_running = false;
+    state_.completed_sequence = state_.started_sequence;
+    state_.finish_time = get_runtime().get_wall_time();
+    co_await save_state();
+  }
+}
+
+// Returns early if another pass begins.
+Task<> Scrubber::scrub_segment(SegmentId segment_id) {
+  const uint64_t pass_count = begun_pass_count_;
+  // An open handle would hide the loss of the file.
+  engine_.directory->close_segment(segment_id);
+  const std::vector<IndexedBlob> all_blobs = co_await engine_.index.list_segment_blobs(segment_id);
+  for (std::span<const IndexedBlob> remaining_blobs = all_blobs; !remaining_blobs.empty();) {
+    const std::span<const IndexedBlob> blobs = take_read_group(remaining_blobs);
+    const TimePoint start_time = get_time();
+    const std::vector<Result<Record>> records = co_await engine_.reader.read_group(blobs, DiskClass::kScrub);
+    if (pass_count != begun_pass_count_) co_return;
+    for (const IndexedBlob& blob : blobs) state_.scrubbed_bytes += blob.location.blob_size;
+    const auto damaged_count = std::ranges::count_if(records, [](const Result<Record>& record) {
+      return !record && !record.has_error_code(ErrorCode::kNotFound);
+    });
+    state_.damaged_blob_count += damaged_count;
+    // New blobs stay out of a file that is damaged or missing.
+    if (damaged_count > 0) engine_.writer.request_seal(segment_id);
+    const uint64_t cost =
+        DiskScheduler::kReadCost + blobs.back().location.get_end_offset() - blobs.front().location.offset;
+    co_await sleep_until(start_time + Duration(Duration(1s).count() * cost / bytes_per_second_));
+  }
+  if (pass_count == begun_pass_count_) state_.last_segment_id = segment_id;
+}
+
+// A failure only means that a restart repeats some work.
+Task<> Scrubber::save_state() {
+  next_save_time_ = get_time() + kSaveInterval;
+  if (engine_.writer.get_failure()) co_return;
+  const Status status = co_await write_state_file(get_state_path(*engine_.directory), state_);
+  if (!status) spdlog::warn("cannot save the scrub position: {}", status.error().message);
+}
+
+}  // namespace ridge::storage

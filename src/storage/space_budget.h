@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "runtime/file_system.h"
+#include "storage/blob_index.h"
+
+namespace ridge::storage {
+
+inline constexpr uint64_t kMinCapacity = 4 * kMiB;
+
+// Divides the free space of a target. Client writes stop first, then resync writes, and the rest is enough to
+// compact any one segment.
+class SpaceBudget {
+ public:
+  struct Releaser {
+    void operator()(SpaceBudget* budget) const { budget->claimed_bytes_ -= byte_count; }
+
+    uint64_t byte_count = 0;
+  };
+  // Counts the space of a write as used, from its admission until the index counts it.
+  using Claim = std::unique_ptr<SpaceBudget, Releaser>;
+
+  // `capacity_bytes` is 0 if only the file system limits the target.
+  SpaceBudget(std::string directory, uint64_t capacity_bytes, const BlobIndex& index)
+      : directory_(std::move(directory)), configured_capacity_(capacity_bytes), index_(index) {}
+
+  uint64_t get_capacity();
+  // What compaction may use.
+  uint64_t get_free_bytes();
+  // What resync may use.
+  uint64_t get_resync_bytes();
+  // What client writes and the reservations for their redundancy may use.
+  uint64_t get_client_bytes();
+  Claim claim_space(uint64_t byte_count);
+
+  // Only a segment with a single record is larger.
+  uint64_t get_segment_size_limit();
+  // Small enough that a thousand targets on one file system do not preallocate all of its free space.
+  uint64_t get_preallocation_limit();
+  // The space that the open segment has allocated and not yet used.
+  void set_preallocated_bytes(uint64_t byte_count) { preallocated_bytes_ = byte_count; }
+
+ private:
+  const DiskSpace& get_disk_space();
+
+  std::string directory_;
+  uint64_t configured_capacity_;
+  const BlobIndex& index_;
+  uint64_t claimed_bytes_ = 0;
+  uint64_t preallocated_bytes_ = 0;
+  DiskSpace disk_space_;
+  TimePoint disk_space_expiry_time_ = TimePoint::min();
+};
+
+// Returns `value - amount`, or 0 if that is negative.
+constexpr uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
+  return value > amount ? value - amount : 0;
+}
+
+}  // namespace ridge::storage

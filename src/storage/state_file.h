@@ -1,0 +1,31 @@
+#pragma once
+
+// Small files that hold one struct twice, each copy with the format version and a checksum.
+
+#include <string>
+
+#include "base/codec.h"
+#include "runtime/task.h"
+
+namespace ridge::storage {
+
+// Covers the state files and the segments of a target.
+inline constexpr uint32_t kFormatVersion = 1;
+
+Task<Status> write_state_payload(std::string path, std::string payload);
+Task<Result<std::string>> read_state_payload(std::string path);
+
+// Replaces the file atomically and durably.
+template <typename State>
+Task<Status> write_state_file(std::string path, const State& state) {
+  return write_state_payload(std::move(path), encode(state));
+}
+
+// Errors: kNotFound; kCorrupt if both copies are damaged; kProtocol for another format version.
+template <typename State>
+Task<Result<State>> read_state_file(std::string path) {
+  RIDGE_CO_ASSIGN(const std::string payload, co_await read_state_payload(std::move(path)));
+  co_return decode<State>(payload);
+}
+
+}  // namespace ridge::storage

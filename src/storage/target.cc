@@ -1,0 +1,142 @@
+#include "storage/target.h"
+
+#include <optional>
+
+#include "cluster/connection.h"
+#include "rpc/server.h"
+#include "storage/blob_store.h"
+#include "storage/garbage_collector.h"
+
+namespace ridge {
+namespace {
+
+// Deletions in one iteration of the event loop.
+constexpr size_t kDeletionStepSize = 4096;
+
+Status authorize_io_class(const Identity& caller, IoClass io_class) {
+  if (io_class > IoClass::kScrub)
+    return make_error(ErrorCode::kInvalidArgument, "unknown io_class {}", io_class);
+  if (io_class == IoClass::kClient ||
+      caller.role >= (io_class == IoClass::kScrub ? Role::kAdmin : Role::kServer))
+    return {};
+  return make_error(ErrorCode::kPermissionDenied, "the role of this key may not use io_class {}", io_class);
+}
+
+Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, ShardId shard_id,
+                                               GetGrantStatesRequest request) {
+  co_return co_await connection.call_shard(shard_id, request);
+}
+
+// Connects a BlobStore to the cluster.
+class TargetService {
+ public:
+  TargetService(storage::BlobStore& store, TargetId target_id, RpcServer& server,
+                ClusterConnection& connection)
+      : store_(store),
+        connection_(connection),
+        collector_(store, std::bind_front(query_grants, std::ref(connection))),
+        service_(server, get_route(target_id)) {
+    service_.add_handler(this, &TargetService::put_blob);
+    service_.add_handler(this, &TargetService::read_blob);
+    service_.add_handler(this, &TargetService::delete_blobs);
+    service_.add_handler(this, &TargetService::check_blobs);
+    service_.add_handler(this, &TargetService::list_blobs);
+    tasks_.spawn(watch_reconcile_sequence(target_id));
+  }
+
+ private:
+  Task<Result<EmptyReply>> put_blob(const Identity& caller, PutBlobRequest request) {
+    RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    const BlobId blob_id = request.blob_id;
+    // No shard would ever answer for the grant of such a blob.
+    const ShardId shard_id = get_shard_id(blob_id);
+    if (shard_id == kRootShard || to_integer(shard_id) > connection_.get_map()->get_shard_count()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "blob {} names shard {}, which holds no files",
+                           blob_id, shard_id);
+    }
+    RIDGE_CO_TRY(co_await store_.put_blob(std::move(request)));
+    collector_.record_put(blob_id);
+    co_return EmptyReply{};
+  }
+
+  Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
+    RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    co_return co_await store_.read_blob(request);
+  }
+
+  Task<Result<EmptyReply>> delete_blobs(const Identity& /*caller*/, DeleteBlobsRequest request) {
+    size_t deleted_count = 0;
+    for (const BlobId blob_id : request.blob_ids) {
+      store_.delete_blob(blob_id);
+      if (++deleted_count % kDeletionStepSize == 0) co_await yield_now();
+    }
+    co_return EmptyReply{};
+  }
+
+  Task<Result<CheckBlobsReply>> check_blobs(const Identity& /*caller*/, CheckBlobsRequest request) {
+    co_return co_await store_.check_blobs(std::move(request));
+  }
+
+  Task<Result<ListBlobsReply>> list_blobs(const Identity& /*caller*/, ListBlobsRequest request) {
+    co_return store_.list_blobs(request);
+  }
+
+  // The sequence rises when the target returns from an outage, during which shards may have dropped
+  // deletions.
+  Task<> watch_reconcile_sequence(TargetId target_id) {
+    uint64_t known_sequence = 0;
+    while (true) {
+      const TargetInfo* target = connection_.get_map()->find_target(target_id);
+      if (target != nullptr && target->reconcile_sequence != known_sequence) {
+        known_sequence = target->reconcile_sequence;
+        collector_.request_full_pass();
+      }
+      co_await connection_.wait_for_map_change(connection_.get_map()->epoch);
+    }
+  }
+
+  storage::BlobStore& store_;
+  ClusterConnection& connection_;
+  storage::GarbageCollector collector_;
+  RpcService service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+class Target::Implementation {
+ public:
+  std::unique_ptr<storage::BlobStore> store;
+  std::optional<TargetService> service;
+};
+
+Task<Result<std::unique_ptr<Target>>> Target::open(TargetOptions options, uint64_t cluster_id) {
+  auto implementation = std::make_unique<Implementation>();
+  RIDGE_CO_ASSIGN(implementation->store, co_await storage::BlobStore::open(std::move(options), cluster_id));
+  co_return std::unique_ptr<Target>(new Target(std::move(implementation)));
+}
+
+Target::Target(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
+
+Target::~Target() = default;
+
+uint64_t Target::get_disk_id() const {
+  return implementation_->store->get_directory().get_superblock().disk_id;
+}
+
+TargetId Target::get_id() const { return implementation_->store->get_directory().get_superblock().target_id; }
+
+Task<Status> Target::assign_id(TargetId target_id) {
+  return implementation_->store->get_directory().assign_target_id(target_id);
+}
+
+void Target::start(RpcServer& server, ClusterConnection& connection) {
+  RIDGE_ASSERT(get_id() != TargetId{});
+  implementation_->service.emplace(*implementation_->store, get_id(), server, connection);
+}
+
+TargetStatus Target::get_status() { return implementation_->store->get_status(); }
+
+void Target::request_scrub(uint64_t sequence) { implementation_->store->request_scrub(sequence); }
+
+}  // namespace ridge

@@ -1,0 +1,143 @@
+#include "storage/target_directory.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "runtime/runtime.h"
+#include "storage/state_file.h"
+
+namespace ridge::storage {
+namespace {
+
+constexpr size_t kMaxCachedFileCount = 128;
+
+FileSystem& get_file_system() { return get_runtime().get_file_system(); }
+
+std::string get_segment_name(SegmentId segment_id) {
+  return fmt::format("{:08x}.segment", to_integer(segment_id));
+}
+
+uint64_t generate_nonzero_number() {
+  uint64_t number = 0;
+  get_runtime().fill_secure_random({reinterpret_cast<char*>(&number), sizeof(number)});
+  return number | 1;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id) {
+  RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
+  auto lock_file =
+      co_await get_file_system().open(path + "/lock", {.should_create = true, .should_lock = true});
+  if (lock_file.has_error_code(ErrorCode::kWouldBlock))
+    co_return make_error(ErrorCode::kWouldBlock, "target directory {} is in use by another process", path);
+  auto directory = std::make_unique<TargetDirectory>();
+  directory->path_ = std::move(path);
+  RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
+  RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id));
+  co_return directory;
+}
+
+Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id) {
+  Result<Superblock> stored = co_await read_state_file<Superblock>(get_superblock_path());
+  if (stored.has_error_code(ErrorCode::kNotFound)) {
+    RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, list_segments());
+    if (!segment_ids.empty()) {
+      co_return make_error(ErrorCode::kCorrupt,
+                           "target directory {} has {} segments but no superblock; restore it, or empty the "
+                           "directory to make a new target",
+                           path_, segment_ids.size());
+    }
+    superblock_ = {cluster_id, generate_nonzero_number(), generate_nonzero_number()};
+    co_return co_await write_state_file(get_superblock_path(), superblock_);
+  }
+  RIDGE_CO_ASSIGN(superblock_, std::move(stored));
+  if (superblock_.cluster_id != cluster_id) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "target directory {} belongs to cluster {:016x}, not to cluster {:016x}", path_,
+                         superblock_.cluster_id, cluster_id);
+  }
+  // The previous process may have ended before it made a name durable.
+  co_return co_await sync_names();
+}
+
+Task<Status> TargetDirectory::assign_target_id(TargetId target_id) {
+  if (superblock_.target_id == target_id) co_return {};
+  if (superblock_.target_id != TargetId{}) {
+    co_return make_error(ErrorCode::kConflict, "target directory {} is target {} and cannot become target {}",
+                         path_, superblock_.target_id, target_id);
+  }
+  Superblock superblock = superblock_;
+  superblock.target_id = target_id;
+  RIDGE_CO_TRY(co_await write_state_file(get_superblock_path(), superblock));
+  superblock_ = superblock;
+  co_return {};
+}
+
+std::string TargetDirectory::get_segment_path(SegmentId segment_id) const {
+  return path_ + "/" + get_segment_name(segment_id);
+}
+
+DiskPosition TargetDirectory::get_position(SegmentId segment_id, uint64_t offset) const {
+  return {superblock_.salt, segment_id, static_cast<uint32_t>(offset)};
+}
+
+Result<std::vector<SegmentId>> TargetDirectory::list_segments() const {
+  RIDGE_ASSIGN(const std::vector<std::string> names, get_file_system().list_directory(path_));
+  std::vector<SegmentId> segment_ids;
+  for (const std::string& name : names) {
+    uint32_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number, 16);
+    if (name == get_segment_name(SegmentId{number})) segment_ids.push_back(SegmentId{number});
+  }
+  return segment_ids;
+}
+
+Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId segment_id,
+                                                                      bool should_create) {
+  return get_file_system().open(get_segment_path(segment_id),
+                                {.should_create = should_create, .is_direct = true});
+}
+
+Task<Result<std::shared_ptr<DiskFile>>> TargetDirectory::get_segment(SegmentId segment_id) {
+  if (const auto cached = cached_files_.find(segment_id); cached != cached_files_.end()) {
+    cached->second.use_sequence = ++use_count_;
+    co_return cached->second.file;
+  }
+  const uint64_t previous_close_count = close_count_;
+  RIDGE_CO_ASSIGN(std::shared_ptr<DiskFile> file, co_await open_segment(segment_id));
+  // A cached handle of a file that was removed meanwhile would keep its space allocated.
+  if (close_count_ != previous_close_count) co_return file;
+  cached_files_[segment_id] = {file, ++use_count_};
+  if (cached_files_.size() > kMaxCachedFileCount) {
+    cached_files_.erase(std::ranges::min_element(
+        cached_files_, {}, [](const auto& entry) { return entry.second.use_sequence; }));
+  }
+  co_return file;
+}
+
+void TargetDirectory::close_segment(SegmentId segment_id) {
+  ++close_count_;
+  cached_files_.erase(segment_id);
+}
+
+Task<Status> TargetDirectory::remove_segment(SegmentId segment_id) {
+  // The last reference frees the blocks. That should be the asynchronous removal, not a blocking close.
+  close_segment(segment_id);
+  const Status status = co_await get_file_system().remove(get_segment_path(segment_id));
+  close_segment(segment_id);
+  co_return status.has_error_code(ErrorCode::kNotFound) ? Status() : status;
+}
+
+Task<Status> TargetDirectory::sync_names() { return get_file_system().sync_directory(path_); }
+
+Task<Result<Bytes>> read_unaligned(DiskFile& file, uint64_t offset, uint64_t length) {
+  const uint64_t start = round_down(offset, kDiskBlockSize);
+  const uint64_t end = offset + length;
+  RIDGE_CO_ASSIGN(const Bytes bytes, co_await file.read(start, round_up(end, kDiskBlockSize) - start));
+  if (start + bytes.size() < end)
+    co_return make_error(ErrorCode::kCorrupt, "the segment file ends before offset {}", end);
+  co_return bytes.slice(offset - start, length);
+}
+
+}  // namespace ridge::storage

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "storage/segment_format.h"
+
+namespace ridge::storage {
+
+struct Superblock {
+  uint64_t cluster_id = 0;
+  uint64_t disk_id = 0;
+  uint64_t salt = 0;  // See DiskPosition. It never leaves the server.
+  TargetId target_id{};
+};
+
+// The files of one target: its lock, its superblock, and its segments with a bounded cache of open ones.
+class TargetDirectory {
+ public:
+  // Locks the directory. Formats it if it has neither a superblock nor segments.
+  static Task<Result<std::unique_ptr<TargetDirectory>>> open(std::string path, uint64_t cluster_id);
+
+  const std::string& get_path() const { return path_; }
+  const Superblock& get_superblock() const { return superblock_; }
+  Task<Status> assign_target_id(TargetId target_id);
+
+  std::string get_segment_path(SegmentId segment_id) const;
+  DiskPosition get_position(SegmentId segment_id, uint64_t offset) const;
+  // Sorted.
+  Result<std::vector<SegmentId>> list_segments() const;
+
+  Task<Result<std::unique_ptr<DiskFile>>> open_segment(SegmentId segment_id, bool should_create = false);
+  // Returns a cached handle, for reading.
+  Task<Result<std::shared_ptr<DiskFile>>> get_segment(SegmentId segment_id);
+  // The next get_segment() opens the file by name again.
+  void close_segment(SegmentId segment_id);
+  Task<Status> remove_segment(SegmentId segment_id);
+  // Makes the names of the segments durable.
+  Task<Status> sync_names();
+
+ private:
+  struct CachedFile {
+    std::shared_ptr<DiskFile> file;
+    uint64_t use_sequence = 0;
+  };
+
+  Task<Status> load_superblock(uint64_t cluster_id);
+  std::string get_superblock_path() const { return path_ + "/superblock"; }
+
+  std::string path_;
+  std::unique_ptr<DiskFile> lock_file_;
+  Superblock superblock_;
+  absl::btree_map<SegmentId, CachedFile> cached_files_;
+  uint64_t use_count_ = 0;
+  uint64_t close_count_ = 0;
+};
+
+// Reads a range at any alignment from a file that was opened for direct I/O. A file that ends early is
+// kCorrupt.
+Task<Result<Bytes>> read_unaligned(DiskFile& file, uint64_t offset, uint64_t length);
+
+}  // namespace ridge::storage
