@@ -33,4 +33,13 @@ std::vector<SourceGroup> group_by_sources(const Chunk& chunk, const RangeList& r
 // `chunk` that can supply them. Reading it rebuilds a unit of any layer, even one under patches.
 Chunk isolate_layer(const Chunk& chunk, const Layer& layer);
 
+struct UnitLocation {
+  MirrorId mirror_id{};
+  const Layer* layer = nullptr;
+  size_t unit_index = 0;
+};
+
+// Returns the first use of the blob. The result points into `chunk`.
+std::optional<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id);
+
 }  // namespace ridge

@@ -11,35 +11,19 @@ namespace {
 // With this many layers a copy is folded even if that cannot protect it, so that writers are not held back.
 constexpr size_t kUrgentFoldLayerCount = 16;
 
-struct UnitLocation {
-  MirrorId mirror_id{};
-  const Layer* layer = nullptr;
-  size_t unit_index = 0;
-};
-
-std::optional<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id) {
-  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
-    for (const ChunkCopy& copy : *copies) {
-      for (const Layer& layer : copy.layers) {
-        for (size_t index = 0; index < get_stripe_width(layer); ++index) {
-          if (get_unit(layer, index).blob_id == blob_id) return UnitLocation{copy.mirror_id, &layer, index};
-        }
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 // Returns the bytes of `subset`, given the bytes of `ranges`.
 ByteChain extract_ranges(const ByteChain& contents, const RangeList& ranges, const RangeList& subset) {
   if (subset == ranges) return contents;
   const Bytes flat_contents = contents.flatten();
   ByteChain result;
-  for (const ByteRange range : pack_ranges(ranges, subset)) result.append(flat_contents.slice(range.begin, range.size()));
+  for (const ByteRange range : pack_ranges(ranges, subset))
+    result.append(flat_contents.slice(range.begin, range.size()));
   return result;
 }
 
-size_t get_first_new_unit(const CopyResult& result) { return result.has_new_data ? 0 : result.layer->units.size(); }
+size_t get_first_new_unit(const CopyResult& result) {
+  return result.has_new_data ? 0 : result.layer->units.size();
+}
 
 }  // namespace
 
@@ -62,7 +46,8 @@ Task<ResyncChunkReply> ChunkTask::run() {
 
 Task<Result<BlobId>> ChunkTask::allocate_blob_id() {
   if (used_blob_id_count_ == request_.blob_id_count) {
-    co_return make_error(ErrorCode::kGrantClosed, "the task has used all of its {} blob ids", request_.blob_id_count);
+    co_return make_error(ErrorCode::kGrantClosed, "the task has used all of its {} blob ids",
+                         request_.blob_id_count);
   }
   co_return BlobId{to_integer(request_.first_blob_id) + used_blob_id_count_++};
 }
@@ -85,9 +70,11 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan) 
   const ChunkCopy* copy = find_copy(chunk_, plan.mirror_id);
   CopyJob job{.result = {.mirror_id = plan.mirror_id, .has_new_data = plan.needs_data}};
   Layer& layer = job.result.layer.emplace(
-      plan.needs_data ? make_layer_shape(chunk_.generation, get_folded_ranges(get_current_copy(chunk_)), plan.geometry)
-                      : copy->layers.front());
-  if (plan.parity_mirror_id != MirrorId{}) add_parity_shape(layer, plan.parity_mirror_id, plan.geometry.parity_unit_count);
+      plan.needs_data
+          ? make_layer_shape(chunk_.generation, get_folded_ranges(get_current_copy(chunk_)), plan.geometry)
+          : copy->layers.front());
+  if (plan.parity_mirror_id != MirrorId{})
+    add_parity_shape(layer, plan.parity_mirror_id, plan.geometry.parity_unit_count);
   const Status status = check_placement(job.result);
   if (status) return job;
 
@@ -104,8 +91,8 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan) 
 // for the others. So a fold that adds no parity is worthwhile only if the other mirrors catch up too.
 bool ChunkTask::is_optional_fold(const CopyResult& result) const {
   const ChunkCopy* copy = find_copy(chunk_, result.mirror_id);
-  return !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation && !is_copy_folded(*copy) &&
-         copy->layers.size() < kUrgentFoldLayerCount;
+  return !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation &&
+         !is_copy_folded(*copy) && copy->layers.size() < kUrgentFoldLayerCount;
 }
 
 Task<> ChunkTask::write_copies() {
@@ -113,7 +100,8 @@ Task<> ChunkTask::write_copies() {
   for (const CopyPlan& plan : request_.plan.copies) {
     if (std::optional<CopyJob> job = prepare_copy(plan)) jobs.push_back(std::move(*job));
   }
-  if (!reply_.failure_reason.empty()) std::erase_if(jobs, [&](const CopyJob& job) { return is_optional_fold(job.result); });
+  if (!reply_.failure_reason.empty())
+    std::erase_if(jobs, [&](const CopyJob& job) { return is_optional_fold(job.result); });
   if (jobs.empty()) co_return;
 
   RangeList ranges;
@@ -134,20 +122,23 @@ Task<> ChunkTask::write_copies() {
 Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
   CopyResult& result = job.result;
   std::vector<PendingUnit> units = encode_layer(result.mirror_id, *result.layer, contents);
-  if (!result.has_new_data && result.layer->units != find_copy(chunk_, result.mirror_id)->layers.front().units) {
-    co_return record_failure(make_error(ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}",
-                                        result.mirror_id));
+  if (!result.has_new_data &&
+      result.layer->units != find_copy(chunk_, result.mirror_id)->layers.front().units) {
+    co_return record_failure(make_error(
+        ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}", result.mirror_id));
   }
   units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
   const Status status = co_await blob_writer_.store_units(
-      std::move(units), placement_, *this, {.io_class = IoClass::kResync, .allows_weak_placement = job.allows_weak_placement});
+      std::move(units), placement_, *this,
+      {.io_class = IoClass::kResync, .allows_weak_placement = job.allows_weak_placement});
   record_failure(status);
   if (status) reply_.result.copies.push_back(std::move(result));
 }
 
 Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {
   const Chunk sources = isolate_layer(chunk_, layer);
-  if (unit_index < layer.units.size()) co_return co_await reader_.read_ranges(sources, get_unit_offsets(layer, unit_index));
+  if (unit_index < layer.units.size())
+    co_return co_await reader_.read_ranges(sources, get_unit_offsets(layer, unit_index));
   RIDGE_CO_ASSIGN(const ByteChain contents, co_await reader_.read_ranges(sources, layer.ranges));
   Layer encoded_layer = layer;
   co_return std::move(encode_layer({}, encoded_layer, contents)[unit_index].data);
@@ -164,9 +155,11 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, placement_));
   RIDGE_CO_ASSIGN(unit.data, co_await rebuild_unit(*layer, unit_index));
   if (compute_checksum(unit.data) != new_blob.checksum) {
-    co_return make_error(ErrorCode::kCorrupt, "the rebuilt bytes of blob {} do not match its write-time checksum", blob_id);
+    co_return make_error(ErrorCode::kCorrupt,
+                         "the rebuilt bytes of blob {} do not match its write-time checksum", blob_id);
   }
-  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, placement_, *this, {.io_class = IoClass::kResync}));
+  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, placement_, *this,
+                                                 {.io_class = IoClass::kResync}));
   reply_.result.replacements.push_back({blob_id, new_blob});
   co_return {};
 }

@@ -1,0 +1,1 @@
+ridge_add_test(erasure ridge_erasure)

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "layout/health.h"
+#include "unit/layout/fake_file.h"
+
+namespace ridge {
+namespace {
+
+using testing::HasSubstr;
+
+class Editor : public testing::Test {
+ protected:
+  // Returns a protected file of one whole chunk.
+  FakeFile make_file(const Policy& policy) {
+    FakeFile file(disks, policy);
+    EXPECT_TRUE(file.write({{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 1}, {7, 1}}));
+    file.resync();
+    EXPECT_TRUE(is_file_protected(file.layout));
+    return file;
+  }
+
+  static const Layer& get_top_layer(FakeFile& file, uint32_t mirror_id) {
+    return find_copy(file.store.chunks.at(0), MirrorId{mirror_id})->layers.back();
+  }
+
+  FakeDisks disks{10, 1};
+};
+
+TEST_F(Editor, ReportsFaultToleranceOfEachLayout) {
+  EXPECT_EQ(make_file({.data_mirror_count = 2}).get_fault_tolerance(), 1);
+  EXPECT_EQ(make_file({.geometry = {8, 2}}).get_fault_tolerance(), 2);
+  EXPECT_EQ(make_file({.data_mirror_count = 2, .geometry = {3, 2}}).get_fault_tolerance(), 5);
+  // Both stripes span the same ten domains, so any three failures can hit both copies of a unit.
+  EXPECT_EQ(make_file({.data_mirror_count = 2, .geometry = {8, 2}}).get_fault_tolerance(), 2);
+}
+
+TEST_F(Editor, RefusesToDeleteTheOnlyFreshDataMirror) {
+  FakeFile file = make_file({.data_mirror_count = 2, .geometry = {2, 1}});
+  ASSERT_TRUE(file.write({{0, 2}}));
+  file.resync({.only_mirror_ids = {MirrorId{3}}});
+  ASSERT_EQ(file.get_state(3), MirrorState::kInSync);
+  EXPECT_THAT(file.edit().delete_mirror(MirrorId{1}, {}).error().message,
+              HasSubstr("only in-sync data mirror"));
+  file.resync();
+  EXPECT_THAT(file.edit().delete_mirror(MirrorId{1}, std::array{MirrorId{2}}).error().message,
+              HasSubstr("confirmed"));
+  EXPECT_TRUE(file.edit().delete_mirror(MirrorId{1}, {}));
+  EXPECT_EQ(find_mirror(file.layout, MirrorId{3}), nullptr);
+}
+
+TEST_F(Editor, ParityStaysStaleWhenOnlyItsSourceIsResynced) {
+  FakeFile file = make_file({.data_mirror_count = 2, .geometry = {2, 1}});
+  ASSERT_TRUE(file.write({{0, 2}}));
+  EXPECT_FALSE(validate_resync_scope(file.layout, {.only_mirror_ids = {MirrorId{4}}}));
+  file.resync({.only_mirror_ids = {MirrorId{2}}});
+  EXPECT_EQ(file.get_state(2), MirrorState::kInSync);
+  EXPECT_EQ(file.get_state(4), MirrorState::kStale);
+  EXPECT_FALSE(get_top_layer(file, 2).parity);
+}
+
+TEST_F(Editor, LosesOnlyTheBytesOfALostPatchAndRestoresOnRequest) {
+  FakeFile file = make_file({.data_mirror_count = 2});
+  const Cells protected_cells = file.read_mirror(MirrorId{1});
+  const TargetId mirror_target_id = get_top_layer(file, 2).units.front().target_id;
+  disks.map.targets[to_integer(mirror_target_id) - 1].state = TargetState::kDown;
+  ASSERT_TRUE(file.write({{3, 2}}));
+  file.set_target_state(mirror_target_id, TargetState::kUp);
+  for (const BlobRef& blob : list_mirror_blobs(file.store.chunks.at(0), MirrorId{1})) {
+    file.set_target_state(blob.target_id, TargetState::kFailed);
+  }
+  EXPECT_EQ(file.layout.chunk_counts.lost, 1);
+  EXPECT_EQ(find_lost_ranges(file.store.chunks.at(0), disks.map),
+            (RangeList{{3 * kCellSize, 4 * kCellSize}}));
+
+  // The bytes that the write did not touch are repaired.
+  file.resync();
+  EXPECT_FALSE(is_blob_lost(list_mirror_blobs(file.store.chunks.at(0), MirrorId{1}).front(), disks.map));
+  ASSERT_TRUE(file.edit().restore_retained_snapshot());
+  EXPECT_EQ(file.read_mirror(MirrorId{1}), protected_cells);
+  EXPECT_TRUE(is_file_protected(file.layout));
+}
+
+TEST_F(Editor, KeepsTheSnapshotWhileATruncatingWriterIsOpen) {
+  FakeFile file = make_file({.data_mirror_count = 2});
+  file.edit().set_truncating_session(SessionId{7});
+  ASSERT_TRUE(file.edit().truncate(0));
+  file.resync();
+  EXPECT_EQ(list_blobs(file.store.chunks.at(0)).size(), 2);
+  file.edit().set_truncating_session({});
+  EXPECT_TRUE(file.store.chunks.empty());
+}
+
+TEST_F(Editor, ShiftsAnAppendUnlessItCrossesAChunkBoundary) {
+  FakeFile file(disks, {});
+  const auto append = [&] {
+    return file.edit().apply_write(
+        {.chunks = {disks.make_write({{0, 1}, {1, 1}}, {})}, .assumed_append_offset = 0});
+  };
+  ASSERT_TRUE(file.edit().truncate(7 * kCellSize));
+  EXPECT_TRUE(append().has_error_code(ErrorCode::kConflict));
+  ASSERT_TRUE(file.edit().truncate(kChunkSize + 5));
+  ASSERT_TRUE(append());
+  EXPECT_EQ(get_current_copy(file.store.chunks.at(1)).data_ranges, (RangeList{{5, 5 + 2 * kCellSize}}));
+}
+
+TEST_F(Editor, RefusesMalformedWrites) {
+  FakeFile file(disks, {});
+  const std::vector<void (*)(ChunkWrite&)> defects = {
+      [](ChunkWrite& write) { write.layer.unit_size = 0; },
+      [](ChunkWrite& write) { write.layer.units.clear(); },
+      [](ChunkWrite& write) { write.layer.ranges = {{kChunkSize, kChunkSize + kCellSize}}; },
+      [](ChunkWrite& write) { write.layer.units.front().target_id = TargetId{99}; },
+      [](ChunkWrite& write) { write.layer.parity = {.unit_set_id = 1, .units = write.layer.units}; },
+      [](ChunkWrite& write) { write.index = UINT64_MAX; }};
+  for (const auto add_defect : defects) {
+    ChunkWrite write = disks.make_write({{0, 1}}, {});
+    add_defect(write);
+    EXPECT_FALSE(file.edit().apply_write({.chunks = {write}}));
+    EXPECT_EQ(file.layout, make_file_layout({}));
+  }
+}
+
+TEST(Policy, DefaultsFollowTheDomainCountAndCanBePlaced) {
+  EXPECT_EQ(get_default_policy(1), Policy{});
+  EXPECT_EQ(get_default_policy(6), Policy{.data_mirror_count = 2});
+  EXPECT_EQ(get_default_policy(10), (Policy{.geometry = {4, 2}}));
+  EXPECT_EQ(get_default_policy(11), (Policy{.geometry = {8, 2}}));
+  EXPECT_TRUE(validate_policy({.geometry = {8, 2}}, 9).has_error_code(ErrorCode::kRefused));
+  for (const char* text : {"8", "8+0", "0+1", "33+2", "8+5", "a+b", "-8+2"})
+    EXPECT_FALSE(parse_geometry(text)) << text;
+}
+
+}  // namespace
+}  // namespace ridge

@@ -1,0 +1,241 @@
+// Random sequences of every layout change, with resync results that arrive late and out of order, checked
+// after each step against the history of the file's contents.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "layout/health.h"
+#include "layout/sources.h"
+#include "unit/layout/fake_file.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kTargetCount = 7;
+
+struct Version {
+  Cells cells;
+  uint64_t size = 0;
+};
+
+struct PendingResync {
+  FileLayout snapshot;
+  ResyncScope scope;
+  ResyncResult result;
+};
+
+Cells select_cells(const Cells& cells, ChunkIndex index, const RangeList& ranges) {
+  Cells selected;
+  for (const ByteRange range : ranges) {
+    const uint64_t begin = get_chunk_range(index).begin;
+    selected.insert(cells.lower_bound((begin + range.begin) / kCellSize),
+                    cells.lower_bound((begin + range.end) / kCellSize));
+  }
+  return selected;
+}
+
+class ModelRun {
+ public:
+  explicit ModelRun(uint64_t seed)
+      : disks_(kTargetCount, seed),
+        file_(disks_, {.data_mirror_count = 1 + draw(3), .geometry = draw_geometry()}),
+        // The largest files have more chunks than one transaction sweeps.
+        cell_count_(seed % 16 == 0 ? 640 : 8 + draw(16)) {}
+
+  void run() {
+    for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
+      run_step();
+      history_[file_.layout.data_generation] = current_;
+      check_file();
+    }
+    if (!testing::Test::HasFailure()) check_convergence();
+  }
+
+ private:
+  uint32_t draw(uint64_t bound) { return static_cast<uint32_t>(disks_.random() % bound); }
+  Geometry draw_geometry() { return std::array<Geometry, 4>{{{}, {}, {2, 1}, {3, 2}}}[draw(4)]; }
+  MirrorId draw_mirror_id() { return file_.layout.mirrors[draw(file_.layout.mirrors.size())].id; }
+
+  void run_step() {
+    const uint32_t choice = draw(100);
+    if (choice < 22) return write_cells();
+    if (choice < 28) return truncate_file();
+    if (choice < 34) return punch_hole();
+    if (choice < 50) return start_resync();
+    if (choice < 68) return commit_resync();
+    if (choice < 75) return file_.resync();
+    if (choice < 79) return void(file_.edit().run_sweeps(1 + draw(20)));
+    if (choice < 82) return file_.edit().advance_mirrors({});
+    if (choice < 92) return change_mirrors();
+    if (choice < 94) return split_mirror();
+    if (choice < 96) return restore_snapshot();
+    file_.set_target_state(TargetId{1 + draw(3)}, draw(2) == 0 ? TargetState::kFailed : TargetState::kUp);
+  }
+
+  void write_cells() {
+    const bool should_truncate = draw(8) == 0;
+    if (should_truncate) current_ = {};
+    Cells cells;
+    const uint32_t first_cell = draw(cell_count_);
+    for (uint32_t count = draw(4) == 0 ? cell_count_ : 1 + draw(3); count > 0; --count) {
+      cells[(first_cell + count) % cell_count_] = ++last_value_;
+    }
+    ASSERT_TRUE(file_.write(cells, should_truncate));
+    for (const auto& [cell, value] : cells) current_.cells[cell] = value;
+    current_.size = std::max(current_.size, (cells.rbegin()->first + 1) * kCellSize);
+  }
+
+  void truncate_file() {
+    current_.size = draw(cell_count_) * kCellSize;
+    ASSERT_TRUE(file_.edit().truncate(current_.size));
+    current_.cells.erase(current_.cells.lower_bound(current_.size / kCellSize), current_.cells.end());
+  }
+
+  void punch_hole() {
+    const uint64_t first_cell = draw(cell_count_);
+    const uint64_t end_cell = first_cell + draw(cell_count_);
+    ASSERT_TRUE(file_.edit().punch_hole({first_cell * kCellSize, end_cell * kCellSize}));
+    current_.cells.erase(current_.cells.lower_bound(first_cell), current_.cells.lower_bound(end_cell));
+  }
+
+  void start_resync() {
+    const std::vector<Chunk> chunks = file_.get_normalized_chunks();
+    ResyncScope scope{.is_repair_only = draw(8) == 0};
+    if (draw(4) == 0) scope.only_mirror_ids = {draw_mirror_id()};
+    if (chunks.empty() || !validate_resync_scope(file_.layout, scope)) return;
+    const Chunk& chunk = chunks[draw(chunks.size())];
+    const ResyncPlan plan = plan_resync(file_.layout, chunk, disks_.map, scope);
+    if (!plan.empty()) pending_.push_back({file_.layout, scope, disks_.run_plan(chunk, plan)});
+  }
+
+  void commit_resync() {
+    if (pending_.empty()) return;
+    std::swap(pending_[draw(pending_.size())], pending_.back());
+    ASSERT_TRUE(
+        file_.edit().apply_resync(pending_.back().snapshot, pending_.back().scope, pending_.back().result));
+    pending_.pop_back();
+  }
+
+  Status try_mirror_change() {
+    const uint32_t choice = draw(5);
+    if (choice == 0)
+      return file_.edit().add_data_mirrors(file_.layout.mirrors.size() < 4 ? 1 : 0, draw_geometry());
+    if (choice == 1) return file_.edit().add_parity_mirror(draw_mirror_id(), {2, 1});
+    if (choice == 2) return file_.edit().delete_mirror(draw_mirror_id(), {});
+    return file_.edit().set_mirror_flags(draw_mirror_id(),
+                                         {.is_nosync = draw(3) == 0, .is_preferred = draw(2) == 0});
+  }
+
+  void change_mirrors() {
+    const FileLayout old_layout = file_.layout;
+    const auto old_chunks = file_.store.chunks;
+    if (const Status status = try_mirror_change(); !status) {
+      EXPECT_EQ(status.error().code, ErrorCode::kRefused);
+      EXPECT_TRUE(file_.layout == old_layout && file_.store.chunks == old_chunks);
+    }
+  }
+
+  void split_mirror() {
+    FakeFile new_file(disks_, {});
+    const Result<FileLayout> new_layout = file_.edit().split_mirror(draw_mirror_id(), {}, new_file.store);
+    if (!new_layout) return;
+    new_file.layout = *new_layout;
+    const Version& expected = history_.at(new_layout->data_generation);
+    EXPECT_EQ(new_file.read_mirror(MirrorId{1}), expected.cells);
+    EXPECT_EQ(new_layout->size, expected.size);
+    check_structure(new_file);
+    const std::set<BlobId> kept_blob_ids = list_blob_ids(file_);
+    for (const BlobId blob_id : list_blob_ids(new_file)) EXPECT_FALSE(kept_blob_ids.contains(blob_id));
+  }
+
+  void restore_snapshot() {
+    const std::optional<RetainedSnapshot> snapshot = file_.layout.retained_snapshot;
+    if (file_.edit().restore_retained_snapshot()) current_ = history_.at(snapshot->generation);
+  }
+
+  static std::set<BlobId> list_blob_ids(const FakeFile& file) {
+    std::set<BlobId> blob_ids;
+    for (const auto& [index, chunk] : file.store.chunks) {
+      for (const SizedBlob& blob : list_blobs(chunk)) blob_ids.insert(blob.blob.blob_id);
+    }
+    return blob_ids;
+  }
+
+  void check_structure(FakeFile& file) {
+    const std::vector<Chunk> chunks = file.store.scan_chunks(0, UINT64_MAX, SIZE_MAX);
+    const Status status = check_layout_invariants(file.layout, chunks, disks_.map);
+    EXPECT_TRUE(status) << status.error().message;
+    for (const Chunk& chunk : chunks) {
+      visit_layers(chunk, [&](const Layer& layer) { EXPECT_TRUE(disks_.has_matching_parity(layer)); });
+    }
+  }
+
+  void check_file() {
+    check_structure(file_);
+    EXPECT_EQ(file_.layout.size, current_.size);
+    for (const Mirror& mirror : file_.layout.mirrors) {
+      if (mirror.kind != MirrorKind::kData || mirror.newest_chunk_generation > mirror.generation) continue;
+      EXPECT_EQ(file_.read_mirror(mirror.id), history_.at(mirror.generation).cells)
+          << "mirror " << to_integer(mirror.id);
+      EXPECT_EQ(mirror.size, history_.at(mirror.generation).size);
+    }
+    for (const Chunk& chunk : file_.get_normalized_chunks()) {
+      for (const SourceGroup& group : group_by_sources(chunk, {{0, kChunkSize}})) {
+        for (const ChunkCopy* copy : group.copies) {
+          EXPECT_EQ(disks_.read_copy(chunk.index, *copy, group.ranges),
+                    select_cells(current_.cells, chunk.index, group.ranges));
+        }
+      }
+    }
+    // A blob that was dropped may already be deleted, so it must never be referenced again.
+    const std::set<BlobId> blob_ids = list_blob_ids(file_);
+    for (const BlobId blob_id : blob_ids)
+      EXPECT_TRUE(seen_blob_ids_.insert(blob_id).second || live_blob_ids_.contains(blob_id));
+    live_blob_ids_ = blob_ids;
+    if (!file_.store.chunks.empty()) check_fault_tolerance(file_.get_normalized_chunks().front());
+  }
+
+  // Compares the reported tolerance with every combination of failed domains.
+  void check_fault_tolerance(const Chunk& chunk) {
+    const uint32_t tolerance = assess_chunk(file_.layout, chunk, disks_.map).fault_tolerance;
+    for (uint32_t failed_set = 1; failed_set < 1U << kTargetCount; ++failed_set) {
+      if (std::popcount(failed_set) != static_cast<int>(tolerance)) continue;
+      ClusterMap map = disks_.map;
+      for (uint32_t index = 0; index < kTargetCount; ++index) {
+        if ((failed_set >> index & 1) != 0) map.targets[index].state = TargetState::kFailed;
+      }
+      EXPECT_TRUE(find_lost_ranges(chunk, map).empty());
+    }
+  }
+
+  void check_convergence() {
+    for (uint32_t id = 1; id <= 3; ++id) file_.set_target_state(TargetId{id}, TargetState::kUp);
+    file_.resync();
+    check_file();
+    EXPECT_TRUE(is_file_synchronized(file_.layout));
+    EXPECT_EQ(get_queue_class(file_.layout), std::nullopt);
+    EXPECT_GE(file_.get_fault_tolerance(), has_redundancy(file_.layout) ? 1 : 0);
+    for (const auto& [index, chunk] : file_.store.chunks) EXPECT_TRUE(chunk.retained_copies.empty());
+  }
+
+  FakeDisks disks_;
+  FakeFile file_;
+  uint32_t cell_count_;
+  uint32_t last_value_ = 0;
+  Version current_;
+  std::map<Generation, Version> history_{{0, {}}};
+  std::vector<PendingResync> pending_;
+  std::set<BlobId> seen_blob_ids_;
+  std::set<BlobId> live_blob_ids_;
+};
+
+TEST(LayoutModel, RandomChangesMatchTheHistory) {
+  for (uint64_t seed = 1; seed <= 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelRun(seed).run();
+  }
+}
+
+}  // namespace
+}  // namespace ridge
