@@ -12,7 +12,11 @@ class RpcServer;
 
 struct TransportOptions {
   // Uses TLS 1.3 on connections that leave the host.
+  // A connection uses it if either end asks for it.
   bool is_tls_enabled = true;
+  // Also uses it on loopback. That protects against nobody but root and costs throughput, so it is off. Turn
+  // it on to test or measure TLS on one host (journal/022-tls.md).
+  bool is_tls_on_loopback_enabled = false;
 };
 
 struct CallOptions {
@@ -25,13 +29,14 @@ struct CallOptions {
 
 // Sends requests over pooled, authenticated connections, one for each address. All requests that are issued
 // in one iteration of the event loop leave in one write, so concurrent calls are batched without any delay.
-// It never retries. Cancel all calls before destroying it.
+// It never retries. A cancelled call may or may not have been sent. Cancel all calls before destroying it.
 class RpcClient {
  public:
   explicit RpcClient(Key key, TransportOptions options = {});
   ~RpcClient();
 
-  // Returns the handler's result, kNotLeader if the peer has no service at `route`, or a transport error.
+  // Returns the handler's result, kNotLeader if the peer has no service at `route`, or a transport error:
+  // kUnreachable, kTimeout, kUnauthenticated, kProtocol, or kTooLarge for an oversized request or reply.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call(const Address& address, Route route, const Request& request,
                                              CallOptions options = {}) {
@@ -44,6 +49,8 @@ class RpcClient {
 
   // Delivers calls to `address` directly to `server`, which runs on the same runtime and outlives the calls.
   void set_local_server(const Address& address, RpcServer& server);
+
+  size_t get_connection_count() const;
 
   template <typename Reply>
   static Task<Result<Reply>> decode_reply(Task<Result<ReceivedMessage>> call) {

@@ -39,6 +39,10 @@ struct Key {
   Secret secret{};
 };
 
+// Returns HMAC-SHA-256 of `purpose`, a NUL byte and `data`.
+Secret compute_hmac(const Secret& secret, std::string_view purpose, std::string_view data);
+
+// Needs an active Runtime.
 ClusterSecret generate_cluster_secret();
 // Overwrites `identity.cluster_id`.
 Key derive_key(const ClusterSecret& cluster_secret, Identity identity);

@@ -10,18 +10,42 @@
 
 namespace ridge {
 
+class Dispatcher;
+
+struct ServerLimits {
+  // The memory of the requests in progress from roles below kServer. At the limit their connections are not
+  // read.
+  uint64_t client_request_bytes = 256 * kMiB;
+  // The same for Role::kServer. Servers wait for each other, so at the limit their requests get kBusy
+  // instead.
+  uint64_t server_request_bytes = kGiB;
+  // A connection is not read while this much of its output is unsent.
+  uint64_t unsent_reply_bytes = 32 * kMiB;
+  size_t unauthenticated_connection_count = 512;
+  Duration handshake_timeout = 10s;
+  // A connection is closed if it stops for this long inside a large request, which holds memory.
+  Duration stalled_request_timeout = 10s;
+};
+
 // Accepts and authenticates connections, and dispatches each request to the RpcService at its route.
 // It stops reading from connections while the requests in progress hold too much memory.
+// Construct it while its runtime is active.
 class RpcServer {
  public:
-  RpcServer(std::unique_ptr<Listener> listener, ClusterSecret cluster_secret, TransportOptions options = {});
+  RpcServer(std::unique_ptr<Listener> listener, ClusterSecret cluster_secret, TransportOptions options = {},
+            ServerLimits limits = {});
   ~RpcServer();
 
   Address get_local_address() const;
+  // Refuses the handshakes and the further requests of these keys. Replaces the previous list.
+  void set_revoked_key_ids(const std::vector<uint64_t>& key_ids);
 
  private:
   friend class RpcClient;
   friend class RpcService;
+
+  const std::shared_ptr<Dispatcher>& get_dispatcher() const;
+
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
@@ -32,6 +56,7 @@ class RpcService {
  public:
   using EncodedHandler = std::function<Task<Result<EncodedMessage>>(const Identity&, ReceivedMessage)>;
 
+  // Takes `route` over from any service that has it.
   RpcService(RpcServer& server, Route route);
   ~RpcService();
 

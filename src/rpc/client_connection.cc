@@ -1,0 +1,151 @@
+#include "rpc/client_connection.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+// Silence is counted in intervals, not read from the clock, so a pause of this process counts as only one.
+constexpr int kSilentIntervalCount = 4;
+constexpr size_t kMaxBatchBytes = kMiB;
+
+}  // namespace
+
+Task<> ClientConnection::run(const Key& key, TransportOptions options) {
+  TaskGroup tasks;
+  tasks.spawn(connect_and_read(key, options));
+  co_await closed_.wait();
+}
+
+Task<Result<ReceivedMessage>> ClientConnection::call(std::shared_ptr<ClientConnection> connection,
+                                                     Route route, MethodId method, EncodedMessage request,
+                                                     CallOptions options) {
+  ClientConnection& self = *connection;
+  const uint64_t call_id = self.next_call_id_++;
+  PendingCall call{
+      {.type = FrameType::kRequest, .method = method, .route = to_integer(route), .call_id = call_id},
+      std::move(request)};
+  self.calls_.emplace_hint(self.calls_.end(), call_id, &call);
+  const absl::Cleanup remove_unfinished_call = [&] {
+    if (!call.result) self.remove_call(call_id);
+  };
+  self.output_added_.notify_all();
+
+  const TimePoint start_time = self.last_call_time_ = get_time();
+  const Duration interval = options.silence_timeout / kSilentIntervalCount;
+  int silent_interval_count = 0;
+  for (TimePoint now = start_time; now - start_time < options.timeout; now = get_time()) {
+    if (silent_interval_count == kSilentIntervalCount) {
+      // TCP may back off for minutes after a partition, so later calls use a new connection.
+      self.retire();
+      co_return self.add_address(
+          make_error(ErrorCode::kUnreachable, "no response for {:g} s", to_seconds(options.silence_timeout)));
+    }
+    if (silent_interval_count > 0) self.request_ping();
+    const uint64_t previous_progress_count = self.progress_count_;
+    co_await call.finished.wait_until(now + std::min(interval, options.timeout - (now - start_time)));
+    // The reader may be behind this coroutine in the ready queue, with the reply.
+    if (!call.result) co_await yield_now();
+    if (call.result) co_return std::move(*call.result);
+    silent_interval_count = self.progress_count_ == previous_progress_count ? silent_interval_count + 1 : 0;
+  }
+  co_return self.add_address(make_error(ErrorCode::kTimeout, "method {} timed out after {:g} s", method,
+                                        to_seconds(options.timeout)));
+}
+
+void ClientConnection::retire() {
+  is_retired_ = true;
+  if (is_idle()) closed_.set();
+}
+
+Task<> ClientConnection::connect_and_read(const Key& key, TransportOptions options) {
+  // The call that opened the connection registers first, so that it gets an immediate error too.
+  co_await yield_now();
+  Result<std::unique_ptr<Stream>> stream = co_await get_runtime().get_network().connect(address_);
+  if (!stream) co_return fail(stream.error());
+  Channel channel(std::move(*stream));
+  if (const Status status = co_await run_client_handshake(channel, key, options); !status) {
+    co_return fail(status.error());
+  }
+  ++progress_count_;
+  channel.reader.set_progress_callback([this] { ++progress_count_; });
+  TaskGroup writer;
+  writer.spawn(write_requests(*channel.stream));
+  fail((co_await read_replies(channel.reader)).error());
+}
+
+Task<Status> ClientConnection::read_replies(FrameReader& reader) {
+  while (true) {
+    RIDGE_CO_ASSIGN(const FrameHeader header, co_await reader.read_header());
+    RIDGE_CO_ASSIGN(ReceivedMessage message, co_await reader.read_body(header));
+    switch (header.type) {
+      case FrameType::kReply:
+        finish_call(header.call_id, std::move(message));
+        break;
+      case FrameType::kErrorReply:
+        finish_call(header.call_id, decode_error(message));
+        break;
+      case FrameType::kPong:
+        break;
+      case FrameType::kClose:
+        co_return decode_error(message);
+      default:
+        co_return make_error(ErrorCode::kProtocol, "unexpected frame of type {}", to_integer(header.type));
+    }
+  }
+}
+
+Task<> ClientConnection::write_requests(Stream& stream) {
+  while (true) {
+    while (first_unsent_call_id_ == next_call_id_ && !should_send_ping_) co_await output_added_.wait();
+    ByteChain frames = take_unsent_frames();
+    if (frames.empty() || co_await stream.write_all(std::move(frames))) continue;
+    // The reader fails the calls, because it may still receive the server's reason for closing.
+    co_return retire();
+  }
+}
+
+ByteChain ClientConnection::take_unsent_frames() {
+  FrameBatch batch;
+  if (std::exchange(should_send_ping_, false)) batch.append({.type = FrameType::kPing});
+  auto entry = calls_.lower_bound(first_unsent_call_id_);
+  for (; entry != calls_.end() && batch.size() < kMaxBatchBytes; ++entry) {
+    EncodedMessage request = std::move(entry->second->request);
+    batch.append(entry->second->header, request.fields, std::move(request.attachments));
+  }
+  first_unsent_call_id_ = entry == calls_.end() ? next_call_id_ : entry->first;
+  return batch.take();
+}
+
+void ClientConnection::request_ping() {
+  if (std::exchange(progress_count_at_last_ping_, progress_count_) == progress_count_) return;
+  should_send_ping_ = true;
+  output_added_.notify_all();
+}
+
+void ClientConnection::finish_call(uint64_t call_id, Result<ReceivedMessage> result) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;
+  entry->second->result.emplace(std::move(result));
+  entry->second->finished.notify_all();
+  calls_.erase(entry);
+  if (is_retired_) retire();
+}
+
+void ClientConnection::remove_call(uint64_t call_id) {
+  calls_.erase(call_id);
+  if (is_retired_) retire();
+}
+
+void ClientConnection::fail(const Error& error) {
+  retire();
+  while (!calls_.empty()) finish_call(calls_.begin()->first, add_address(error));
+}
+
+Error ClientConnection::add_address(Error error) const {
+  return add_context(std::move(error), format_address(address_));
+}
+
+}  // namespace ridge

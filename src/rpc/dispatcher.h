@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+
+#include "rpc/server.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// The origin of requests: a connection, or a call within the process.
+class Caller {
+ public:
+  explicit Caller(Identity identity) : identity_(std::move(identity)) {}
+  virtual ~Caller() = default;
+
+  const Identity& get_identity() const { return identity_; }
+  // Called once for each dispatched request, possibly from a destructor.
+  virtual void send_reply(uint64_t call_id, Result<EncodedMessage> reply) = 0;
+
+ private:
+  Identity identity_;
+};
+
+struct IncomingRequest {
+  std::shared_ptr<Caller> caller;
+  uint64_t call_id = 0;
+  Route route{};
+  MethodId method = 0;
+  ReceivedMessage message;
+  Semaphore::Permit memory_permit;  // Held until the handler ends.
+};
+
+// The state of one RpcService.
+struct HandlerTable {
+  struct Entry {
+    Role minimum_role;
+    RpcService::EncodedHandler handler;
+  };
+
+  // Running handlers refer to their entry, so entries must not move.
+  absl::node_hash_map<MethodId, Entry> entries;
+  TaskGroup running_handlers;
+};
+
+// Starts the handler of each request. A server and its services share it, so either may be destroyed first.
+class Dispatcher {
+ public:
+  explicit Dispatcher(const ServerLimits& limits)
+      : client_memory_(limits.client_request_bytes), server_memory_(limits.server_request_bytes) {}
+
+  void add_route(Route route, HandlerTable& table) { tables_[route] = &table; }
+  // Does nothing if another table has taken the route.
+  void remove_route(Route route, const HandlerTable& table);
+
+  // The budget, in bytes, of the requests in progress from `role`.
+  Semaphore& get_request_memory(Role role) { return role == Role::kServer ? server_memory_ : client_memory_; }
+  void dispatch(IncomingRequest request);
+
+ private:
+  absl::flat_hash_map<Route, HandlerTable*> tables_;
+  Semaphore client_memory_;
+  Semaphore server_memory_;
+};
+
+}  // namespace ridge

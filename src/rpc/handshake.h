@@ -1,0 +1,33 @@
+#pragma once
+
+// Mutual authentication at the start of a connection, as described in docs/formats/wire.md.
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+#include "rpc/client.h"
+#include "rpc/frame.h"
+
+namespace ridge {
+
+// A stream and its reader, which may hold bytes that arrived with the end of the handshake.
+struct Channel {
+  explicit Channel(std::unique_ptr<Stream> connected_stream)
+      : stream(std::move(connected_stream)), reader(*stream) {}
+
+  std::unique_ptr<Stream> stream;
+  FrameReader reader;
+};
+
+// Both functions may replace the stream of `channel` by an encrypted one. Neither has a timeout.
+Task<Status> run_client_handshake(Channel& channel, const Key& key, TransportOptions options);
+// Sends the reason for a refusal to the peer.
+Task<Result<Identity>> run_server_handshake(Channel& channel, const ClusterSecret& cluster_secret,
+                                            const absl::flat_hash_set<uint64_t>& revoked_key_ids,
+                                            TransportOptions options);
+
+// Fails with kUnauthenticated if the key of `identity` is revoked.
+Status check_not_revoked(const Identity& identity, const absl::flat_hash_set<uint64_t>& revoked_key_ids);
+
+}  // namespace ridge

@@ -1,0 +1,138 @@
+#include "rpc/server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "rpc/server_connection.h"
+
+namespace ridge {
+namespace {
+
+// At the limit of unauthenticated connections, the oldest gives way to a new one once it is this old.
+constexpr Duration kMinHandshakeTime = 1s;
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kWarningInterval = 1s;
+
+}  // namespace
+
+class RpcServer::Implementation {
+ public:
+  Implementation(std::unique_ptr<Listener> listener, ClusterSecret cluster_secret, TransportOptions options,
+                 ServerLimits limits)
+      : listener_(std::move(listener)),
+        cluster_secret_(cluster_secret),
+        options_(options),
+        limits_(limits),
+        dispatcher_(std::make_shared<Dispatcher>(limits)) {
+    tasks_.spawn(accept_connections());
+  }
+
+  Address get_local_address() const { return listener_->get_local_address(); }
+  const std::shared_ptr<Dispatcher>& get_dispatcher() const { return dispatcher_; }
+  void set_revoked_key_ids(const std::vector<uint64_t>& key_ids) {
+    revoked_key_ids_ = {key_ids.begin(), key_ids.end()};
+  }
+
+ private:
+  struct PendingHandshake {
+    TimePoint start_time;
+    Event ended;
+  };
+
+  Task<> accept_connections() {
+    // The owner adds its services before the first request is read.
+    co_await yield_now();
+    while (true) {
+      Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+      if (!stream) {
+        log_warning(get_local_address(), stream.error());
+        co_await sleep_for(kAcceptRetryDelay);
+        continue;
+      }
+      while (handshakes_.size() >= limits_.unauthenticated_connection_count)
+        co_await evict_oldest_handshake();
+      tasks_.spawn(run_connection(std::move(*stream)));
+    }
+  }
+
+  Task<> evict_oldest_handshake() {
+    PendingHandshake& oldest = *handshakes_.begin()->second;
+    const TimePoint eviction_time = oldest.start_time + kMinHandshakeTime;
+    const bool is_evicted = get_time() >= eviction_time;
+    if (is_evicted) oldest.ended.set();
+    co_await handshake_removed_.wait_until(is_evicted ? TimePoint::max() : eviction_time);
+  }
+
+  Task<> run_connection(std::unique_ptr<Stream> stream) {
+    Channel channel(std::move(stream));
+    Result<Identity> identity = co_await authenticate(channel);
+    if (!identity) co_return log_closure(channel, identity.error());
+    const auto connection =
+        std::make_shared<ServerConnection>(std::move(*identity), *dispatcher_, limits_, revoked_key_ids_);
+    log_closure(channel, co_await connection->serve(channel));
+  }
+
+  Task<Result<Identity>> authenticate(Channel& channel) {
+    PendingHandshake handshake{.start_time = get_time()};
+    const uint64_t handshake_id = next_handshake_id_++;
+    handshakes_[handshake_id] = &handshake;
+    const absl::Cleanup remove_handshake = [this, handshake_id] {
+      handshakes_.erase(handshake_id);
+      handshake_removed_.notify_all();
+    };
+    std::optional<Result<Identity>> identity;
+    TaskGroup group;
+    group.spawn(task_internal::store_result(
+        run_server_handshake(channel, cluster_secret_, revoked_key_ids_, options_), identity,
+        &handshake.ended));
+    co_await handshake.ended.wait_until(handshake.start_time + limits_.handshake_timeout);
+    if (identity) co_return std::move(*identity);
+    co_return make_error(ErrorCode::kTimeout, "the handshake did not finish in {:.1f} s",
+                         to_seconds(get_time() - handshake.start_time));
+  }
+
+  void log_closure(const Channel& channel, const Error& reason) {
+    if (reason.code == ErrorCode::kUnreachable) return;
+    log_warning(channel.stream->get_remote_address(), add_context(reason, "connection closed"));
+  }
+
+  // Rate-limited and escaped, because unauthenticated peers cause these messages.
+  void log_warning(const Address& address, const Error& error) {
+    if (get_time() < next_warning_time_) return;
+    next_warning_time_ = get_time() + kWarningInterval;
+    spdlog::warn("{}: {}", format_address(address), absl::Utf8SafeCEscape(error.message));
+  }
+
+  std::unique_ptr<Listener> listener_;
+  ClusterSecret cluster_secret_;
+  TransportOptions options_;
+  ServerLimits limits_;
+  absl::flat_hash_set<uint64_t> revoked_key_ids_;
+  std::shared_ptr<Dispatcher> dispatcher_;
+  absl::btree_map<uint64_t, PendingHandshake*> handshakes_;
+  uint64_t next_handshake_id_ = 0;
+  Condition handshake_removed_;
+  TimePoint next_warning_time_ = TimePoint::min();
+  TaskGroup tasks_;
+};
+
+RpcServer::RpcServer(std::unique_ptr<Listener> listener, ClusterSecret cluster_secret,
+                     TransportOptions options, ServerLimits limits)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(listener), cluster_secret, options, limits)) {}
+
+RpcServer::~RpcServer() = default;
+
+Address RpcServer::get_local_address() const { return implementation_->get_local_address(); }
+
+void RpcServer::set_revoked_key_ids(const std::vector<uint64_t>& key_ids) {
+  implementation_->set_revoked_key_ids(key_ids);
+}
+
+const std::shared_ptr<Dispatcher>& RpcServer::get_dispatcher() const {
+  return implementation_->get_dispatcher();
+}
+
+}  // namespace ridge

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "rpc/dispatcher.h"
+#include "rpc/handshake.h"
+
+namespace ridge {
+
+// The server's end of an authenticated connection. Running handlers keep it alive after it has closed.
+class ServerConnection final : public Caller, public std::enable_shared_from_this<ServerConnection> {
+ public:
+  ServerConnection(Identity identity, Dispatcher& dispatcher, const ServerLimits& limits,
+                   const absl::flat_hash_set<uint64_t>& revoked_key_ids)
+      : Caller(std::move(identity)),
+        dispatcher_(dispatcher),
+        limits_(limits),
+        revoked_key_ids_(revoked_key_ids) {}
+
+  // Serves requests until the connection fails or closes, and returns the reason.
+  Task<Error> serve(Channel& channel);
+
+  void send_reply(uint64_t call_id, Result<EncodedMessage> reply) override;
+
+ private:
+  Task<> read_requests(FrameReader& reader);
+  Task<Status> read_frame(FrameReader& reader);
+  Task<> write_replies(Stream& stream);
+  // Runs while a request waits for memory, or holds much of it before it has fully arrived.
+  Task<> monitor_request(const bool& is_admitted);
+  void record_progress();
+  void send_frame(FrameHeader header, std::string_view fields = {}, ByteChain attachments = {});
+  void close(Error reason);
+
+  // Used only during serve().
+  Dispatcher& dispatcher_;
+  const ServerLimits& limits_;
+  const absl::flat_hash_set<uint64_t>& revoked_key_ids_;
+
+  FrameBatch output_;
+  Condition output_added_;
+  Condition output_written_;
+  bool is_writing_ = false;
+  uint64_t progress_count_ = 0;
+  // When the first bytes arrived that no frame to the client has followed.
+  std::optional<TimePoint> unanswered_input_time_;
+  Error close_reason_;
+  Event closed_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_test(rpc ridge_rpc ridge_test_support)
