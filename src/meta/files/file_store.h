@@ -3,16 +3,13 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/connection.h"
 #include "layout/editor.h"
 #include "meta/files/file_options.h"
-#include "meta/inode_table.h"
-#include "replica/transaction.h"
+#include "meta/inode_creator.h"
+#include "meta/shard.h"
 #include "rpc/server.h"
 
 namespace ridge {
-
-struct ShardContext;
 
 // The contents of one shard's regular files, for one term: their chunks, the accounting of their blobs, and
 // their resync, repair and garbage collection.
@@ -21,12 +18,12 @@ struct ShardContext;
 // `inode.contents`, and the caller stores the inode before it suspends. After an error nothing has changed.
 class FileStore {
  public:
-  // Reads its state in a transaction of its own, and starts its background tasks. The arguments outlive it.
-  FileStore(Leadership& leadership, ClusterConnection& connection, InodeTable& inodes, FileOptions options);
+  // Reads its state in a transaction of its own, adds its hooks to `shard`, and starts its background tasks.
+  FileStore(Shard& shard, const FileOptions& options);
   ~FileStore();
 
   // Serves file_messages.h, mirror_messages.h, shard_admin_messages.h and collection_messages.h.
-  void add_handlers(RpcService& service, ShardContext& context);
+  void add_handlers(RpcService& service, InodeCreator& inode_creator);
 
   // Gives a new inode, whose id is set, the layout of `policy` and the contents `write`, which may be null.
   // It has the errors of write_file().
@@ -42,11 +39,6 @@ class FileStore {
 
   // Returns up to `limit` normalized chunks from the start of the file. It stops early at a few MiB.
   std::vector<Chunk> list_chunks(Transaction& transaction, const Inode& inode, size_t limit);
-
-  // Call it when a session closes or times out. It ends the session's O_TRUNC opens in the background.
-  void end_session(Transaction& transaction, SessionId session_id);
-
-  void flush_deferred_writes(Transaction& transaction);
 
  private:
   class Implementation;
