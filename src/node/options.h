@@ -3,6 +3,9 @@
 #include <string>
 #include <vector>
 
+#include "meta/files/file_options.h"
+#include "meta/shard_options.h"
+#include "replica/host.h"
 #include "root/options.h"
 #include "rpc/client.h"
 #include "storage/target.h"
@@ -25,6 +28,9 @@ struct MetaNodeOptions {
   RootOptions root;
   // The block cache of all threads together.
   uint64_t cache_bytes = kGiB;
+  ReplicaHostOptions replica;  // The node sets `log_directory` and `self`.
+  ShardOptions shard;
+  FileOptions files;
 };
 
 struct StorageServerOptions {

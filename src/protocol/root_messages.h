@@ -7,9 +7,9 @@
 
 #include "layout/cluster_map.h"
 #include "layout/policy.h"
+#include "protocol/storage_messages.h"
 #include "replica/host.h"
 #include "rpc/message.h"
-#include "storage/target.h"
 
 namespace ridge {
 
@@ -199,6 +199,8 @@ struct GetReplicaStatusReply {
   std::vector<GroupStatus> groups;
   std::vector<ShardId> served_shards;  // Those for which FindLeaderReply::is_leader holds.
   uint64_t map_epoch = 0;
+  std::string name;
+  uint32_t thread_count = 0;
 };
 
 // To any thread of a metadata node. It needs no leader. Safe to retry.
@@ -206,6 +208,8 @@ struct GetReplicaStatusRequest {
   static constexpr MethodId kMethod = 231;
   static constexpr Role kMinimumRole = Role::kAdmin;
   using Reply = GetReplicaStatusReply;
+
+  uint64_t minimum_map_epoch = 0;  // The thread waits for up to a second until its map has this epoch.
 };
 
 // Applies ReplicaHost::override_recovery() or force_sole_voter() to one replica of the receiving thread. It

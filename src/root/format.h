@@ -8,6 +8,7 @@
 namespace ridge {
 
 inline constexpr uint32_t kMaxMetaThreadCount = 64;
+inline constexpr uint32_t kMaxReplicaCount = 9;
 
 struct InitialMetaNode {
   std::string name;
@@ -34,5 +35,7 @@ ClusterMap make_initial_map(const ClusterFormat& format, uint64_t cluster_id);
 
 // Names of nodes and failure domains have 1 to 255 printable ASCII characters other than space.
 Status validate_node_name(std::string_view name);
+
+Status validate_meta_address(const Address& address, uint32_t thread_count);
 
 }  // namespace ridge

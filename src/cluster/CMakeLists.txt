@@ -1,0 +1,1 @@
+ridge_add_library(cluster ridge_protocol)

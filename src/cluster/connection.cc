@@ -1,0 +1,217 @@
+#include "cluster/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/leader_locator.h"
+#include "cluster/map_changes.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kLongPollDuration = 60s;
+// Longer than for other calls, because an idle process sends pings for nothing else.
+constexpr Duration kLongPollSilenceTimeout = 10s;
+// The pause after a change, which bounds the requests of thousands of followers while the map changes often.
+constexpr Duration kMinPollInterval = 100ms;
+// After this time a search for a leader asks every metadata node, in case replicas are being moved.
+constexpr Duration kWideSearchDelay = 2s;
+
+bool is_leader_lost(const Error& error) {
+  return error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kUnreachable ||
+         error.code == ErrorCode::kTimeout;
+}
+
+}  // namespace
+
+class ClusterConnection::Implementation {
+ public:
+  explicit Implementation(ConnectionOptions options)
+      : options_(std::move(options)), client_(options_.key, options_.transport) {}
+
+  Task<Status> start() {
+    RIDGE_CO_TRY(co_await fetch_map({}, options_.connect_timeout, {}));
+    tasks_.spawn(follow_map());
+    co_return {};
+  }
+
+  Task<Status> refresh_map() {
+    // A fetch that is already in progress may have been answered before this call.
+    const uint64_t required_fetch_count = finished_fetch_count_ + (is_fetching_ ? 2 : 1);
+    requested_fetch_count_ = required_fetch_count;
+    if (!is_fetching_) tasks_.spawn(run_requested_fetches());
+    while (finished_fetch_count_ < required_fetch_count) co_await fetch_finished_.wait();
+    co_return last_fetch_status_;
+  }
+
+  Task<Status> require_map_epoch(uint64_t minimum_epoch) {
+    if (map_->epoch < minimum_epoch && is_fetching_) co_await fetch_finished_.wait();
+    if (map_->epoch >= minimum_epoch) co_return {};
+    RIDGE_CO_TRY(co_await refresh_map());
+    if (map_->epoch >= minimum_epoch) co_return {};
+    co_return make_error(ErrorCode::kInvalidArgument, "map epoch {} is required, but the root group is at {}",
+                         minimum_epoch, map_->epoch);
+  }
+
+  Task<> wait_for_map_change(uint64_t known_epoch) {
+    while (map_->epoch <= known_epoch) co_await map_changed_.wait();
+  }
+
+  Task<Result<ReceivedMessage>> call_shard(ShardId shard_id, MethodId method, EncodedMessage request,
+                                           Duration timeout, CallOptions call_options) {
+    if (shard_id != kRootShard && to_integer(shard_id) >= map_->shards.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist: the cluster has {}", shard_id,
+                           map_->get_shard_count());
+    }
+    LeaderLocator& locator = get_locator(shard_id);
+    const TimePoint deadline = get_time() + timeout;
+    for (Backoff backoff(1ms, 250ms);; co_await backoff.wait()) {
+      if (!locator.get_leader()) RIDGE_CO_TRY(co_await locator.find_leader(deadline));
+      const Address leader = *locator.get_leader();
+      call_options.timeout = std::max<Duration>(deadline - get_time(), 1s);
+      Result<ReceivedMessage> reply =
+          co_await client_.call_encoded(leader, get_route(shard_id), method, request, call_options);
+      if (reply) co_return reply;
+      // After a rejection the search decides whether only this address has become another cluster's.
+      if (is_leader_lost(reply.error()) || reply.has_error_code(ErrorCode::kUnauthenticated))
+        locator.forget_leader(leader);
+      else if (!reply.has_error_code(ErrorCode::kBusy))
+        co_return reply;
+      if (get_time() >= deadline) {
+        co_return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}", shard_id,
+                             to_seconds(timeout), reply.error().message);
+      }
+    }
+  }
+
+  Task<Result<ReceivedMessage>> call_target(TargetId target_id, MethodId method, EncodedMessage request,
+                                            CallOptions call_options) {
+    if (map_->find_target(target_id) == nullptr) RIDGE_CO_TRY(co_await refresh_map());
+    const TargetInfo* target = map_->find_target(target_id);
+    if (target == nullptr)
+      co_return make_error(ErrorCode::kUnreachable, "target {} is not in the cluster map", target_id);
+    Result<ReceivedMessage> reply =
+        co_await client_.call_encoded(target->address, get_route(target_id), method, std::move(request), call_options);
+    if (reply) co_return reply;
+    Error error = reply.error();
+    if (error.code == ErrorCode::kNotLeader)
+      error = make_error(ErrorCode::kUnreachable, "the server does not have target {}", target_id);
+    co_return add_context(std::move(error), get_server_name(*map_, target_id));
+  }
+
+ private:
+  friend class ClusterConnection;
+
+  LeaderLocator& get_locator(ShardId shard_id) {
+    const size_t index = to_integer(shard_id);
+    if (index >= locators_.size()) locators_.resize(index + 1);
+    if (!locators_[index]) {
+      locators_[index] = std::make_unique<LeaderLocator>(
+          client_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id));
+    }
+    return *locators_[index];
+  }
+
+  std::vector<Address> get_leader_candidates(ShardId shard_id, Duration search_duration) const {
+    if (map_->epoch == 0) return options_.meta_addresses;
+    std::vector<Address> addresses = get_replica_addresses(*map_, shard_id);
+    if (search_duration < kWideSearchDelay) return addresses;
+    for (const MetaNodeInfo& node : map_->meta_nodes) {
+      if (!node.is_removed || node.is_up) addresses.push_back(get_replica_address(*map_, node, shard_id));
+    }
+    if (shard_id == kRootShard)
+      addresses.insert(addresses.end(), options_.meta_addresses.begin(), options_.meta_addresses.end());
+    return addresses;
+  }
+
+  Task<Status> fetch_map(Duration max_wait, Duration timeout, CallOptions call_options) {
+    const GetMapRequest request{.known_epoch = map_->epoch, .max_wait = max_wait};
+    RIDGE_CO_ASSIGN(GetMapReply reply, decode_message<GetMapReply>(co_await call_shard(
+                                           kRootShard, GetMapRequest::kMethod, encode_message(request),
+                                           max_wait + timeout, call_options)));
+    // The changes since an older epoch also apply to a map that another fetch has advanced meanwhile.
+    if (reply.changes.epoch <= map_->epoch && map_->epoch > 0) co_return {};
+    RIDGE_CO_ASSIGN(ClusterMap map, apply_map_changes(*map_, std::move(reply.changes)));
+    map_ = std::make_shared<const ClusterMap>(std::move(map));
+    settings_ = reply.settings;
+    map_changed_.notify_all();
+    co_return {};
+  }
+
+  Task<> run_requested_fetches() {
+    is_fetching_ = true;
+    while (finished_fetch_count_ < requested_fetch_count_) {
+      last_fetch_status_ = co_await fetch_map({}, options_.shard_timeout, {});
+      ++finished_fetch_count_;
+      fetch_finished_.notify_all();
+    }
+    is_fetching_ = false;
+  }
+
+  Task<> follow_map() {
+    for (;;) {
+      co_await sleep_for(get_random_duration(kMinPollInterval, 2 * kMinPollInterval));
+      const Status status = co_await fetch_map(kLongPollDuration, options_.shard_timeout,
+                                               {.silence_timeout = kLongPollSilenceTimeout});
+      if (status) continue;
+      spdlog::warn("cannot update the cluster map: {}", status.error().message);
+      co_await sleep_for(5s);
+    }
+  }
+
+  ConnectionOptions options_;
+  RpcClient client_;
+  std::shared_ptr<const ClusterMap> map_ = std::make_shared<const ClusterMap>();
+  ClusterSettings settings_;
+  Condition map_changed_;
+  std::vector<std::unique_ptr<LeaderLocator>> locators_;
+
+  // These count the fetches of refresh_map().
+  uint64_t requested_fetch_count_ = 0;
+  uint64_t finished_fetch_count_ = 0;
+  bool is_fetching_ = false;
+  Status last_fetch_status_;
+  Condition fetch_finished_;
+
+  TaskGroup tasks_;
+};
+
+Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect(ConnectionOptions options) {
+  if (options.meta_addresses.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "no address of a metadata node is configured");
+  auto implementation = std::make_unique<Implementation>(std::move(options));
+  if (const Status status = co_await implementation->start(); !status)
+    co_return add_context(status.error(), "cannot connect to the cluster");
+  co_return std::unique_ptr<ClusterConnection>(new ClusterConnection(std::move(implementation)));
+}
+
+ClusterConnection::ClusterConnection(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+ClusterConnection::~ClusterConnection() = default;
+
+const std::shared_ptr<const ClusterMap>& ClusterConnection::get_map() const { return implementation_->map_; }
+const ClusterSettings& ClusterConnection::get_settings() const { return implementation_->settings_; }
+RpcClient& ClusterConnection::get_rpc_client() { return implementation_->client_; }
+Task<Status> ClusterConnection::refresh_map() { return implementation_->refresh_map(); }
+
+Task<Status> ClusterConnection::require_map_epoch(uint64_t minimum_epoch) {
+  return implementation_->require_map_epoch(minimum_epoch);
+}
+
+Task<> ClusterConnection::wait_for_map_change(uint64_t known_epoch) {
+  return implementation_->wait_for_map_change(known_epoch);
+}
+
+Task<Result<ReceivedMessage>> ClusterConnection::call_shard_encoded(ShardId shard_id, MethodId method,
+                                                                    EncodedMessage request) {
+  return implementation_->call_shard(shard_id, method, std::move(request),
+                                     implementation_->options_.shard_timeout, {});
+}
+
+Task<Result<ReceivedMessage>> ClusterConnection::call_target_encoded(TargetId target_id, MethodId method,
+                                                                     EncodedMessage request,
+                                                                     CallOptions options) {
+  return implementation_->call_target(target_id, method, std::move(request), options);
+}
+
+}  // namespace ridge

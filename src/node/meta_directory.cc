@@ -1,0 +1,160 @@
+#include "node/meta_directory.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "cluster/map_changes.h"
+#include "node/server_connection.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kMagic = "RidgeFS metadata node";
+
+struct IdentityFile {
+  std::string magic;
+  uint32_t format_version = 0;
+  std::string encoded_identity;
+  uint32_t checksum = 0;  // Of `encoded_identity`.
+};
+
+std::string get_identity_path(const MetaNodeOptions& options) { return options.data_directory + "/node"; }
+
+std::string get_thread_directory(const MetaNodeOptions& options, uint32_t thread_index) {
+  return fmt::format("{}/thread-{}", options.data_directory, thread_index);
+}
+
+Task<Result<std::unique_ptr<DiskFile>>> lock_directory(const std::string& directory) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  RIDGE_CO_TRY(co_await file_system.create_directories(directory));
+  auto file = co_await retry_while_in_use(
+      [&] { return file_system.open(directory + "/lock", {.should_create = true, .should_lock = true}); });
+  if (file.has_error_code(ErrorCode::kWouldBlock))
+    co_return make_error(ErrorCode::kWouldBlock, "the data directory {} is in use by another process",
+                         directory);
+  co_return file;
+}
+
+// Returns the name of an entry that an empty data directory does not have, or an empty string.
+Result<std::string> find_existing_entry(const std::string& directory) {
+  RIDGE_ASSIGN(const auto names, get_runtime().get_file_system().list_directory(directory));
+  const auto name = std::ranges::find_if(names, [](const auto& entry) {
+    return entry != "lock" && entry != "node.tmp" && entry != "lost+found";
+  });
+  return name == names.end() ? std::string() : *name;
+}
+
+Task<Status> write_identity(const MetaNodeOptions& options, const MetaIdentity& identity) {
+  const std::string encoded_identity = encode(identity);
+  return replace_file(get_identity_path(options),
+                      encode(IdentityFile{std::string(kMagic), kFormatVersion, encoded_identity,
+                                          compute_checksum(encoded_identity)}));
+}
+
+Result<MetaIdentity> parse_identity(const MetaNodeOptions& options, std::string_view contents) {
+  const Result<IdentityFile> file = decode<IdentityFile>(contents);
+  if (file && file->magic == kMagic && file->format_version > kFormatVersion) {
+    return make_error(ErrorCode::kProtocol,
+                      "{} has format version {}, but this program supports {}; upgrade it",
+                      options.data_directory, file->format_version, kFormatVersion);
+  }
+  if (!file || file->magic != kMagic || file->checksum != compute_checksum(file->encoded_identity)) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged; empty the directory to rejoin as a new node",
+                      get_identity_path(options));
+  }
+  RIDGE_ASSIGN(MetaIdentity identity, decode<MetaIdentity>(file->encoded_identity));
+  if (identity.cluster_id != options.node.cluster_secret.cluster_id) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "{} belongs to cluster {:016x}, but the secret is that of cluster {:016x}",
+                      options.data_directory, identity.cluster_id, options.node.cluster_secret.cluster_id);
+  }
+  return identity;
+}
+
+Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
+  RIDGE_CO_ASSIGN(const std::string existing_entry, find_existing_entry(options.data_directory));
+  if (!existing_entry.empty()) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} contains {:?} but is not the data directory of a metadata node; use an empty directory",
+        options.data_directory, existing_entry);
+  }
+  // The root group takes a known address as proof that the node which had it is gone.
+  RIDGE_CO_TRY(co_await listen_for_thread(options.node, 0));
+  spdlog::info("{} is empty, so {} joins the running cluster as a new node", options.data_directory,
+               options.node.name);
+  RIDGE_CO_ASSIGN(const auto connection, co_await connect_as_server(options.node));
+  const RegisterMetaNodeRequest request{.name = options.node.name,
+                                        .address = options.node.address,
+                                        .join_nonce = get_runtime().get_random()() | 1};
+  RIDGE_CO_ASSIGN(const RegisterMetaNodeReply reply, co_await register_with_root(*connection, request));
+  const ClusterMap& map = *connection->get_map();
+  const MetaIdentity identity{map.cluster_id, reply.id, map.meta_thread_count};
+  RIDGE_CO_TRY(co_await write_identity(options, identity));
+  co_return identity;
+}
+
+}  // namespace
+
+Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format,
+                                   StoreOpener open_store) {
+  RIDGE_CO_ASSIGN(format, complete_format(std::move(format)));
+  const ClusterMap map = make_initial_map(format, options.node.cluster_secret.cluster_id);
+  const auto node = std::ranges::find(map.meta_nodes, options.node.name, &MetaNodeInfo::name);
+  if (node == map.meta_nodes.end())
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is not an initial metadata node",
+                         options.node.name);
+  RIDGE_CO_ASSIGN(const auto lock_file, co_await lock_directory(options.data_directory));
+  RIDGE_CO_ASSIGN(const std::string existing_entry, find_existing_entry(options.data_directory));
+  if (!existing_entry.empty()) {
+    co_return make_error(ErrorCode::kAlreadyExists, "cannot format {}: it contains {:?}",
+                         options.data_directory, existing_entry);
+  }
+  for (uint32_t thread_index = 0; thread_index < format.thread_count; ++thread_index) {
+    std::vector<GroupDefinition> groups;
+    for (uint32_t id = thread_index; id < map.shards.size(); id += format.thread_count) {
+      if (std::ranges::count(map.shards[id].replicas, node->id) > 0)
+        groups.push_back({ShardId{id}, get_group_members(map, ShardId{id})});
+    }
+    RIDGE_CO_ASSIGN(const auto store, co_await open_thread_store(options, thread_index, open_store));
+    RIDGE_CO_TRY(co_await format_groups(*store, std::move(groups)));
+  }
+  co_return co_await write_identity(options, {map.cluster_id, node->id, format.thread_count, format});
+}
+
+Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options) {
+  RIDGE_CO_TRY(validate_node_name(options.node.name));
+  MetaDirectory directory;
+  RIDGE_CO_ASSIGN(directory.lock_file, co_await lock_directory(options.data_directory));
+  const Result<std::string> contents = co_await read_whole_file(get_identity_path(options));
+  if (contents.has_error_code(ErrorCode::kNotFound)) {
+    RIDGE_CO_ASSIGN(directory.identity, co_await join_cluster(options));
+  } else {
+    RIDGE_CO_TRY(contents);
+    RIDGE_CO_ASSIGN(directory.identity, parse_identity(options, *contents));
+  }
+  RIDGE_CO_TRY(validate_meta_address(options.node.address, directory.identity.thread_count));
+  co_return directory;
+}
+
+Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOptions& options,
+                                                               uint32_t thread_index,
+                                                               const StoreOpener& open_store) {
+  const std::string directory = get_thread_directory(options, thread_index);
+  RIDGE_CO_TRY(co_await get_runtime().get_file_system().create_directories(directory));
+  co_return co_await open_store(directory + "/store");
+}
+
+std::string get_log_directory(const MetaNodeOptions& options, uint32_t thread_index) {
+  return get_thread_directory(options, thread_index) + "/log";
+}
+
+std::vector<GroupMember> get_group_members(const ClusterMap& map, ShardId shard_id) {
+  std::vector<GroupMember> members;
+  for (const MetaNodeId id : map.shards[to_integer(shard_id)].replicas)
+    members.push_back({id, get_replica_address(map, *find_meta_node(map, id), shard_id)});
+  return members;
+}
+
+}  // namespace ridge

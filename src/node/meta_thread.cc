@@ -1,0 +1,169 @@
+#include "node/meta_thread.h"
+
+#include <set>
+
+#include "cluster/map_changes.h"
+#include "meta/shard_host.h"
+#include "node/server_connection.h"
+#include "root/service.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+class MetaThread {
+ public:
+  MetaThread(const MetaNodeOptions& options, const MetaIdentity& identity, uint32_t thread_index,
+             std::unique_ptr<Listener> listener, std::unique_ptr<KeyValueStore> store)
+      : options_(options),
+        identity_(identity),
+        thread_index_(thread_index),
+        address_(get_thread_address(options.node.address, thread_index)),
+        store_(std::move(store)),
+        server_(std::move(listener), options.node.cluster_secret, options.node.transport),
+        replica_client_(derive_server_key(options.node), options.node.transport) {}
+
+  Task<Status> run() {
+    ReplicaHostOptions replica_options = options_.replica;
+    replica_options.log_directory = get_log_directory(options_, thread_index_);
+    replica_options.self = {identity_.node_id, address_};
+    RIDGE_CO_ASSIGN(replica_host_, co_await ReplicaHost::open(replica_options, server_, replica_client_,
+                                                              *store_, [this](Leadership& leadership) {
+                                                                return std::make_unique<GroupService>(
+                                                                    *this, leadership);
+                                                              }));
+    RpcService node_service(server_, kNodeRoute);
+    node_service.add_handler<FindLeaderRequest>(this, &MetaThread::find_leader);
+    node_service.add_handler<GetReplicaStatusRequest>(this, &MetaThread::get_replica_status);
+    node_service.add_handler<OverrideReplicaRequest>(this, &MetaThread::override_replica);
+
+    RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(get_connection_options()));
+    connection_->get_rpc_client().set_local_server(address_, server_);
+    shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
+    connected_.set();
+    TaskGroup tasks;
+    tasks.spawn(follow_replica_lists());
+    if (thread_index_ == 0) RIDGE_CO_TRY(co_await register_node());
+    co_await tasks.join();
+    co_return {};
+  }
+
+ private:
+  // One term of one group. A shard needs the cluster map, so its service waits for the connection.
+  class GroupService final : public LeaderService {
+   public:
+    GroupService(MetaThread& thread, Leadership& leadership)
+        : thread_(thread), shard_id_(leadership.get_shard_id()) {
+      tasks_.spawn(create_service(leadership));
+    }
+    ~GroupService() override { thread_.served_shards_.erase(shard_id_); }
+
+    void flush_deferred_writes(Transaction& transaction) override {
+      if (service_) service_->flush_deferred_writes(transaction);
+    }
+
+   private:
+    Task<> create_service(Leadership& leadership) {
+      const MetaNodeOptions& options = thread_.options_;
+      if (shard_id_ == kRootShard) {
+        probe_client_.emplace(derive_server_key(options.node), options.node.transport);
+        service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.identity_.format,
+                                       thread_.identity_.cluster_id, options.root);
+      } else {
+        co_await thread_.connected_.wait();
+        service_ = thread_.shard_host_->create_service(leadership);
+      }
+      thread_.served_shards_.insert(shard_id_);
+    }
+
+    MetaThread& thread_;
+    ShardId shard_id_;
+    std::optional<RpcClient> probe_client_;
+    std::unique_ptr<LeaderService> service_;
+    TaskGroup tasks_;
+  };
+
+  // Adds this node to the configured addresses, because its own root replica knows the leader.
+  NodeOptions get_connection_options() const {
+    NodeOptions options = options_.node;
+    options.meta_addresses.push_back(options.address);
+    return options;
+  }
+
+  Task<Status> register_node() {
+    const RegisterMetaNodeRequest request{
+        .name = options_.node.name, .address = address_, .id = identity_.node_id};
+    RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
+    spdlog::info("metadata node {} (id {}) serves {} threads from {}", request.name, request.id,
+                 identity_.thread_count, format_address(address_));
+    co_return {};
+  }
+
+  Task<> follow_replica_lists() {
+    for (uint64_t known_epoch = 0;; co_await connection_->wait_for_map_change(known_epoch)) {
+      const std::shared_ptr<const ClusterMap> map = connection_->get_map();
+      for (uint32_t id = thread_index_; id < map->shards.size(); id += identity_.thread_count) {
+        const ShardInfo& shard = map->shards[id];
+        if (shard.epoch > known_epoch)
+          replica_host_->set_desired_members(shard.id, shard.epoch, get_group_members(*map, shard.id));
+      }
+      known_epoch = map->epoch;
+    }
+  }
+
+  Task<Result<FindLeaderReply>> find_leader(const Identity& /*caller*/, FindLeaderRequest request) {
+    FindLeaderReply reply{.is_leader = served_shards_.contains(request.shard_id)};
+    if (reply.is_leader) co_return reply;
+    if (const std::optional<GroupMember> leader = replica_host_->find_leader(request.shard_id))
+      reply.candidates = {leader->address};
+    else if (connection_ && to_integer(request.shard_id) < connection_->get_map()->shards.size())
+      reply.candidates = get_replica_addresses(*connection_->get_map(), request.shard_id);
+    co_return reply;
+  }
+
+  Task<Result<GetReplicaStatusReply>> get_replica_status(const Identity& /*caller*/,
+                                                         GetReplicaStatusRequest request) {
+    if (connection_ && connection_->get_map()->epoch < request.minimum_map_epoch)
+      co_await with_timeout(1s, connection_->require_map_epoch(request.minimum_map_epoch));
+    co_return GetReplicaStatusReply{.node_id = identity_.node_id,
+                                    .groups = replica_host_->get_status(),
+                                    .served_shards = {served_shards_.begin(), served_shards_.end()},
+                                    .map_epoch = connection_ ? connection_->get_map()->epoch : 0,
+                                    .name = options_.node.name,
+                                    .thread_count = identity_.thread_count};
+  }
+
+  Task<Result<EmptyReply>> override_replica(const Identity& caller, OverrideReplicaRequest request) {
+    spdlog::warn("{:?} overrides the {} of shard {}", caller.name,
+                 request.should_force_sole_voter ? "membership" : "recovery", request.shard_id);
+    RIDGE_CO_TRY(request.should_force_sole_voter ? replica_host_->force_sole_voter(request.shard_id)
+                                                 : replica_host_->override_recovery(request.shard_id));
+    co_return EmptyReply{};
+  }
+
+  const MetaNodeOptions& options_;
+  const MetaIdentity& identity_;
+  uint32_t thread_index_;
+  Address address_;
+  std::unique_ptr<KeyValueStore> store_;
+  RpcServer server_;
+  // Raft has connections of its own, so that other traffic never delays its heartbeats.
+  RpcClient replica_client_;
+  std::unique_ptr<ClusterConnection> connection_;
+  std::optional<ShardHost> shard_host_;
+  Event connected_;
+  std::set<ShardId> served_shards_;
+  std::unique_ptr<ReplicaHost> replica_host_;
+};
+
+}  // namespace
+
+Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity& identity,
+                             uint32_t thread_index, StoreOpener open_store) {
+  RIDGE_CO_ASSIGN(auto store, co_await open_thread_store(options, thread_index, open_store));
+  RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
+  MetaThread thread(options, identity, thread_index, std::move(listener), std::move(store));
+  co_return co_await thread.run();
+}
+
+}  // namespace ridge

@@ -1,0 +1,123 @@
+#include "node/process.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <thread>
+
+#include "node/meta_thread.h"
+#include "node/storage_thread.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+using ThreadBody = std::function<Task<Status>(uint32_t thread_index)>;
+
+// Runs a task on each of several event loops, the first of them on the calling thread. A termination signal
+// or the first error cancels all of them.
+class ThreadGroup {
+ public:
+  // Returns kInterrupted after a signal, and succeeds once every task has.
+  Status run(uint32_t thread_count, const ThreadBody& body) {
+    running_task_count_ = thread_count;
+    main_stop_.emplace();
+    std::deque<Worker> workers(thread_count - 1);
+    for (uint32_t index = 1; index < thread_count; ++index) {
+      Worker& worker = workers[index - 1];
+      worker.thread = std::thread([this, &worker, &body, index] {
+        pthread_setname_np(pthread_self(), fmt::format("ridge-loop-{}", index).c_str());
+        worker.runtime.run(run_until_stopped(body, index, worker.stop));
+      });
+    }
+    main_runtime_.run(run_main_loop(body));
+    for (Worker& worker : workers) worker.runtime.post([&worker] { worker.stop.set(); });
+    for (Worker& worker : workers) worker.thread.join();
+    return status_;
+  }
+
+ private:
+  struct Worker {
+    RealRuntime runtime;
+    Event stop;
+    std::thread thread;
+  };
+
+  Task<> run_main_loop(const ThreadBody& body) {
+    TaskGroup tasks;
+    tasks.spawn(stop_on_signal());
+    co_await run_until_stopped(body, 0, *main_stop_);
+  }
+
+  Task<> stop_on_signal() {
+    const int signal_number = co_await main_runtime_.wait_for_termination_signal();
+    spdlog::info("stopping on signal {}", signal_number);
+    finish_task(Error{ErrorCode::kInterrupted});
+  }
+
+  Task<> run_until_stopped(const ThreadBody& body, uint32_t thread_index, Event& stop) {
+    TaskGroup tasks;
+    tasks.spawn(run_and_report(body, thread_index));
+    co_await stop.wait();
+  }
+
+  Task<> run_and_report(const ThreadBody& body, uint32_t thread_index) {
+    main_runtime_.post([this, status = co_await body(thread_index)] { finish_task(status); });
+  }
+
+  void finish_task(const Status& status) {
+    if (status_) status_ = status;
+    if (!status || --running_task_count_ == 0) main_stop_->set();
+  }
+
+  RealRuntime main_runtime_;
+  // Only the calling thread uses these.
+  std::optional<Event> main_stop_;
+  uint32_t running_task_count_ = 0;
+  Status status_;
+};
+
+Status ignore_interruption(const Status& status) {
+  return status.has_error_code(ErrorCode::kInterrupted) ? Status() : status;
+}
+
+Task<Result<std::unique_ptr<KeyValueStore>>> open_real_store(RocksDbOptions options, std::string directory) {
+  co_return open_rocksdb_store(directory, options);
+}
+
+Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& directory) {
+  RIDGE_CO_ASSIGN(directory, co_await open_meta_directory(options));
+  co_return {};
+}
+
+}  // namespace
+
+Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format) {
+  return RealRuntime().run(
+      format_meta_directory(options, format, std::bind_front(open_real_store, RocksDbOptions{})));
+}
+
+Status run_meta_node(const MetaNodeOptions& options) {
+  ThreadGroup threads;
+  MetaDirectory directory;
+  const Status status =
+      threads.run(1, [&](uint32_t /*thread_index*/) { return open_directory(options, directory); });
+  if (!status) return ignore_interruption(status);
+  const MetaIdentity& identity = directory.identity;
+  const RocksDbOptions store_options{.block_cache_bytes = options.cache_bytes / identity.thread_count};
+  return ignore_interruption(threads.run(identity.thread_count, [&](uint32_t thread_index) {
+    return run_meta_thread(options, identity, thread_index, std::bind_front(open_real_store, store_options));
+  }));
+}
+
+Status run_storage_server(const StorageServerOptions& options) {
+  RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
+  const Status status = ThreadGroup().run(
+      thread_count, [&](uint32_t thread_index) { return run_storage_thread(options, thread_index); });
+  if (status)
+    return make_error(ErrorCode::kIo, "none of the {} targets can be opened", options.targets.size());
+  return ignore_interruption(status);
+}
+
+}  // namespace ridge

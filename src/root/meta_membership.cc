@@ -1,0 +1,186 @@
+#include "root/meta_membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/map_changes.h"
+#include "root/probing.h"
+#include "root/replica_placement.h"
+
+namespace ridge {
+
+MetaMembership::MetaMembership(RootState& state, RpcClient& client, const RootOptions& options)
+    : state_(state), client_(client), options_(options) {
+  for (const MetaNodeRecord& node : state_.get_records<MetaNodeRecord>()) tasks_.spawn(monitor_node(node.info.id));
+}
+
+Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity& /*caller*/,
+                                                                  RegisterMetaNodeRequest request) {
+  RIDGE_CO_TRY(validate_node_name(request.name));
+  RIDGE_CO_TRY(validate_meta_address(request.address, state_.get_header().thread_count));
+  if (request.id >= state_.get_next_id<MetaNodeRecord>() || (request.id == MetaNodeId{} && request.join_nonce == 0)) {
+    co_await state_.commit();
+    co_return make_error(ErrorCode::kRefused, "the cluster map has no metadata node with id {}", request.id);
+  }
+  if (request.id != MetaNodeId{} && state_.get_meta_node(request.id).is_removed_by_operator)
+    co_return RegisterMetaNodeReply{co_await state_.commit(), request.id};
+
+  std::vector<MetaNodeId> displaced_ids = find_predecessors(request);
+  if (request.id != MetaNodeId{}) displaced_ids.push_back(request.id);
+  for (const MetaNodeId id : displaced_ids) {
+    const MetaNodeInfo node = state_.get_meta_node(id).info;
+    if (node.address == request.address || !co_await probe_node(id)) continue;
+    co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}", node.name,
+                         format_address(node.address));
+  }
+  const MetaNodeId id = apply_registration(request);
+  co_return RegisterMetaNodeReply{co_await state_.commit(), id};
+}
+
+Task<Result<MapEpochReply>> MetaMembership::remove_node(const Identity& /*caller*/,
+                                                        RemoveMetaNodeRequest request) {
+  const Status status = apply_removal(request.name);
+  const uint64_t epoch = co_await state_.commit();
+  RIDGE_CO_TRY(status);
+  co_return MapEpochReply{epoch};
+}
+
+MetaNodeId MetaMembership::find_registered_id(const RegisterMetaNodeRequest& request) const {
+  if (request.id != MetaNodeId{}) return request.id;
+  const auto& nodes = state_.get_records<MetaNodeRecord>();
+  const auto node = std::ranges::find(nodes, request.join_nonce, &MetaNodeRecord::join_nonce);
+  return node == nodes.end() ? MetaNodeId{} : node->info.id;
+}
+
+std::vector<MetaNodeId> MetaMembership::find_predecessors(const RegisterMetaNodeRequest& request) const {
+  const MetaNodeId own_id = find_registered_id(request);
+  std::vector<MetaNodeId> ids;
+  for (const MetaNodeRecord& record : state_.get_records<MetaNodeRecord>()) {
+    const MetaNodeInfo& node = record.info;
+    if (node.id != own_id && !node.is_removed && (node.name == request.name || node.address == request.address))
+      ids.push_back(node.id);
+  }
+  return ids;
+}
+
+MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& request) {
+  MetaNodeRecord node{.info = {.id = state_.get_next_id<MetaNodeRecord>(), .address = request.address, .is_up = true},
+                      .join_nonce = request.join_nonce};
+  const MetaNodeId known_id = find_registered_id(request);
+  if (known_id != MetaNodeId{}) node = state_.get_meta_node(known_id);
+  const MetaNodeId id = node.info.id;
+  if (node.is_removed_by_operator) return id;
+  const bool is_joining = known_id == MetaNodeId{} || node.info.is_removed;
+  const bool has_moved = node.info.address != request.address;
+  const std::vector<MetaNodeId> predecessors = find_predecessors(request);
+  node.info.name = request.name;
+  node.info.address = request.address;
+  // A node that was replaced and returns with its old disk is in turn its successor's replacement.
+  node.info.is_removed = false;
+  if (is_joining) node.is_evicted = false;
+  state_.put_record(std::move(node));
+
+  for (const MetaNodeId old_id : predecessors) replace_node(old_id, id);
+  if (is_joining || !predecessors.empty()) {
+    spdlog::info("metadata node {} joins with id {}", request.name, id);
+    place_replicas();
+  }
+  // Groups act only on a member list with a new epoch.
+  for (const ShardRecord& shard : state_.get_records<ShardRecord>()) {
+    if (has_moved && std::ranges::count(shard.info.replicas, id) > 0) state_.put_record(shard, true);
+  }
+  tasks_.spawn(monitor_node(id));
+  return id;
+}
+
+Status MetaMembership::apply_removal(const std::string& name) {
+  const auto& nodes = state_.get_records<MetaNodeRecord>();
+  const auto has_name = [&](const MetaNodeRecord& node) { return node.info.name == name; };
+  if (std::ranges::none_of(nodes, has_name))
+    return make_error(ErrorCode::kNotFound, "no metadata node has the name {:?}", name);
+  const auto found = std::ranges::find_if(nodes, [&](const auto& node) { return has_name(node) && !node.info.is_removed; });
+  if (found == nodes.end()) return {};
+  const size_t replica_count = state_.get_records<ShardRecord>().front().info.replicas.size();
+  std::vector<MetaNodeId> remaining_nodes = get_eligible_nodes();
+  std::erase(remaining_nodes, found->info.id);
+  if (remaining_nodes.size() < replica_count) {
+    return make_error(ErrorCode::kRefused,
+                      "removing {} would leave {} metadata nodes for {} replicas; add a node first", name,
+                      remaining_nodes.size(), replica_count);
+  }
+  MetaNodeRecord node = *found;
+  node.info.is_removed = true;
+  node.is_removed_by_operator = true;
+  state_.put_record(std::move(node));
+  place_replicas();
+  return {};
+}
+
+void MetaMembership::replace_node(MetaNodeId old_id, MetaNodeId new_id) {
+  MetaNodeRecord old_node = state_.get_meta_node(old_id);
+  old_node.info.is_up = false;
+  old_node.info.is_removed = true;
+  state_.put_record(std::move(old_node));
+  for (ShardRecord shard : state_.get_records<ShardRecord>()) {
+    if (std::ranges::count(shard.info.replicas, new_id) > 0) continue;
+    std::ranges::replace(shard.info.replicas, old_id, new_id);
+    state_.put_record(std::move(shard));
+  }
+}
+
+void MetaMembership::place_replicas() {
+  const PlacementGoal goal{get_eligible_nodes(), state_.get_header().replica_count,
+                           state_.get_header().thread_count};
+  if (goal.eligible_nodes.empty()) return;
+  ReplicaLists lists;
+  for (const ShardRecord& shard : state_.get_records<ShardRecord>()) lists.push_back(shard.info.replicas);
+  lists = plan_replicas(std::move(lists), goal);
+  for (uint32_t index = 0; index < lists.size(); ++index)
+    state_.put_record(ShardRecord{{.id = ShardId{index}, .replicas = std::move(lists[index])}});
+}
+
+std::vector<MetaNodeId> MetaMembership::get_eligible_nodes() const {
+  std::vector<MetaNodeId> ids;
+  for (const MetaNodeRecord& node : state_.get_records<MetaNodeRecord>()) {
+    if (!node.info.is_removed && !node.is_evicted) ids.push_back(node.info.id);
+  }
+  return ids;
+}
+
+Task<Status> MetaMembership::probe_node(MetaNodeId id) {
+  const Address address = state_.get_meta_node(id).info.address;
+  for (uint32_t index = 0; index < state_.get_header().thread_count; ++index) {
+    RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
+                    co_await client_.call(get_thread_address(address, index), kNodeRoute,
+                                          GetReplicaStatusRequest{}, kProbeCallOptions));
+    if (reply.node_id != id) co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
+  }
+  co_return {};
+}
+
+Task<> MetaMembership::monitor_node(MetaNodeId id) {
+  if (!monitored_ids_.insert(id).second) co_return;
+  uint32_t failed_probe_count = 0;
+  TimePoint verdict_time;
+  while (!state_.get_meta_node(id).info.is_removed || state_.get_meta_node(id).info.is_up) {
+    co_await sleep_for(draw_probe_delay(failed_probe_count > 0));
+    const Status status = co_await probe_node(id);
+    failed_probe_count = status ? 0 : failed_probe_count + 1;
+    if (failed_probe_count == kFailedProbeLimit) verdict_time = get_time();
+    if (!status && failed_probe_count < kFailedProbeLimit) continue;
+
+    MetaNodeRecord node = state_.get_meta_node(id);
+    if (node.info.is_up && !status) spdlog::warn("{} is down: {}", node.info.name, status.error().message);
+    if (!node.info.is_up && status) spdlog::info("{} is up", node.info.name);
+    const bool was_evicted = node.is_evicted;
+    node.info.is_up = status.has_value();
+    node.is_evicted = !status && (was_evicted || get_time() - verdict_time >= options_.meta_failure_delay);
+    state_.put_record(node);
+    if (node.is_evicted != was_evicted) place_replicas();
+    state_.commit_without_waiting();
+  }
+  monitored_ids_.erase(id);
+}
+
+}  // namespace ridge

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "root/options.h"
+#include "root/state.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Adds, probes and removes metadata nodes, and keeps ShardInfo::replicas on the nodes that are alive. The
+// leader of each group then moves its members to that list.
+class MetaMembership {
+ public:
+  MetaMembership(RootState& state, RpcClient& client, const RootOptions& options);
+
+  Task<Result<RegisterMetaNodeReply>> register_node(const Identity& caller, RegisterMetaNodeRequest request);
+  Task<Result<MapEpochReply>> remove_node(const Identity& caller, RemoveMetaNodeRequest request);
+
+ private:
+  // Returns the id of the requesting node, or zero if it has none yet.
+  MetaNodeId find_registered_id(const RegisterMetaNodeRequest& request) const;
+  // Returns the other nodes with the request's name or address that are not removed.
+  std::vector<MetaNodeId> find_predecessors(const RegisterMetaNodeRequest& request) const;
+  MetaNodeId apply_registration(const RegisterMetaNodeRequest& request);
+  Status apply_removal(const std::string& name);
+  // Hands the replicas of a node that lost its disk to its successor.
+  void replace_node(MetaNodeId old_id, MetaNodeId new_id);
+  void place_replicas();
+  std::vector<MetaNodeId> get_eligible_nodes() const;
+  Task<Status> probe_node(MetaNodeId id);
+  Task<> monitor_node(MetaNodeId id);
+
+  RootState& state_;
+  RpcClient& client_;
+  RootOptions options_;
+  absl::flat_hash_set<MetaNodeId> monitored_ids_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

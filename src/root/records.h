@@ -1,0 +1,57 @@
+#pragma once
+
+// The values that the root group stores: see docs/formats/root.md. Each record's `info` is its map entry.
+
+#include "protocol/root_messages.h"
+
+namespace ridge {
+
+struct RootHeader {
+  uint32_t format_version = 0;
+  uint64_t epoch = 0;
+  uint64_t cluster_id = 0;
+  uint32_t thread_count = 0;
+  uint32_t replica_count = 0;
+  ClusterSettings settings;
+};
+
+struct MetaNodeRecord {
+  static constexpr char kKeyPrefix = 'm';
+
+  MetaNodeInfo info;
+  uint64_t join_nonce = 0;
+  bool is_evicted = false;  // It is down past the failure delay, so its replicas go to other nodes.
+  bool is_removed_by_operator = false;
+};
+
+struct ShardRecord {
+  static constexpr char kKeyPrefix = 'g';
+
+  ShardInfo info;
+};
+
+struct ServerRecord {
+  static constexpr char kKeyPrefix = 's';
+
+  ServerInfo info;
+};
+
+struct TargetRecord {
+  static constexpr char kKeyPrefix = 't';
+
+  TargetInfo info;
+  uint64_t disk_id = 0;
+  std::string directory;
+  std::string domain_name;
+  // The values of the last probe that raised info.reconcile_sequence.
+  uint64_t incarnation = 0;
+  uint64_t damage_sequence = 0;
+  bool is_drained_by_operator = false;
+  bool has_write_failure = false;
+  // An operator failed it while it was running, so the answers of `incarnation` do not bring it up.
+  bool is_held_failed = false;
+  // The part of the failure delay that has passed, in coarse steps, so that a failover does not restart it.
+  Duration down_duration{};
+};
+
+}  // namespace ridge

@@ -1,0 +1,114 @@
+#include "root/state.h"
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr char kHeaderKey[] = "h";
+
+template <typename Value>
+Value decode_stored_value(std::string_view bytes) {
+  Result<Value> value = decode<Value>(bytes);
+  RIDGE_ASSERT(value, "the root group holds a {}", value.error().message);
+  return std::move(*value);
+}
+
+template <typename Record>
+auto get_changed_entries(const std::vector<Record>& records, uint64_t known_epoch) {
+  std::vector<decltype(Record::info)> entries;
+  for (const Record& record : records) {
+    if (record.info.epoch > known_epoch) entries.push_back(record.info);
+  }
+  return entries;
+}
+
+}  // namespace
+
+RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>& format, uint64_t cluster_id)
+    : leadership_(leadership) {
+  Transaction& transaction = leadership_.begin_transaction();
+  if (const std::optional<std::string> header = transaction.get(kHeaderKey)) {
+    header_ = decode_stored_value<RootHeader>(*header);
+    RIDGE_ASSERT(header_.format_version == kFormatVersion,
+                 "the root group has format version {}, but this program supports {}; upgrade this node",
+                 header_.format_version, kFormatVersion);
+    std::apply([&](auto&... tables) { (load_records(transaction, tables), ...); }, tables_);
+  } else {
+    // Only a map can make a group add a node, so the first leader is an initial node.
+    RIDGE_ASSERT(format.has_value());
+    create_keys(*format, cluster_id);
+    write_changes(transaction);
+  }
+  leadership_.commit_transaction_without_waiting();
+}
+
+const ServerRecord* RootState::find_server(std::string_view name) const {
+  const auto& servers = get_records<ServerRecord>();
+  const auto server = std::ranges::find_if(servers, [&](const auto& record) { return record.info.name == name; });
+  return server == servers.end() ? nullptr : &*server;
+}
+
+ClusterMap RootState::get_map_changes(uint64_t known_epoch) const {
+  return {.epoch = header_.epoch,
+          .cluster_id = header_.cluster_id,
+          .meta_thread_count = header_.thread_count,
+          .meta_nodes = get_changed_entries(get_records<MetaNodeRecord>(), known_epoch),
+          .shards = get_changed_entries(get_records<ShardRecord>(), known_epoch),
+          .servers = get_changed_entries(get_records<ServerRecord>(), known_epoch),
+          .targets = get_changed_entries(get_records<TargetRecord>(), known_epoch)};
+}
+
+void RootState::put_settings(const ClusterSettings& settings) {
+  if (encode(settings) != encode(header_.settings)) has_map_changed_ = true;
+  header_.settings = settings;
+}
+
+Task<uint64_t> RootState::commit() {
+  Transaction& transaction = leadership_.begin_transaction();
+  // Every change writes the header, so reading it makes this transaction wait for all earlier changes.
+  transaction.get(kHeaderKey);
+  write_changes(transaction);
+  const uint64_t epoch = header_.epoch;
+  co_await leadership_.commit_transaction();
+  co_return epoch;
+}
+
+void RootState::commit_without_waiting() {
+  if (pending_writes_.empty() && !has_map_changed_) return;
+  write_changes(leadership_.begin_transaction());
+  leadership_.commit_transaction_without_waiting();
+}
+
+void RootState::create_keys(const ClusterFormat& format, uint64_t cluster_id) {
+  header_ = {.format_version = kFormatVersion,
+             .cluster_id = cluster_id,
+             .thread_count = format.thread_count,
+             .replica_count = format.replica_count,
+             .settings = {.default_policy = get_default_policy(format.domain_count)}};
+  const ClusterMap map = make_initial_map(format, cluster_id);
+  for (const MetaNodeInfo& node : map.meta_nodes) put_record(MetaNodeRecord{node});
+  for (const ShardInfo& shard : map.shards) put_record(ShardRecord{shard});
+}
+
+template <typename Record>
+void RootState::load_records(Transaction& transaction, std::vector<Record>& records) {
+  const std::string prefix = make_key(Record::kKeyPrefix);
+  transaction.scan(prefix, get_prefix_end(prefix), [&](std::string_view /*key*/, std::string_view value) {
+    records.push_back(decode_stored_value<Record>(value));
+    return true;
+  });
+}
+
+void RootState::write_changes(Transaction& transaction) {
+  if (pending_writes_.empty() && !has_map_changed_) return;
+  if (std::exchange(has_map_changed_, false)) {
+    ++header_.epoch;
+    epoch_changed_.notify_all();
+  }
+  for (auto& [key, value] : std::exchange(pending_writes_, {})) transaction.put(std::move(key), std::move(value));
+  transaction.put(kHeaderKey, encode(header_));
+}
+
+}  // namespace ridge

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <tuple>
+
+#include "base/key_encoding.h"
+#include "replica/transaction.h"
+#include "root/format.h"
+#include "root/records.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// The root group's keys, held in the leader's memory. To change them, call the put functions and then one of
+// the commit functions, without suspending in between: that is one transaction, and one new map epoch.
+class RootState {
+ public:
+  // Loads the keys, or creates them from `format` in the first term.
+  RootState(Leadership& leadership, const std::optional<ClusterFormat>& format, uint64_t cluster_id);
+
+  const RootHeader& get_header() const { return header_; }
+
+  template <typename Record>
+  const std::vector<Record>& get_records() const {
+    return std::get<std::vector<Record>>(tables_);
+  }
+  const TargetRecord& get_target(TargetId id) const { return get_records<TargetRecord>()[to_integer(id) - 1]; }
+  const MetaNodeRecord& get_meta_node(MetaNodeId id) const {
+    return get_records<MetaNodeRecord>()[to_integer(id) - 1];
+  }
+  template <typename Record>
+  auto get_next_id() const {
+    return static_cast<decltype(Record{}.info.id)>(get_records<Record>().size() + 1);
+  }
+  // Returns null for an unknown name.
+  const ServerRecord* find_server(std::string_view name) const;
+  // Returns the map with only the entries that changed after `known_epoch`.
+  ClusterMap get_map_changes(uint64_t known_epoch) const;
+
+  // Replaces the record with the same id, or appends it with the next id. It sets `record.info.epoch`.
+  // Nothing is written for an unchanged record, and followers of the map see only changes of `info`.
+  template <typename Record>
+  void put_record(Record record, bool should_force_new_epoch = false);
+  void put_settings(const ClusterSettings& settings);
+
+  // Returns once everything that was in memory at the call is committed. Reads must call it too.
+  // The result is the map epoch of that state.
+  Task<uint64_t> commit();
+  void commit_without_waiting();
+  Condition::Awaiter wait_for_new_epoch(TimePoint deadline) { return epoch_changed_.wait_until(deadline); }
+
+ private:
+  void create_keys(const ClusterFormat& format, uint64_t cluster_id);
+  template <typename Record>
+  void load_records(Transaction& transaction, std::vector<Record>& records);
+  void write_changes(Transaction& transaction);
+
+  Leadership& leadership_;
+  RootHeader header_;
+  std::tuple<std::vector<MetaNodeRecord>, std::vector<ShardRecord>, std::vector<ServerRecord>,
+             std::vector<TargetRecord>>
+      tables_;
+  std::vector<std::pair<std::string, std::string>> pending_writes_;
+  bool has_map_changed_ = false;
+  Condition epoch_changed_;
+};
+
+template <typename Record>
+void RootState::put_record(Record record, bool should_force_new_epoch) {
+  auto& records = std::get<std::vector<Record>>(tables_);
+  const size_t index = to_integer(record.info.id) - (std::same_as<Record, ShardRecord> ? 0 : 1);
+  RIDGE_ASSERT(index <= records.size());
+  if (index == records.size()) records.emplace_back();
+  record.info.epoch = records[index].info.epoch;
+  should_force_new_epoch |= record.info.epoch == 0;
+  if (!should_force_new_epoch && encode(record) == encode(records[index])) return;
+  if (should_force_new_epoch || encode(record.info) != encode(records[index].info)) {
+    record.info.epoch = header_.epoch + 1;
+    has_map_changed_ = true;
+  }
+  pending_writes_.emplace_back(make_key(Record::kKeyPrefix, record.info.id), encode(record));
+  records[index] = std::move(record);
+}
+
+}  // namespace ridge

@@ -1,0 +1,176 @@
+#include "root/storage_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "root/probing.h"
+#include "root/target_rules.h"
+
+namespace ridge {
+namespace {
+
+// Bounds the probes that status requests can cause.
+constexpr Duration kMinProbeInterval = 50ms;
+constexpr Duration kFailureTimerInterval = 250ms;
+// TargetRecord::down_duration is saved this many times within the failure delay.
+constexpr int kDownDurationStepCount = 8;
+// A mass outage is more likely a switch or a power feed than lost disks, and its repair would overload the
+// survivors, so the failure delay runs this much slower. It still ends, so that repair needs no operator.
+constexpr int kMassOutageDelayFactor = 12;
+
+const char* get_state_name(TargetState state) {
+  if (state == TargetState::kUp) return "up";
+  return state == TargetState::kDown ? "down" : "failed";
+}
+
+Result<TargetStatus> find_answer(const Result<ProbeTargetsReply>& reply, TargetId id, Duration disk_timeout) {
+  if (!reply) return reply.error();
+  const auto answer = std::ranges::find(reply->targets, id, &ProbedTarget::id);
+  if (answer == reply->targets.end()) return make_error(ErrorCode::kNotFound, "its server runs without it");
+  if (answer->status.oldest_io_age > disk_timeout) {
+    return make_error(ErrorCode::kTimeout, "a disk operation has been pending for {:.0f} s",
+                      to_seconds(answer->status.oldest_io_age));
+  }
+  return answer->status;
+}
+
+}  // namespace
+
+StorageMonitor::StorageMonitor(RootState& state, RpcClient& client, const RootOptions& options)
+    : state_(state), client_(client), options_(options) {
+  for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+    if (needs_probes(target.info.id, target.info.address)) watch_target(target.info.id);
+  }
+  tasks_.spawn(run_failure_timer());
+}
+
+void StorageMonitor::watch_target(TargetId id) {
+  const Address& address = state_.get_target(id).info.address;
+  const auto [entry, is_new] = endpoints_.try_emplace(address);
+  Endpoint& endpoint = entry->second;
+  endpoint.target_ids.insert(id);
+  endpoint.requested_probe_count = endpoint.started_probe_count + 1;
+  endpoint.probe_requested.notify_all();
+  if (is_new) tasks_.spawn(probe_endpoint(address));
+}
+
+Task<> StorageMonitor::refresh_targets(std::vector<TargetId> ids) {
+  std::map<Address, uint64_t> required_probe_counts;
+  for (const TargetId id : ids) {
+    watch_target(id);
+    const Address& address = state_.get_target(id).info.address;
+    required_probe_counts[address] = endpoints_.at(address).requested_probe_count;
+  }
+  for (const auto& [address, probe_count] : required_probe_counts) {
+    for (;;) {
+      const auto endpoint = endpoints_.find(address);
+      if (endpoint == endpoints_.end() || endpoint->second.finished_probe_count >= probe_count) break;
+      co_await probe_finished_.wait();
+    }
+  }
+}
+
+TargetReport StorageMonitor::get_report(TargetId id) {
+  const TargetRecord& target = state_.get_target(id);
+  const Observation& observation = get_observation(id);
+  TargetReport report{.id = id, .directory = target.directory};
+  if (target.info.state == TargetState::kDown)
+    report.down_duration = target.down_duration + observation.unsaved_down_duration;
+  if (target.info.state != TargetState::kFailed) {
+    report.is_reachable = observation.is_reachable;
+    report.status = observation.status;
+  }
+  return report;
+}
+
+Task<> StorageMonitor::probe_endpoint(Address address) {
+  // The caller of watch_target() may be in the middle of a change.
+  co_await yield_now();
+  Endpoint& endpoint = endpoints_.at(address);
+  while (!endpoint.target_ids.empty()) {
+    ++endpoint.started_probe_count;
+    const TimePoint start_time = get_time();
+    const std::set<TargetId> probed_ids = endpoint.target_ids;
+    const Result<ProbeTargetsReply> reply =
+        co_await client_.call(address, kNodeRoute, ProbeTargetsRequest{}, kProbeCallOptions);
+    // A registration during the probe may be newer than its answer.
+    const bool is_requested_again = endpoint.requested_probe_count > endpoint.started_probe_count;
+    for (const TargetId id : probed_ids) {
+      if (state_.get_target(id).info.address == address) record_probe(id, reply);
+      if (!is_requested_again && !needs_probes(id, address)) endpoint.target_ids.erase(id);
+    }
+    state_.commit_without_waiting();
+    // A failed probe also answers the requests that came during it, so that they wait for one timeout only.
+    endpoint.finished_probe_count = endpoint.started_probe_count + (!reply && is_requested_again ? 1 : 0);
+    probe_finished_.notify_all();
+    if (!is_requested_again && !endpoint.target_ids.empty())
+      co_await endpoint.probe_requested.wait_for(draw_probe_delay(!reply));
+    if (!endpoint.target_ids.empty()) co_await sleep_until(start_time + kMinProbeInterval);
+  }
+  endpoints_.erase(address);
+}
+
+void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& reply) {
+  TargetRecord target = state_.get_target(id);
+  Observation& observation = get_observation(id);
+  const Result<TargetStatus> status = find_answer(reply, id, options_.disk_timeout);
+  if (status) {
+    observation = {.is_reachable = true, .status = *status};
+    apply_probe_answer(target, reply->incarnation, *status);
+    put_target(std::move(target), "it answers");
+    return;
+  }
+  observation.is_reachable = false;
+  // Requested probes can follow each other quickly, and must not hasten the verdict.
+  if (get_time() < observation.next_counted_failure_time) return;
+  observation.next_counted_failure_time = get_time() + kProbeRetryInterval / 2;
+  if (++observation.failed_probe_count < kFailedProbeLimit) return;
+  mark_target_down(target);
+  put_target(std::move(target), status.error().message);
+}
+
+bool StorageMonitor::needs_probes(TargetId id, const Address& address) const {
+  const TargetRecord& target = state_.get_target(id);
+  return target.info.address == address && target.info.state != TargetState::kFailed;
+}
+
+void StorageMonitor::put_target(TargetRecord target, std::string_view reason) {
+  const TargetInfo& info = target.info;
+  if (info.state != state_.get_target(info.id).info.state) {
+    spdlog::log(info.state == TargetState::kUp ? spdlog::level::info : spdlog::level::warn,
+                "target {} of {} is {}: {}", info.id,
+                state_.get_records<ServerRecord>()[to_integer(info.server_id) - 1].info.name,
+                get_state_name(info.state), reason);
+  }
+  state_.put_record(std::move(target));
+}
+
+Task<> StorageMonitor::run_failure_timer() {
+  const auto is_down = [](const TargetRecord& target) { return target.info.state == TargetState::kDown; };
+  for (;;) {
+    // It counts intervals rather than reading the clock, so a stall of this process adds no time.
+    co_await sleep_for(kFailureTimerInterval);
+    const std::vector<TargetRecord>& targets = state_.get_records<TargetRecord>();
+    if (std::ranges::none_of(targets, is_down)) continue;
+    const Duration step = kFailureTimerInterval / (is_mass_outage(targets) ? kMassOutageDelayFactor : 1);
+    for (const TargetRecord& current_target : targets) {
+      Observation& observation = get_observation(current_target.info.id);
+      if (!is_down(current_target) || observation.failed_probe_count == 0) continue;
+      observation.unsaved_down_duration += step;
+      if (observation.unsaved_down_duration < options_.failure_delay / kDownDurationStepCount) continue;
+      TargetRecord target = current_target;
+      target.down_duration += std::exchange(observation.unsaved_down_duration, {});
+      if (target.down_duration >= options_.failure_delay) mark_target_failed(target);
+      put_target(std::move(target), "it was down for the failure delay");
+    }
+    state_.commit_without_waiting();
+  }
+}
+
+StorageMonitor::Observation& StorageMonitor::get_observation(TargetId id) {
+  if (observations_.size() < to_integer(id)) observations_.resize(to_integer(id));
+  return observations_[to_integer(id) - 1];
+}
+
+}  // namespace ridge

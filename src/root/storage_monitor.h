@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "root/options.h"
+#include "root/state.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Probes each thread of each storage server, keeps the reported figures in memory, and moves targets between
+// kUp, kDown and kFailed. It does not probe a thread whose targets are all kFailed: that one registers again.
+class StorageMonitor {
+ public:
+  StorageMonitor(RootState& state, RpcClient& client, const RootOptions& options);
+
+  // Probes the target's address now, and from now on.
+  void watch_target(TargetId id);
+  // Returns once each of the targets has had a probe that began after this call.
+  Task<> refresh_targets(std::vector<TargetId> ids);
+  TargetReport get_report(TargetId id);
+  bool was_probed(TargetId id) { return get_observation(id).is_reachable || get_observation(id).failed_probe_count > 0; }
+
+ private:
+  // The address of one thread of a storage server.
+  struct Endpoint {
+    std::set<TargetId> target_ids;
+    uint64_t started_probe_count = 0;
+    uint64_t finished_probe_count = 0;
+    uint64_t requested_probe_count = 0;
+    Condition probe_requested;
+  };
+
+  struct Observation {
+    bool is_reachable = false;
+    uint32_t failed_probe_count = 0;
+    TimePoint next_counted_failure_time = TimePoint::min();
+    // Not yet added to TargetRecord::down_duration.
+    Duration unsaved_down_duration{};
+    TargetStatus status;
+  };
+
+  Task<> probe_endpoint(Address address);
+  void record_probe(TargetId id, const Result<ProbeTargetsReply>& reply);
+  bool needs_probes(TargetId id, const Address& address) const;
+  void put_target(TargetRecord target, std::string_view reason);
+  Task<> run_failure_timer();
+  Observation& get_observation(TargetId id);
+
+  RootState& state_;
+  RpcClient& client_;
+  RootOptions options_;
+  std::map<Address, Endpoint> endpoints_;
+  std::vector<Observation> observations_;
+  Condition probe_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,171 @@
+#include "root/storage_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "root/target_rules.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxServerTargetCount = 1024;
+
+Status validate_request(const RegisterTargetsRequest& request) {
+  RIDGE_TRY(validate_node_name(request.server_name));
+  RIDGE_TRY(validate_node_name(request.domain_name));
+  if (request.targets.empty()) return make_error(ErrorCode::kInvalidArgument, "a registration needs a target");
+  if (std::max(request.targets.size(), request.server_directories.size()) > kMaxServerTargetCount)
+    return make_error(ErrorCode::kTooLarge, "a server can have at most {} targets", kMaxServerTargetCount);
+  for (const TargetRegistration& target : request.targets) {
+    if (std::ranges::count(request.targets, target.disk_id, &TargetRegistration::disk_id) > 1)
+      return make_error(ErrorCode::kAlreadyExists, "{} is a copy of another target", target.directory);
+  }
+  return {};
+}
+
+bool has_disk(const RegisterTargetsRequest& request, uint64_t disk_id) {
+  return std::ranges::count(request.targets, disk_id, &TargetRegistration::disk_id) > 0;
+}
+
+}  // namespace
+
+Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Identity& /*caller*/,
+                                                                     RegisterTargetsRequest request) {
+  RIDGE_CO_TRY(validate_request(request));
+  // A copied configuration or disk must not displace a server that still runs.
+  co_await monitor_.refresh_targets(find_displaced_targets(request));
+  if (const Status status = check_registration(request); !status) {
+    co_await state_.commit();
+    co_return status.error();
+  }
+  RegisterTargetsReply reply{.target_ids = apply_registration(request)};
+  reply.epoch = co_await state_.commit();
+  co_return reply;
+}
+
+Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*caller*/,
+                                                           ChangeServerRequest request) {
+  if (request.action > ServerAction::kEnable)
+    co_return make_error(ErrorCode::kInvalidArgument, "server action {} is unknown", request.action);
+  const ServerRecord* server = state_.find_server(request.server_name);
+  std::vector<TargetId> target_ids;
+  for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+    if (server != nullptr && target.info.server_id == server->info.id &&
+        (request.target_id == TargetId{} || request.target_id == target.info.id)) {
+      target_ids.push_back(target.info.id);
+    }
+  }
+  if (target_ids.empty()) {
+    const Error error =
+        server == nullptr || request.target_id == TargetId{}
+            ? make_error(ErrorCode::kNotFound, "no storage server has the name {:?}", request.server_name)
+            : make_error(ErrorCode::kNotFound, "{} has no target {}", request.server_name, request.target_id);
+    co_await state_.commit();
+    co_return error;
+  }
+  if (request.action == ServerAction::kFail) co_await monitor_.refresh_targets(target_ids);
+  for (const TargetId id : target_ids) {
+    TargetRecord target = state_.get_target(id);
+    apply_server_action(target, request.action, monitor_.get_report(id).is_reachable);
+    state_.put_record(std::move(target));
+  }
+  if (request.action == ServerAction::kEnable) {
+    state_.commit_without_waiting();
+    co_await monitor_.refresh_targets(target_ids);
+  }
+  co_return MapEpochReply{co_await state_.commit()};
+}
+
+const TargetRecord* StorageRegistry::find_disk(uint64_t disk_id) const {
+  const auto& targets = state_.get_records<TargetRecord>();
+  const auto target = std::ranges::find(targets, disk_id, &TargetRecord::disk_id);
+  return target == targets.end() ? nullptr : &*target;
+}
+
+std::vector<TargetId> StorageRegistry::find_displaced_targets(const RegisterTargetsRequest& request) const {
+  const ServerRecord* server = state_.find_server(request.server_name);
+  const auto is_displaced = [&](const TargetRecord& target) {
+    if (has_disk(request, target.disk_id)) return target.info.address != request.address;
+    return server != nullptr && target.info.server_id == server->info.id &&
+           (std::ranges::count(request.server_directories, target.directory) == 0 ||
+            std::ranges::count(request.targets, target.directory, &TargetRegistration::directory) > 0);
+  };
+  std::vector<TargetId> ids;
+  for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+    if (target.info.state != TargetState::kFailed && is_displaced(target)) ids.push_back(target.info.id);
+  }
+  return ids;
+}
+
+Status StorageRegistry::check_registration(const RegisterTargetsRequest& request) {
+  for (const TargetId id : find_displaced_targets(request)) {
+    if (!monitor_.get_report(id).is_reachable) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "target {} is being served at {} by a server with the same name or a copy of the same "
+                      "disk; give each server its own name and empty directories",
+                      id, format_address(state_.get_target(id).info.address));
+  }
+  for (const TargetRegistration& registration : request.targets) {
+    const TargetRecord* target = find_disk(registration.disk_id);
+    if (registration.id != TargetId{} && (target == nullptr || target->info.id != registration.id)) {
+      return make_error(ErrorCode::kRefused,
+                        "{} holds target {}, which the cluster map does not have; it is newer than the metadata",
+                        registration.directory, registration.id);
+    }
+    if (target != nullptr && target->info.domain_id != get_domain_id(request.domain_name)) {
+      return make_error(ErrorCode::kRefused,
+                        "{} holds blobs that were placed for another failure domain than {}; restore the "
+                        "former domain, or drain the target and empty its directory",
+                        registration.directory, request.domain_name);
+    }
+  }
+  return {};
+}
+
+std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsRequest& request) {
+  for (const TargetId id : find_displaced_targets(request)) {
+    TargetRecord target = state_.get_target(id);
+    if (has_disk(request, target.disk_id)) continue;
+    spdlog::warn("target {} of {} is failed: its server registered without it", id, request.server_name);
+    mark_target_failed(target);
+    state_.put_record(std::move(target));
+  }
+
+  const ServerRecord* known_server = state_.find_server(request.server_name);
+  const ServerInfo server{
+      .id = known_server != nullptr ? known_server->info.id : state_.get_next_id<ServerRecord>(),
+      .name = request.server_name,
+      .domain_id = get_domain_id(request.domain_name),
+      .domain_name = request.domain_name};
+  state_.put_record(ServerRecord{server});
+
+  std::vector<TargetId> ids;
+  for (const TargetRegistration& registration : request.targets) {
+    TargetRecord target{.info = {.id = state_.get_next_id<TargetRecord>(),
+                                 .domain_id = server.domain_id,
+                                 .state = TargetState::kDown},
+                        .disk_id = registration.disk_id};
+    if (const TargetRecord* known_target = find_disk(registration.disk_id)) target = *known_target;
+    target.info.server_id = server.id;
+    target.info.address = request.address;
+    target.directory = registration.directory;
+    target.domain_name = request.domain_name;
+    ids.push_back(target.info.id);
+    state_.put_record(std::move(target));
+    monitor_.watch_target(ids.back());
+  }
+  return ids;
+}
+
+DomainId StorageRegistry::get_domain_id(std::string_view domain_name) const {
+  // Targets keep their domain for good, unlike servers.
+  DomainId max_id{};
+  for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+    if (target.domain_name == domain_name) return target.info.domain_id;
+    max_id = std::max(max_id, target.info.domain_id);
+  }
+  return DomainId{to_integer(max_id) + 1};
+}
+
+}  // namespace ridge

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "root/storage_monitor.h"
+
+namespace ridge {
+
+// Serves the requests that add and change storage servers.
+class StorageRegistry {
+ public:
+  StorageRegistry(RootState& state, StorageMonitor& monitor) : state_(state), monitor_(monitor) {}
+
+  Task<Result<RegisterTargetsReply>> register_targets(const Identity& caller, RegisterTargetsRequest request);
+  Task<Result<MapEpochReply>> change_server(const Identity& caller, ChangeServerRequest request);
+
+ private:
+  const TargetRecord* find_disk(uint64_t disk_id) const;
+  // Returns the targets that the request moves from another address, or whose directory it takes or omits.
+  std::vector<TargetId> find_displaced_targets(const RegisterTargetsRequest& request) const;
+  Status check_registration(const RegisterTargetsRequest& request);
+  std::vector<TargetId> apply_registration(const RegisterTargetsRequest& request);
+  DomainId get_domain_id(std::string_view domain_name) const;
+
+  RootState& state_;
+  StorageMonitor& monitor_;
+};
+
+}  // namespace ridge
