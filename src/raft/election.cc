@@ -15,7 +15,7 @@ void Node::reset_election_timer() {
 }
 
 void Node::tick_election() {
-  if (!is_vote_durable() && !leader_) return;
+  if (!is_vote_durable() && !leader_ && has_state()) return;
   if (++election_tick_count_ < election_timeout_ticks_) return;
   const bool is_new_round = (election_tick_count_ - election_timeout_ticks_) % kElectionTicks == 0;
   if (is_new_round) pre_votes_.clear();

@@ -15,19 +15,12 @@ void Node::become_leader() {
   read_sequence_ = 0;
   has_read_request_ = false;
   update_followers();
-  term_start_index_ = append_entry({}, false);
+  settled_index_ = term_start_index_ = append_entry({}, false);
 }
 
 void Node::update_followers() {
   const std::vector<Member> members = list_other_members();
-  std::vector<Member> removed_members;
-  for (const auto& [member_id, follower] : followers_) {
-    if (find_member(members, member_id) == nullptr) removed_members.push_back(follower.member);
-  }
-  for (const Member& member : removed_members) {
-    followers_.erase(member.id);
-    notify_if_removed(member);
-  }
+  absl::erase_if(followers_, [&](const auto& pair) { return find_member(members, pair.first) == nullptr; });
   for (const Member& member : members) {
     const uint64_t last_index = log_.get_last_index();
     followers_
@@ -146,7 +139,9 @@ void Node::advance_commit_index() {
   if (index <= commit_index_ || index < term_start_index_) return;
   const bool was_changing_members = is_changing_members();
   raise_commit_index(index);
-  if (was_changing_members && !is_changing_members()) update_followers();
+  if (!was_changing_members || is_changing_members()) return;
+  update_followers();
+  settled_index_ = append_entry({}, false);
 }
 
 void Node::send_appends(Follower& follower) {

@@ -8,8 +8,15 @@ namespace ridge::raft {
 
 void Node::change_members(const Configuration& desired) {
   const Configuration& current = log_.get_latest_configuration();
+  if (election_tick_count_ % kElectionTicks == kElectionTicks - 1 && !is_leader() &&
+      find_member(desired.voters, options_.self.id) == nullptr) {
+    // Every member that this replica knows may have left. The leader answers with kRemoved.
+    for (const Member& voter : desired.voters) {
+      send_message(voter, {.type = MessageType::kHandshake, .nonce = options_.nonce});
+    }
+  }
   if (!is_leader() || is_changing_members() || is_transferring_leadership()) return;
-  if (commit_index_ < term_start_index_ || desired.voters.empty() || desired.epoch < current.epoch) return;
+  if (commit_index_ < settled_index_ || desired.voters.empty() || desired.epoch < current.epoch) return;
   if (find_member(current.voters, options_.self.id) == nullptr) return;
 
   Configuration next{.voters = current.voters, .epoch = desired.epoch};
@@ -80,7 +87,7 @@ void Node::continue_transfer() {
 
 void Node::notify_if_removed(const Member& member) {
   if (!is_leader() || followers_.contains(member.id)) return;
-  if (is_changing_members() || commit_index_ < term_start_index_) return;
+  if (is_changing_members() || commit_index_ < settled_index_) return;
   send_message(member, {.type = MessageType::kRemoved, .position = log_.get_position(commit_index_)});
 }
 

@@ -42,6 +42,8 @@ class Node {
   Node(NodeOptions options, SnapshotMetadata snapshot, LogRecord saved);
 
   void tick();
+  // Call it after each tick. A leader takes the next step towards `desired.voters`, if one is possible now.
+  void change_members(const Configuration& desired);
   void receive_message(const Member& sender, Message message);
   // Hints that messages to the member were lost.
   void report_unreachable(MetaNodeId member_id);
@@ -62,15 +64,13 @@ class Node {
   // The state machine now holds the snapshot. It must be durable before the next log record is.
   void install_snapshot(SnapshotMetadata snapshot);
 
-  // The next six functions are for leaders.
+  // The next five functions are for leaders.
   // Returns the index of the new entry.
   uint64_t append_entry(ByteChain data, bool is_continued);
   // Returns a sequence number. Once get_confirmed_read_sequence() has reached it, this node is known to have
   // been the leader after this call.
   uint64_t request_read();
   uint64_t get_confirmed_read_sequence() const;
-  // Takes the next step towards `desired.voters`, if one is possible now.
-  void change_members(const Configuration& desired);
   std::vector<Member> list_members_needing_snapshot() const;
   std::vector<MetaNodeId> list_lagging_members() const;
 
@@ -226,6 +226,9 @@ class Node {
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;
   uint64_t term_start_index_ = 0;
+  // Once this entry is committed, a majority durably knows that the configuration is committed, so no election
+  // needs a removed member.
+  uint64_t settled_index_ = 0;
   uint64_t read_sequence_ = 0;
   bool has_read_request_ = false;
   std::optional<MetaNodeId> transfer_target_;

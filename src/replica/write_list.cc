@@ -1,5 +1,6 @@
 #include "replica/write_list.h"
 
+#include <protozero/buffer_string.hpp>
 #include <protozero/varint.hpp>
 
 namespace ridge {
