@@ -1,0 +1,1 @@
+ridge_add_library(client ridge_transfer ridge_cluster ridge_protocol)

@@ -1,0 +1,289 @@
+#include "client/client.h"
+
+#include "client/client_context.h"
+#include "client/file_putter.h"
+#include "client/link_resolver.h"
+#include "client/namespace/path_resolution.h"
+#include "client/open_file_handle.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kOpenChunkLimit = 8;
+constexpr uint32_t kGetChunkLimit = 64;
+// How often a get starts again because the file was replaced and deleted while it was being read.
+constexpr int kMaxGetAttemptCount = 8;
+// Grants that are not released in this time expire.
+constexpr Duration kReleaseTimeout = 2s;
+
+Result<OpenOptions> get_open_options(int flags) {
+  const int access_mode = flags & O_ACCMODE;
+  if (access_mode == O_ACCMODE) {
+    return make_error(ErrorCode::kInvalidArgument, "flags {:#o} have no valid access mode", flags);
+  }
+  const bool is_reading = access_mode != O_WRONLY;
+  const bool is_writing = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  return OpenOptions{.access = (is_reading ? kReadAccess : 0) | (is_writing ? kWriteAccess : 0),
+                     .should_keep_open = true,
+                     .chunk_limit = is_reading && (flags & O_TRUNC) == 0 ? kOpenChunkLimit : 0};
+}
+
+Status require_layout(const InodeReply& reply) {
+  RIDGE_TRY(require_regular_file(reply.attributes));
+  if (!reply.layout) return Error{ErrorCode::kProtocol, "the reply to an open has no layout"};
+  return {};
+}
+
+Task<Result<ByteChain>> slice_data(const ByteChain& data, ByteRange range) {
+  co_return data.slice(range.begin, range.size());
+}
+
+Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& source) {
+  for (uint64_t offset = 0; offset < source.size; offset += kChunkSize) {
+    RIDGE_CO_ASSIGN(ByteChain data,
+                    co_await source.read_range({offset, std::min(offset + kChunkSize, source.size)}));
+    const bool is_hole = data.empty();
+    RIDGE_CO_TRY(co_await file.write(offset, std::move(data)));
+    // A long hole would otherwise keep the event loop from its timers.
+    if (is_hole && offset % kGiB == 0) co_await yield_now();
+  }
+  RIDGE_CO_TRY(co_await file.truncate(source.size));
+  co_return co_await file.publish();
+}
+
+Task<> release_grants(GrantPool& pool, size_t& pending_count, Event& finished) {
+  co_await pool.close();
+  if (--pending_count == 0) finished.set();
+}
+
+}  // namespace
+
+class Client::Implementation {
+ public:
+  Implementation(ClientOptions options, std::unique_ptr<ClusterConnection> connection)
+      : context(std::move(options), std::move(connection)) {}
+
+  FileWriter* find_writer(InodeId inode_id) {
+    const auto entry = context.file_writers.find(inode_id);
+    return entry == context.file_writers.end() ? nullptr : entry->second;
+  }
+
+  // `reply` comes from a request with `options`.
+  Task<Result<std::unique_ptr<OpenFile::Handle>>> create_handle(const Credentials& credentials,
+                                                                OpenOptions options, bool should_truncate,
+                                                                Result<InodeReply> reply) {
+    RIDGE_CO_TRY(reply);
+    RIDGE_CO_TRY(require_layout(*reply));
+    const bool is_created = reply->is_created;
+    if ((options.access & kWriteAccess) != 0) {
+      context.get_grant_pool(get_shard_id(reply->attributes.inode_id)).prefetch_grant();
+    }
+    auto handle = std::make_unique<OpenFile::Handle>(context, credentials, options.access, std::move(*reply));
+    if (should_truncate && !is_created) RIDGE_CO_TRY(co_await handle->truncate_on_open());
+    co_return handle;
+  }
+
+  Task<Result<std::unique_ptr<OpenFile::Handle>>> open_link(const Credentials& credentials, int flags,
+                                                            uint32_t mode, Link link) {
+    RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
+    const CreateMode create_mode = (flags & O_EXCL) != 0 ? CreateMode::kExclusive : CreateMode::kOpenExisting;
+    auto request = (flags & O_CREAT) == 0
+                       ? context.names.lookup(credentials, link.directory_id, std::move(link.name), options)
+                       : context.names.create({.header = {credentials},
+                                               .directory_id = link.directory_id,
+                                               .name = std::move(link.name),
+                                               .create_mode = create_mode,
+                                               .mode = mode,
+                                               .open = options});
+    co_return co_await create_handle(credentials, options, (flags & O_TRUNC) != 0, co_await request);
+  }
+
+  // Runs `operation`, a function from Link to Task<Result<T>>, on the file that `path` leads to.
+  template <typename T, typename Operation>
+  Task<Result<T>> run_on_path(const Credentials& credentials, const std::string& path, Operation operation) {
+    if (is_directory_path(path)) co_return make_error(ErrorCode::kIsDirectory, "{}: names a directory", path);
+    Result<Link> link = co_await resolver.resolve_link(credentials, path);
+    for (bool has_followed_symlink = false; link; has_followed_symlink = true) {
+      Result<T> result = co_await operation(std::move(*link));
+      if (result) co_return result;
+      if (has_followed_symlink || result.error().code != ErrorCode::kSymlinkLoop) {
+        co_return add_context(result.error(), path);
+      }
+      link = co_await resolve_parent(context.names, credentials, path, SymlinkMode::kFollow);
+    }
+    co_return add_context(link.error(), path);
+  }
+
+  ClientContext context;
+  FilePutter putter{context};
+  LinkResolver resolver{context.names,
+                        [this](const Attributes& directory) { putter.add_policy_hint(directory); }};
+};
+
+Client::Client(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
+
+Client::~Client() = default;
+
+Task<Result<std::unique_ptr<Client>>> Client::connect(ClientOptions options) {
+  if (options.write_buffer_bytes < kMiB) {
+    co_return make_error(ErrorCode::kInvalidArgument, "write_buffer_bytes is {}, but must be at least {}",
+                         options.write_buffer_bytes, kMiB);
+  }
+  RIDGE_CO_ASSIGN(auto connection, co_await ClusterConnection::connect(options.connection));
+  co_return std::unique_ptr<Client>(
+      new Client(std::make_unique<Implementation>(std::move(options), std::move(connection))));
+}
+
+Task<Status> Client::close() {
+  ClientContext& context = implementation_->context;
+  for (const auto& [inode_id, writer] : context.file_writers) writer->seal_buffers();
+  co_await context.tasks.join();
+
+  size_t pending_count = context.grant_pools.size();
+  Event finished;
+  TaskGroup releases;
+  for (const auto& [shard_id, pool] : context.grant_pools) {
+    releases.spawn(release_grants(*pool, pending_count, finished));
+  }
+  if (pending_count > 0) co_await finished.wait_until(get_time() + kReleaseTimeout);
+  releases.cancel_all();
+  co_await context.caller.close();
+
+  for (const auto& [inode_id, writer] : context.file_writers) writer->hand_over_failure();
+  if (context.unreported_failure) co_return *std::exchange(context.unreported_failure, std::nullopt);
+  co_return {};
+}
+
+NamespaceClient& Client::get_namespace() { return implementation_->context.names; }
+ShardCaller& Client::get_shard_caller() { return implementation_->context.caller; }
+ClusterConnection& Client::get_connection() { return *implementation_->context.connection; }
+ChunkReader& Client::get_chunk_reader() { return implementation_->context.chunk_reader; }
+
+Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, ByteChain data,
+                                          PutOptions options) {
+  FileSource source{data.size(), [&data](ByteRange range) { return slice_data(data, range); }};
+  co_return co_await put_file(std::move(credentials), std::move(link), std::move(source), options);
+}
+
+Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, ByteChain data,
+                                          PutOptions options) {
+  co_return co_await implementation_->run_on_path<Attributes>(
+      credentials, path, [&](Link link) { return put_file(credentials, std::move(link), data, options); });
+}
+
+Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, FileSource source,
+                                          PutOptions options) {
+  if (options.create_mode == CreateMode::kUnnamed)
+    co_return Error{ErrorCode::kInvalidArgument, "a put needs a name"};
+  if (source.size > kMaxFileSize) {
+    co_return make_error(ErrorCode::kTooLarge, "size {} exceeds the maximum file size {}", source.size,
+                         kMaxFileSize);
+  }
+  RIDGE_CO_ASSIGN(const std::optional<Attributes> attributes,
+                  co_await implementation_->putter.put_file(credentials, link, source, options));
+  if (attributes) co_return *attributes;
+  RIDGE_CO_ASSIGN(OpenFile file,
+                  co_await create_unnamed_file(std::move(credentials), std::move(link), options));
+  co_return co_await copy_and_publish(file, source);
+}
+
+void Client::add_policy_hint(const Attributes& directory) {
+  implementation_->putter.add_policy_hint(directory);
+}
+
+Task<Result<FileContents>> Client::get_file(Credentials credentials, Link link, ByteRange range) {
+  ClientContext& context = implementation_->context;
+  range = intersect_range(range, kWholeFile);
+  const uint64_t chunk_count = range.begin < kChunkSize ? divide_rounding_up(range.end, kChunkSize) : 0;
+  const OpenOptions options{
+      .access = kReadAccess,
+      .chunk_limit = static_cast<uint32_t>(std::min<uint64_t>(chunk_count, kGetChunkLimit))};
+  for (int attempt_count = 1;; ++attempt_count) {
+    RIDGE_CO_ASSIGN(InodeReply reply,
+                    co_await context.names.lookup(credentials, link.directory_id, link.name, options));
+    RIDGE_CO_TRY(require_layout(reply));
+    FileReader reader(context, credentials, std::move(reply));
+    Result<FileContents> contents = co_await reader.read_atomically(range);
+    if (!contents.has_error_code(ErrorCode::kStaleHandle) || attempt_count == kMaxGetAttemptCount)
+      co_return contents;
+  }
+}
+
+Task<Result<FileContents>> Client::get_file(Credentials credentials, std::string path, ByteRange range) {
+  co_return co_await implementation_->run_on_path<FileContents>(
+      credentials, path, [&](Link link) { return get_file(credentials, std::move(link), range); });
+}
+
+Task<Result<Link>> Client::resolve_link(Credentials credentials, std::string path) {
+  co_return co_await implementation_->resolver.resolve_link(credentials, path);
+}
+
+Task<Result<OpenFile>> Client::open_file(Credentials credentials, InodeId inode_id, int flags) {
+  RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
+  Result<InodeReply> reply = co_await get_namespace().get_inode(credentials, inode_id, options);
+  RIDGE_CO_ASSIGN(auto handle, co_await implementation_->create_handle(
+                                   credentials, options, (flags & O_TRUNC) != 0, std::move(reply)));
+  co_return OpenFile(std::move(handle));
+}
+
+Task<Result<OpenFile>> Client::open_file(Credentials credentials, Link link, int flags, uint32_t mode) {
+  RIDGE_CO_ASSIGN(auto handle,
+                  co_await implementation_->open_link(credentials, flags, mode, std::move(link)));
+  co_return OpenFile(std::move(handle));
+}
+
+Task<Result<OpenFile>> Client::open_file(Credentials credentials, std::string path, int flags,
+                                         uint32_t mode) {
+  const auto open_link = [&](Link link) {
+    return implementation_->open_link(credentials, flags, mode, std::move(link));
+  };
+  RIDGE_CO_ASSIGN(auto handle, co_await implementation_->run_on_path<std::unique_ptr<OpenFile::Handle>>(
+                                   credentials, path, open_link));
+  handle->path = std::move(path);
+  co_return OpenFile(std::move(handle));
+}
+
+Task<Result<OpenFile>> Client::create_unnamed_file(Credentials credentials, Link link, PutOptions options) {
+  const OpenOptions open{.access = kReadAccess | kWriteAccess, .should_keep_open = true};
+  Result<InodeReply> reply = co_await get_namespace().create({.header = {credentials},
+                                                              .directory_id = link.directory_id,
+                                                              .name = link.name,
+                                                              .create_mode = CreateMode::kUnnamed,
+                                                              .mode = options.mode,
+                                                              .open = open,
+                                                              .policy = options.policy});
+  RIDGE_CO_ASSIGN(auto handle,
+                  co_await implementation_->create_handle(credentials, open, false, std::move(reply)));
+  handle->destination = std::move(link);
+  handle->put_options = options;
+  co_return OpenFile(std::move(handle));
+}
+
+void Client::apply_buffered_writes(Attributes& attributes) {
+  if (FileWriter* writer = implementation_->find_writer(attributes.inode_id))
+    writer->apply_buffered_writes(attributes);
+}
+
+Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId inode_id,
+                                                AttributeChange change) {
+  Attributes attributes;
+  if (FileWriter* writer = implementation_->find_writer(inode_id)) {
+    const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
+    RIDGE_CO_ASSIGN(attributes, co_await writer->set_attributes(std::move(credentials), change));
+  } else {
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await get_namespace().set_attributes(std::move(credentials), inode_id, change));
+    attributes = reply.attributes;
+  }
+  apply_buffered_writes(attributes);
+  co_return attributes;
+}
+
+Task<> Client::flush_file(InodeId inode_id) {
+  FileWriter* writer = implementation_->find_writer(inode_id);
+  if (writer == nullptr) co_return;
+  const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
+  co_await writer->flush();
+}
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#include "client/client_context.h"
+
+#include "protocol/file_messages.h"
+
+namespace ridge {
+
+GrantPool& ClientContext::get_grant_pool(ShardId shard_id) {
+  std::unique_ptr<GrantPool>& pool = grant_pools[shard_id];
+  if (!pool) pool = std::make_unique<GrantPool>(caller, shard_id);
+  return *pool;
+}
+
+Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
+  ResyncFileRequest request{.header = {credentials}, .inode_id = inode_id};
+  while (true) {
+    const auto reply = co_await caller.call_read(get_shard_id(inode_id), request);
+    // A file that was deleted meanwhile has no mirror left to update.
+    if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    if (!reply) co_return add_context(reply.error(), "the data is saved, but its immediate sync failed");
+    if (!reply->next_chunk_index) co_return {};
+    request.first_chunk_index = *reply->next_chunk_index;
+  }
+}
+
+Status require_regular_file(const Attributes& attributes) {
+  switch (attributes.type) {
+    case FileType::kRegular:
+      return {};
+    case FileType::kDirectory:
+      return Error{ErrorCode::kIsDirectory, "is a directory"};
+    case FileType::kSymlink:
+      return Error{ErrorCode::kSymlinkLoop, "is a symbolic link"};
+    default:
+      return Error{ErrorCode::kInvalidArgument, "is not a regular file"};
+  }
+}
+
+}  // namespace ridge

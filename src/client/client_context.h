@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "client/client_options.h"
+#include "client/grant_pool.h"
+#include "client/namespace/namespace_client.h"
+#include "client/write_budget.h"
+#include "transfer/chunk_reader.h"
+#include "transfer/chunk_writer.h"
+
+namespace ridge {
+
+class FileWriter;
+
+// How often a change is tried after kGrantClosed or kSessionExpired.
+inline constexpr int kMaxCommitAttemptCount = 8;
+
+// The state that the parts of one Client share.
+struct ClientContext {
+  ClientContext(ClientOptions client_options, std::unique_ptr<ClusterConnection> cluster_connection)
+      : options(std::move(client_options)), connection(std::move(cluster_connection)) {}
+
+  GrantPool& get_grant_pool(ShardId shard_id);
+  // Returns once the mirrors and parity hold everything that was committed before the call.
+  Task<Status> resync_file(const Credentials& credentials, InodeId inode_id);
+
+  const ClientOptions options;
+  const std::unique_ptr<ClusterConnection> connection;
+  ShardCaller caller{*connection};
+  NamespaceClient names{caller};
+  ChunkWriter chunk_writer{*connection};
+  ChunkReader chunk_reader{*connection};
+  absl::btree_map<ShardId, std::unique_ptr<GrantPool>> grant_pools;
+  WriteBudget write_budget{options.write_buffer_bytes};
+  Semaphore put_budget{options.write_buffer_bytes};
+  Semaphore read_ahead_budget{options.read_ahead_bytes};
+  // The inodes that have a handle or uncommitted writes.
+  absl::btree_map<InodeId, FileWriter*> file_writers;
+  // The first failed commit whose handles were all destroyed without reporting it.
+  std::optional<Error> unreported_failure;
+  TaskGroup tasks;
+};
+
+// Returns the error for opening an inode that is not a regular file.
+Status require_regular_file(const Attributes& attributes);
+
+}  // namespace ridge

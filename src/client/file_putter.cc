@@ -1,0 +1,190 @@
+#include "client/file_putter.h"
+
+#include "protocol/file_messages.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxHintCount = 8192;
+// Bounds the number of small puts in flight, by charging each at least this much of the budget.
+constexpr uint64_t kMinChargedBytes = 16 * kKiB;
+
+Result<FileLayout> make_checked_layout(const std::optional<Policy>& policy) {
+  if (!policy) return Error{ErrorCode::kNotDirectory, "the parent is not a directory"};
+  RIDGE_TRY(validate_policy(*policy, UINT32_MAX));
+  return make_file_layout(*policy);
+}
+
+Task<Result<FileLayout>> fetch_directory_layout(NamespaceClient& names, Credentials credentials,
+                                                InodeId directory_id) {
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.get_inode(std::move(credentials), directory_id));
+  co_return make_checked_layout(reply.attributes.policy);
+}
+
+bool has_same_shape(const FileLayout& left, const FileLayout& right) {
+  return left.sync_mode == right.sync_mode &&
+         std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::geometry, &Mirror::geometry);
+}
+
+uint64_t get_max_commit_size(const FileLayout& layout) {
+  // An upper bound for one chunk: delayed sync stores only the data units of one mirror.
+  uint64_t blob_count = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    const uint64_t unit_count = 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
+    blob_count =
+        layout.sync_mode == SyncMode::kImmediate ? blob_count + unit_count : std::max(blob_count, unit_count);
+  }
+  return std::min<uint64_t>(kMaxCommitChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
+}
+
+// The chunks of one attempt of a put.
+struct Upload {
+  // Holds `permit` until the chunk is stored.
+  Task<> store_chunk(ByteRange range, [[maybe_unused]] Semaphore::Permit permit) {
+    Result<ByteChain> data = co_await source.read_range(range);
+    if (!data) status = data.error();
+    if (!data || data->empty()) co_return;
+    RIDGE_ASSERT(data->size() <= range.size());
+    ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data), true};
+    Result<ChunkWrite> chunk = co_await writer.write_chunk(layout, std::move(chunk_data), lease);
+    if (chunk) {
+      write.chunks.push_back(std::move(*chunk));
+    } else {
+      status = chunk.error();
+    }
+  }
+
+  ChunkWriter& writer;
+  const FileLayout& layout;
+  const FileSource& source;
+  GrantLease& lease;
+  FileWrite write;
+  Status status;
+};
+
+}  // namespace
+
+void FilePutter::store_hint(InodeId directory_id, std::shared_ptr<LayoutHint> hint) {
+  if (hints_.size() >= kMaxHintCount) hints_.clear();
+  hints_[directory_id] = std::move(hint);
+}
+
+void FilePutter::add_policy_hint(const Attributes& directory) {
+  auto hint = std::make_shared<LayoutHint>();
+  hint->set_value(make_checked_layout(directory.policy));
+  store_hint(directory.inode_id, std::move(hint));
+}
+
+std::shared_ptr<FilePutter::LayoutHint> FilePutter::get_hint(const Credentials& credentials,
+                                                             InodeId directory_id,
+                                                             const PutOptions& options) {
+  if (options.policy) {
+    auto hint = std::make_shared<LayoutHint>();
+    hint->set_value(make_checked_layout(options.policy));
+    return hint;
+  }
+  if (const auto entry = hints_.find(directory_id); entry != hints_.end()) return entry->second;
+  auto hint =
+      LayoutHint::start_task(tasks_, fetch_directory_layout(context_.names, credentials, directory_id));
+  store_hint(directory_id, hint);
+  return hint;
+}
+
+Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& credentials, const Link& link,
+                                                             const FileSource& source,
+                                                             const PutOptions& options) {
+  const std::shared_ptr<LayoutHint> hint = get_hint(credentials, link.directory_id, options);
+  co_await hint->wait();
+  const Result<FileLayout>& layout = hint->get_value();
+  if (!layout) {
+    hints_.erase(link.directory_id);
+    co_return layout.error();
+  }
+  if (source.size > get_max_commit_size(*layout)) co_return std::optional<Attributes>();
+
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await store_and_commit(credentials, link, source, options, *layout));
+  if (!reply.layout) co_return Error{ErrorCode::kProtocol, "the reply to a put has no layout"};
+  if (reply.is_created && !has_same_shape(*reply.layout, *layout)) hints_.erase(link.directory_id);
+  if (reply.layout->sync_mode == SyncMode::kImmediate && !is_file_synchronized(*reply.layout)) {
+    RIDGE_CO_TRY(co_await context_.resync_file(credentials, reply.attributes.inode_id));
+  }
+  co_return std::optional(reply.attributes);
+}
+
+Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credentials, const Link& link,
+                                                      const FileSource& source, const PutOptions& options,
+                                                      const FileLayout& layout) {
+  // Set if the name leads to a file on another shard, whose blobs need a grant of that shard.
+  std::optional<InodeId> remote_inode_id;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
+                                             : context_.names.get_name_shard(link.directory_id, link.name);
+    GrantLease lease(context_.get_grant_pool(shard_id));
+    RIDGE_CO_ASSIGN(FileWrite write, co_await store_source(layout, source, lease));
+    auto commit = remote_inode_id ? commit_by_inode(credentials, *remote_inode_id, std::move(write), options)
+                                  : commit_by_name(credentials, link, std::move(write), options);
+    Result<InodeReply> reply = co_await commit;
+    if (reply && reply->is_written) co_return reply;
+    if (reply) {
+      RIDGE_CO_TRY(require_regular_file(reply->attributes));
+      remote_inode_id = reply->attributes.inode_id;
+      continue;
+    }
+    if (attempt_count >= kMaxCommitAttemptCount) co_return reply;
+    const ErrorCode code = reply.error().code;
+    if (code == ErrorCode::kGrantClosed || code == ErrorCode::kSessionExpired) {
+      lease.retire_grants();
+    } else if (code == ErrorCode::kStaleHandle && remote_inode_id) {
+      remote_inode_id.reset();
+    } else if (code != ErrorCode::kConflict) {
+      co_return reply;
+    }
+  }
+}
+
+Task<Result<FileWrite>> FilePutter::store_source(const FileLayout& layout, const FileSource& source,
+                                                 GrantLease& lease) {
+  Upload upload{context_.chunk_writer, layout, source, lease, {.minimum_size = source.size}};
+  TaskGroup group;
+  for (uint64_t offset = 0; offset < source.size && upload.status; offset += kChunkSize) {
+    const ByteRange range{offset, std::min(offset + kChunkSize, source.size)};
+    Semaphore::Permit permit = co_await context_.put_budget.acquire(std::max(range.size(), kMinChargedBytes));
+    if (range.end == source.size) {
+      co_await upload.store_chunk(range, std::move(permit));
+    } else {
+      group.spawn(upload.store_chunk(range, std::move(permit)));
+    }
+  }
+  co_await group.join();
+  RIDGE_CO_TRY(upload.status);
+  std::ranges::sort(upload.write.chunks, {}, &ChunkWrite::index);
+  co_return std::move(upload.write);
+}
+
+Task<Result<InodeReply>> FilePutter::commit_by_name(const Credentials& credentials, const Link& link,
+                                                    FileWrite write, const PutOptions& options) {
+  return context_.names.create({.header = {credentials},
+                                .directory_id = link.directory_id,
+                                .name = link.name,
+                                .create_mode = options.create_mode,
+                                .mode = options.mode,
+                                .open = {.access = kWriteAccess},
+                                .contents = std::move(write),
+                                .policy = options.policy,
+                                .modification_time = options.modification_time});
+}
+
+Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credentials, InodeId inode_id,
+                                                     FileWrite write, const PutOptions& options) {
+  write.should_truncate = true;
+  CommitWriteRequest request{.header = {credentials},
+                             .inode_id = inode_id,
+                             .write = std::move(write),
+                             .modification_time = options.modification_time};
+  RIDGE_CO_ASSIGN(ChangeContentsReply reply,
+                  co_await context_.caller.call_mutation(get_shard_id(inode_id), std::move(request)));
+  co_return InodeReply{.attributes = reply.attributes, .layout = std::move(reply.layout), .is_written = true};
+}
+
+}  // namespace ridge

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "client/client_context.h"
+
+namespace ridge {
+
+// Stores whole files with one commit each. It remembers the policies of directories, as hints for the shape
+// of the blobs: a wrong hint costs resync work, and is replaced after the first put that shows it to be
+// wrong.
+class FilePutter {
+ public:
+  explicit FilePutter(ClientContext& context) : context_(context) {}
+
+  // Returns nullopt, without reading `source`, if it is too large for one commit.
+  Task<Result<std::optional<Attributes>>> put_file(const Credentials& credentials, const Link& link,
+                                                   const FileSource& source, const PutOptions& options);
+  void add_policy_hint(const Attributes& directory);
+
+ private:
+  using LayoutHint = SharedResult<Result<FileLayout>>;
+
+  void store_hint(InodeId directory_id, std::shared_ptr<LayoutHint> hint);
+  std::shared_ptr<LayoutHint> get_hint(const Credentials& credentials, InodeId directory_id,
+                                       const PutOptions& options);
+  Task<Result<FileWrite>> store_source(const FileLayout& layout, const FileSource& source, GrantLease& lease);
+  Task<Result<InodeReply>> commit_by_name(const Credentials& credentials, const Link& link, FileWrite write,
+                                          const PutOptions& options);
+  Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, InodeId inode_id, FileWrite write,
+                                           const PutOptions& options);
+  Task<Result<InodeReply>> store_and_commit(const Credentials& credentials, const Link& link,
+                                            const FileSource& source, const PutOptions& options,
+                                            const FileLayout& layout);
+
+  ClientContext& context_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<LayoutHint>> hints_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

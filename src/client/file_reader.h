@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/client_context.h"
+#include "client/layout_view.h"
+#include "client/open_file.h"
+#include "client/read_ahead.h"
+#include "protocol/file_messages.h"
+
+namespace ridge {
+
+// Reads the committed contents of one file. Every call uses a layout that the shard confirms after the call
+// has started. The storage reads for a cached layout overlap with that confirmation, and are discarded if the
+// layout has changed.
+class FileReader {
+ public:
+  // `reply` has a layout, and may have the first chunks.
+  FileReader(ClientContext& context, Credentials credentials, InodeReply reply);
+
+  // The attributes are those of the last layout that was used.
+  Task<Result<FileContents>> read(ByteRange range);
+  // Returns `range` as of one generation. The constructor's `reply` counts as the confirmation.
+  Task<Result<FileContents>> read_atomically(ByteRange range);
+  Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
+
+ private:
+  struct Snapshot {
+    Attributes attributes;
+    std::shared_ptr<const LayoutView> view;
+  };
+
+  Task<Result<Snapshot>> fetch_snapshot(ByteRange range, uint32_t chunk_limit = kMaxChunkPageSize);
+  Task<Result<FileContents>> read_page(ByteRange range, uint64_t window_end,
+                                       std::optional<Snapshot> snapshot);
+  Task<Result<ByteChain>> confirm_and_read(ByteRange range, uint64_t window_end,
+                                           std::optional<Snapshot>& snapshot);
+  Task<Result<ByteChain>> read_view(std::shared_ptr<const LayoutView> view, ByteRange range);
+
+  ClientContext& context_;
+  const Credentials credentials_;
+  const Attributes initial_attributes_;
+  std::shared_ptr<LayoutView> cached_view_;
+  ReadAhead read_ahead_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,284 @@
+#include "client/file_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/file_writer_change.h"
+
+namespace ridge {
+namespace {
+
+// The memory of a buffer's bookkeeping and of its requests in flight.
+constexpr uint64_t kBufferOverheadBytes = 8 * kKiB;
+// Reached only by overwriting buffered bytes.
+constexpr uint64_t kMaxBufferMemoryBytes = 2 * kChunkSize;
+
+Task<Result<ChangeContentsReply>> send_attribute_change(NamespaceClient& names, Credentials credentials,
+                                                        InodeId inode_id, AttributeChange change) {
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.set_attributes(credentials, inode_id, change));
+  co_return ChangeContentsReply{.attributes = reply.attributes};
+}
+
+template <typename Request>
+auto bind_mutation(ShardCaller& caller, Request request) {
+  return [&caller, request] { return caller.call_mutation(get_shard_id(request.inode_id), request); };
+}
+
+}  // namespace
+
+std::shared_ptr<FileWriter> FileWriter::attach_file(ClientContext& context, const Attributes& attributes,
+                                                    const FileLayout& layout) {
+  const auto entry = context.file_writers.find(attributes.inode_id);
+  if (entry == context.file_writers.end()) return std::make_shared<FileWriter>(context, attributes, layout);
+  FileWriter& writer = *entry->second;
+  if (layout.layout_version > writer.layout_->layout_version)
+    writer.layout_ = std::make_shared<FileLayout>(layout);
+  Attributes observed_attributes = attributes;
+  writer.apply_buffered_writes(observed_attributes);
+  return writer.shared_from_this();
+}
+
+FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, const FileLayout& layout)
+    : context_(context),
+      inode_id_(attributes.inode_id),
+      attributes_(attributes),
+      layout_(std::make_shared<FileLayout>(layout)) {
+  context_.file_writers.emplace(inode_id_, this);
+  context_.caller.add_open_reference(inode_id_);
+}
+
+FileWriter::~FileWriter() {
+  context_.caller.remove_open_reference(inode_id_);
+  context_.file_writers.erase(inode_id_);
+  hand_over_failure();
+}
+
+void FileWriter::hand_over_failure() {
+  if (std::exchange(is_failure_reported_, true)) return;
+  const Error error = add_context(last_failure_, fmt::format("inode {} was not closed", inode_id_));
+  spdlog::error("{}", error.message);
+  if (!context_.unreported_failure) context_.unreported_failure = error;
+}
+
+Status FileWriter::check_failure(const Caller& caller) {
+  if (caller.initial_failure_count == failure_count_) return {};
+  is_failure_reported_ = true;
+  return last_failure_;
+}
+
+Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data) {
+  for (uint64_t position = 0; position < data.size();) {
+    co_await context_.write_budget.wait_for_space();
+    RIDGE_CO_TRY(check_failure(caller));
+    if (open_append_) seal_buffer(*open_append_);
+
+    const ChunkIndex index = (offset + position) / kChunkSize;
+    const uint64_t chunk_offset = (offset + position) % kChunkSize;
+    const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
+    std::unique_ptr<Change>& slot = open_chunks_[index];
+    if (!slot) slot = create_buffer(caller.credentials, index);
+    add_to_buffer(*slot, chunk_offset, data.slice(position, length));
+    position += length;
+  }
+  co_return {};
+}
+
+Task<Status> FileWriter::append(const Caller& caller, ByteChain data) {
+  if (data.empty()) co_return {};
+  co_await context_.write_budget.wait_for_space();
+  RIDGE_CO_TRY(check_failure(caller));
+  if (!open_append_) {
+    seal_buffers();
+    open_append_ = create_buffer(caller.credentials, std::nullopt);
+  }
+  add_to_buffer(*open_append_, open_append_->buffer.get_byte_count(), data);
+  co_return {};
+}
+
+std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials& credentials,
+                                                              std::optional<ChunkIndex> chunk_index) {
+  auto change = std::make_unique<Change>();
+  change->credentials = credentials;
+  change->chunk_index = chunk_index;
+  change->base_offset = chunk_index ? get_chunk_range(*chunk_index).begin : get_projected_size();
+  change->account.emplace(context_.write_budget, [this, &buffer = *change] { seal_buffer(buffer); });
+  return change;
+}
+
+void FileWriter::add_to_buffer(Change& change, uint64_t offset, const ByteChain& data) {
+  ExtentBuffer& buffer = change.buffer;
+  buffer.write(offset, data);
+  change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);
+  last_write_time_ = get_runtime().get_wall_time();
+  if (write_back_deadline_ == TimePoint::max()) {
+    write_back_deadline_ = get_time() + context_.options.write_back_delay;
+    wake_committer();
+  }
+  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
+      buffer.get_extent_count() >= kMaxLayerRangeCount ||
+      buffer.get_memory_bytes() >= kMaxBufferMemoryBytes) {
+    seal_buffer(change);
+  }
+  context_.write_budget.flush_excess();
+}
+
+void FileWriter::seal_buffer(Change& change) {
+  change.sequence = ++queued_sequence_;
+  change.account->mark_flushing();
+  if (change.is_append()) {
+    barrier_sequence_ = change.sequence;
+    queue_.push_back(std::move(open_append_));
+    change.base_offset = get_projected_size() - change.buffer.get_byte_count();
+  } else {
+    queue_.push_back(std::move(open_chunks_.extract(*change.chunk_index).mapped()));
+  }
+  if (open_chunks_.empty()) write_back_deadline_ = TimePoint::max();
+  start_storing(change);
+  wake_committer();
+}
+
+void FileWriter::seal_buffers() {
+  if (open_append_) seal_buffer(*open_append_);
+  while (!open_chunks_.empty()) {
+    Change& change = *open_chunks_.begin()->second;
+    change.is_grouped_with_next = open_chunks_.size() > 1;
+    seal_buffer(change);
+  }
+}
+
+std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation) {
+  seal_buffers();
+  Change& change = *queue_.emplace_back(std::make_unique<Change>());
+  barrier_sequence_ = change.sequence = ++queued_sequence_;
+  change.operation = std::move(operation);
+  change.operation_result = std::make_shared<OperationResult>();
+  wake_committer();
+  return change.operation_result;
+}
+
+Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
+  const auto result = enqueue_operation(std::move(operation));
+  co_await result->wait();
+  co_return result->get_value();
+}
+
+Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
+  return run_in_order(std::bind_front(send_attribute_change, std::ref(context_.names), std::move(credentials),
+                                      inode_id_, change));
+}
+
+Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
+  return run_in_order(bind_mutation(
+      context_.caller,
+      PunchHoleRequest{.header = {std::move(credentials)}, .inode_id = inode_id_, .range = range}));
+}
+
+Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
+  ++truncating_handle_count_;
+  return run_in_order(bind_mutation(context_.caller, CommitWriteRequest{.header = {std::move(credentials)},
+                                                                        .inode_id = inode_id_,
+                                                                        .write = {.should_truncate = true},
+                                                                        .should_keep_snapshot = true}));
+}
+
+void FileWriter::end_truncation(const Credentials& credentials) {
+  if (--truncating_handle_count_ > 0) return;
+  seal_buffers();
+  if (!queue_.empty() && !queue_.back()->operation && queue_.back()->sequence > sent_sequence_) {
+    queue_.back()->is_closing = true;
+    return;
+  }
+  // If this fails, the snapshot is only kept longer: until the session ends.
+  enqueue_operation(
+      bind_mutation(context_.caller,
+                    CommitWriteRequest{.header = {credentials}, .inode_id = inode_id_, .is_closing = true}));
+}
+
+Task<> FileWriter::wait_for_sequence(uint64_t sequence) {
+  while (!queue_.empty() && queue_.front()->sequence <= sequence) co_await changes_finished_.wait();
+}
+
+Task<> FileWriter::flush() {
+  // The flushes that arrive during an earlier one share the next blob and commit.
+  co_await wait_for_sequence(flushed_sequence_);
+  seal_buffers();
+  flushed_sequence_ = queued_sequence_;
+  co_await wait_for_sequence(flushed_sequence_);
+}
+
+Task<Status> FileWriter::sync(const Caller& caller) {
+  co_await flush();
+  RIDGE_CO_TRY(check_failure(caller));
+  const Generation generation = written_generation_;
+  if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
+  RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));
+  synchronized_generation_ = std::max(synchronized_generation_, generation);
+  co_return {};
+}
+
+Task<FileWriter::Overlay> FileWriter::get_overlay(ByteRange range) {
+  if (open_append_) seal_buffer(*open_append_);
+  // A commit in flight may have been applied, and overwritten by another client's finished sync.
+  Overlay overlay{.barrier_sequence = barrier_sequence_};
+  co_await wait_for_sequence(std::max(barrier_sequence_, sent_sequence_));
+
+  const auto collect_extents = [&](const Change& change) {
+    if (!change.chunk_index) return;
+    const uint64_t base_offset = change.base_offset;
+    const ByteRange overlap = intersect_range(range, get_chunk_range(*change.chunk_index));
+    if (overlap.empty()) return;
+    const size_t first_index = overlay.extents.size();
+    change.buffer.collect_extents({overlap.begin - base_offset, overlap.end - base_offset}, overlay.extents);
+    for (Extent& extent : std::span(overlay.extents).subspan(first_index)) extent.offset += base_offset;
+  };
+  for (const auto& change : queue_) collect_extents(*change);
+  for (auto entry = open_chunks_.lower_bound(range.begin / kChunkSize);
+       entry != open_chunks_.end() && entry->second->base_offset < range.end; ++entry) {
+    collect_extents(*entry->second);
+  }
+  overlay.end_offset = get_buffered_end_offset();
+  co_return overlay;
+}
+
+uint64_t FileWriter::get_buffered_end_offset() const {
+  const auto get_end_offset = [](const Change& change) {
+    return change.chunk_index ? change.base_offset + change.buffer.get_end_offset() : 0;
+  };
+  uint64_t end_offset = open_chunks_.empty() ? 0 : get_end_offset(*open_chunks_.rbegin()->second);
+  for (const auto& change : queue_) end_offset = std::max(end_offset, get_end_offset(*change));
+  return end_offset;
+}
+
+// Returns the size after all buffered bytes are committed, unless someone else changes the file first.
+uint64_t FileWriter::get_projected_size() const {
+  uint64_t size = attributes_.size;
+  const auto apply_change = [&size](const Change& change) {
+    const uint64_t end_offset = change.buffer.get_end_offset();
+    size = change.chunk_index ? std::max(size, change.base_offset + end_offset) : size + end_offset;
+  };
+  for (const auto& change : queue_) apply_change(*change);
+  if (open_append_) apply_change(*open_append_);
+  if (!open_chunks_.empty()) apply_change(*open_chunks_.rbegin()->second);
+  return size;
+}
+
+void FileWriter::apply_buffered_writes(Attributes& attributes) {
+  if (attributes.data_generation < attributes_.data_generation) {
+    // A commit finished while the request for `attributes` was in flight.
+    attributes.size = attributes_.size;
+    attributes.modification_time = attributes_.modification_time;
+    attributes.change_time = attributes_.change_time;
+    attributes.stored_chunk_count = attributes_.stored_chunk_count;
+    attributes.data_generation = attributes_.data_generation;
+  } else if (!is_commit_in_flight_) {
+    attributes_ = attributes;
+  }
+  const bool has_queued_bytes =
+      std::ranges::any_of(queue_, [](const auto& change) { return !change->operation; });
+  if (!has_queued_bytes && open_chunks_.empty() && !open_append_) return;
+  attributes.size = std::max(attributes.size, get_projected_size());
+  attributes.modification_time = std::max(attributes.modification_time, last_write_time_);
+  // Programs such as cp and tar treat a file without blocks as one hole.
+  attributes.stored_chunk_count = std::max<uint64_t>(attributes.stored_chunk_count, 1);
+}
+
+}  // namespace ridge

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/extent_buffer.h"
+#include "protocol/file_messages.h"
+
+namespace ridge {
+
+// The uncommitted changes of one inode, shared by its handles.
+//
+// A write goes to an open buffer: one for each chunk, or a single one for appends. Sealing a buffer puts it
+// in a queue and starts storing its blobs. One background task commits the queue in order, so no caller's
+// cancellation can lose or reorder a change.
+class FileWriter : public std::enable_shared_from_this<FileWriter> {
+ public:
+  // The part of a handle that the writer needs.
+  struct Caller {
+    Credentials credentials;
+    uint64_t initial_failure_count = 0;  // get_failure_count() when the handle was opened.
+  };
+
+  // What a read must put on top of the committed contents.
+  struct Overlay {
+    std::vector<Extent> extents;  // Oldest first.
+    uint64_t end_offset = 0;      // Of all buffered bytes, also those outside the range.
+    uint64_t barrier_sequence = 0;
+  };
+
+  // Returns the inode's writer, which it creates if there is none.
+  static std::shared_ptr<FileWriter> attach_file(ClientContext& context, const Attributes& attributes,
+                                                 const FileLayout& layout);
+  FileWriter(ClientContext& context, const Attributes& attributes, const FileLayout& layout);
+  FileWriter(const FileWriter&) = delete;
+  ~FileWriter();
+
+  Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data);
+  Task<Status> append(const Caller& caller, ByteChain data);
+  Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
+  Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
+  // O_TRUNC. Each call needs one call of end_truncation(), whatever its result.
+  Task<Result<Attributes>> begin_truncation(Credentials credentials);
+  void end_truncation(const Credentials& credentials);
+
+  void seal_buffers();
+  // Waits until every earlier change is committed or has failed.
+  Task<> flush();
+  Task<Status> sync(const Caller& caller);
+  uint64_t get_failure_count() const { return failure_count_; }
+  // Leaves a failure that no handle has reported to Client::close().
+  void hand_over_failure();
+
+  Task<Overlay> get_overlay(ByteRange range);
+  // False if a change that an overlay cannot express was made since.
+  bool is_overlay_valid(const Overlay& overlay) const {
+    return overlay.barrier_sequence == barrier_sequence_;
+  }
+  // Also remembers `attributes`, if they are the newest.
+  void apply_buffered_writes(Attributes& attributes);
+  const Attributes& get_committed_attributes() const { return attributes_; }
+
+ private:
+  struct Change;
+  using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
+  using OperationResult = SharedResult<Result<Attributes>>;
+
+  Status check_failure(const Caller& caller);
+  std::unique_ptr<Change> create_buffer(const Credentials& credentials,
+                                        std::optional<ChunkIndex> chunk_index);
+  void add_to_buffer(Change& change, uint64_t offset, const ByteChain& data);
+  void seal_buffer(Change& change);
+  std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
+  Task<Result<Attributes>> run_in_order(Operation operation);
+  Task<> wait_for_sequence(uint64_t sequence);
+  uint64_t get_buffered_end_offset() const;
+  uint64_t get_projected_size() const;
+
+  // The background task, in file_writer_commit.cc.
+  void wake_committer();
+  Task<> run_committer(std::shared_ptr<FileWriter> self);
+  Task<> run_first_operation();
+  void start_storing(Change& change);
+  Task<> store_blobs(Change& change);
+  Task<size_t> wait_for_batch();
+  Task<Status> commit_batch(size_t change_count);
+  Task<Status> prepare_retry(size_t change_count, Error error);
+  void record_reply(ChangeContentsReply reply);
+  void discard_buffers(Error error);
+
+  ClientContext& context_;
+  const InodeId inode_id_;
+  Attributes attributes_;                     // The newest seen. They never include the commit in flight.
+  std::shared_ptr<const FileLayout> layout_;  // The newest seen. It decides the shape of new blobs.
+  WallTime last_write_time_;
+
+  // At most one of these two is not empty.
+  absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
+  std::unique_ptr<Change> open_append_;
+  TimePoint write_back_deadline_ = TimePoint::max();
+  std::deque<std::unique_ptr<Change>> queue_;
+
+  // Changes are numbered from 1 as they enter the queue. Each of these is the number of the last one that:
+  uint64_t queued_sequence_ = 0;   // entered the queue;
+  uint64_t sent_sequence_ = 0;     // was sent to the shard;
+  uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
+  uint64_t flushed_sequence_ = 0;  // a flush() waits for.
+
+  Generation written_generation_ = 0;       // Of this writer's last commit.
+  Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
+  uint32_t truncating_handle_count_ = 0;
+  uint64_t failure_count_ = 0;
+  Error last_failure_;
+  bool is_failure_reported_ = true;
+  bool is_committer_running_ = false;
+  bool is_commit_in_flight_ = false;
+  Condition work_available_;
+  Condition changes_finished_;
+};
+
+}  // namespace ridge

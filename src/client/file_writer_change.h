@@ -1,0 +1,32 @@
+#pragma once
+
+// Private to FileWriter.
+
+#include "client/file_writer.h"
+
+namespace ridge {
+
+// A buffer of bytes, or an operation that is ordered with the buffers.
+struct FileWriter::Change {
+  bool is_append() const { return !operation && !chunk_index; }
+
+  uint64_t sequence = 0;
+
+  Operation operation;
+  std::shared_ptr<OperationResult> operation_result;
+
+  Credentials credentials;
+  std::optional<ChunkIndex> chunk_index;  // Absent for appends.
+  uint64_t base_offset = 0;               // The file offset of the buffer's offset 0. A guess, for appends.
+  ExtentBuffer buffer;
+  std::optional<WriteBudget::Account> account;
+  bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
+  bool is_closing = false;
+  int attempt_count = 0;
+
+  std::optional<GrantLease> lease;
+  std::optional<Result<std::vector<ChunkWrite>>> stored_chunks;
+  TaskGroup store_task;
+};
+
+}  // namespace ridge

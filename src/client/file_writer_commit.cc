@@ -1,0 +1,213 @@
+// The background half of FileWriter: storing the blobs of sealed buffers, and committing the queue.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "client/file_writer.h"
+#include "client/file_writer_change.h"
+
+namespace ridge {
+namespace {
+
+// With kMaxCommitBlobCount, these keep a commit far below kMaxMessageSize.
+constexpr size_t kMaxBatchChunkCount = 2048;
+constexpr size_t kMaxBatchRangeCount = 131072;
+// An append conflicts only when another one succeeded, so it may try for much longer than other changes.
+constexpr int kMaxAppendAttemptCount = 1000;
+constexpr Duration kMaxConflictDelay = 20ms;
+
+size_t count_blobs(const ChunkWrite& chunk) {
+  size_t blob_count = 0;
+  const auto count_blob = [&blob_count](const BlobRef& /*blob*/, uint64_t /*size*/) { ++blob_count; };
+  visit_layer_blobs(chunk.layer, count_blob);
+  for (const Layer& layer : chunk.extra_layers) visit_layer_blobs(layer, count_blob);
+  return blob_count;
+}
+
+// Cuts `buffer`, whose offset 0 is at `base_offset` in a file of `file_size` bytes, at chunk boundaries.
+std::vector<ChunkData> cut_chunks(const ExtentBuffer& buffer, uint64_t base_offset, uint64_t file_size) {
+  const ByteChain data = buffer.get_packed_data();
+  RangeList file_ranges = buffer.get_ranges();
+  for (ByteRange& range : file_ranges) range = {range.begin + base_offset, range.end + base_offset};
+
+  std::vector<ChunkData> chunks;
+  uint64_t position = 0;
+  for (ChunkIndex index = base_offset / kChunkSize; position < data.size(); ++index) {
+    const ByteRange chunk_range = get_chunk_range(index);
+    RangeList ranges = intersect_ranges(file_ranges, {chunk_range});
+    const bool is_whole_chunk = ranges.front().begin == chunk_range.begin && ranges.size() == 1 &&
+                                ranges.front().end >= std::min(chunk_range.end, file_size);
+    for (ByteRange& range : ranges) range = {range.begin - chunk_range.begin, range.end - chunk_range.begin};
+    const uint64_t byte_count = count_bytes(ranges);
+    chunks.push_back({index, std::move(ranges), data.slice(position, byte_count), is_whole_chunk});
+    position += byte_count;
+  }
+  return chunks;
+}
+
+Result<std::vector<ChunkWrite>> collect_values(std::vector<Result<ChunkWrite>> results) {
+  std::vector<ChunkWrite> chunks;
+  for (Result<ChunkWrite>& result : results) {
+    RIDGE_ASSIGN(chunks.emplace_back(), std::move(result));
+  }
+  return chunks;
+}
+
+}  // namespace
+
+void FileWriter::wake_committer() {
+  work_available_.notify_all();
+  if (!std::exchange(is_committer_running_, true)) context_.tasks.spawn(run_committer(shared_from_this()));
+}
+
+// `self` keeps the writer alive after its last handle is destroyed.
+Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> self) {
+  // Lets the caller of wake_committer() finish its changes to the queue.
+  co_await yield_now();
+  while (!queue_.empty() || write_back_deadline_ != TimePoint::max()) {
+    if (get_time() >= write_back_deadline_) seal_buffers();
+    if (queue_.empty()) {
+      co_await work_available_.wait_until(write_back_deadline_);
+      continue;
+    }
+    if (queue_.front()->operation) {
+      co_await run_first_operation();
+    } else if (const Status status = co_await commit_batch(co_await wait_for_batch()); !status) {
+      discard_buffers(status.error());
+    }
+    changes_finished_.notify_all();
+  }
+  is_committer_running_ = false;
+}
+
+Task<> FileWriter::run_first_operation() {
+  Change& change = *queue_.front();
+  is_commit_in_flight_ = true;
+  Result<ChangeContentsReply> reply = co_await change.operation();
+  // Each operation is idempotent, so it is repeated although the first attempt may have taken effect.
+  while (reply.has_error_code(ErrorCode::kSessionExpired) &&
+         ++change.attempt_count < kMaxCommitAttemptCount) {
+    reply = co_await change.operation();
+  }
+  is_commit_in_flight_ = false;
+  if (reply) {
+    change.operation_result->set_value(reply->attributes);
+    record_reply(std::move(*reply));
+  } else {
+    change.operation_result->set_value(reply.error());
+  }
+  queue_.pop_front();
+}
+
+void FileWriter::start_storing(Change& change) {
+  change.stored_chunks.reset();
+  change.lease.emplace(context_.get_grant_pool(get_shard_id(inode_id_)));
+  change.store_task.spawn(store_blobs(change));
+}
+
+Task<> FileWriter::store_blobs(Change& change) {
+  const std::shared_ptr<const FileLayout> layout = layout_;
+  std::vector<Task<Result<ChunkWrite>>> tasks;
+  for (ChunkData& chunk : cut_chunks(change.buffer, change.base_offset, attributes_.size)) {
+    tasks.push_back(context_.chunk_writer.write_chunk(*layout, std::move(chunk), *change.lease));
+  }
+  change.stored_chunks = collect_values(co_await when_all(std::move(tasks)));
+  work_available_.notify_all();
+}
+
+// Returns how many changes at the front of the queue go into the next commit. Their stores have ended.
+Task<size_t> FileWriter::wait_for_batch() {
+  absl::flat_hash_set<ChunkIndex> chunk_indexes;
+  size_t blob_count = 0;
+  size_t range_count = 0;
+  size_t change_count = 0;
+  for (; change_count < std::min(queue_.size(), kMaxBatchChunkCount); ++change_count) {
+    const Change& change = *queue_[change_count];
+    if (change_count > 0) {
+      if (!change.chunk_index || chunk_indexes.contains(*change.chunk_index)) break;
+      if (!change.stored_chunks && !queue_[change_count - 1]->is_grouped_with_next) break;
+    }
+    while (!change.stored_chunks) co_await work_available_.wait();
+    if (change.is_append() || change.stored_chunks->has_error()) co_return change_count + 1;
+    const ChunkWrite& chunk = (*change.stored_chunks)->front();
+    blob_count += count_blobs(chunk);
+    range_count += chunk.layer.ranges.size();
+    if (blob_count > kMaxCommitBlobCount || range_count > kMaxBatchRangeCount) break;
+    chunk_indexes.insert(chunk.index);
+  }
+  co_return change_count;
+}
+
+// Succeeds if the changes are committed, or are being stored again for another attempt.
+Task<Status> FileWriter::commit_batch(size_t change_count) {
+  const Change& first_change = *queue_.front();
+  CommitWriteRequest request{.header = {first_change.credentials}, .inode_id = inode_id_};
+  if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
+  for (size_t index = 0; index < change_count; ++index) {
+    Change& change = *queue_[index];
+    RIDGE_CO_ASSIGN(std::vector<ChunkWrite> chunks, std::move(*change.stored_chunks));
+    std::ranges::move(chunks, std::back_inserter(request.write.chunks));
+    request.is_closing |= change.is_closing;
+    sent_sequence_ = std::max(sent_sequence_, change.sequence);
+  }
+  std::ranges::sort(request.write.chunks, {}, &ChunkWrite::index);
+
+  is_commit_in_flight_ = true;
+  auto reply = co_await context_.caller.call_mutation(get_shard_id(inode_id_), std::move(request));
+  Status status;
+  if (reply) {
+    record_reply(std::move(*reply));
+    queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(change_count));
+  } else {
+    status = co_await prepare_retry(change_count, reply.error());
+  }
+  is_commit_in_flight_ = false;
+  co_return status;
+}
+
+Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
+  Change& first_change = *queue_.front();
+  const bool is_conflict = error.code == ErrorCode::kConflict;
+  const bool is_outcome_unknown = error.code == ErrorCode::kSessionExpired;
+  if (!is_conflict && !is_outcome_unknown && error.code != ErrorCode::kGrantClosed) co_return error;
+  const int max_attempt_count = first_change.is_append() ? kMaxAppendAttemptCount : kMaxCommitAttemptCount;
+  if (++first_change.attempt_count >= max_attempt_count) co_return error;
+
+  if (first_change.is_append()) {
+    if (first_change.attempt_count > 1) co_await sleep_for(get_random_duration(0ms, kMaxConflictDelay));
+    RIDGE_CO_ASSIGN(const InodeReply current,
+                    co_await context_.names.get_inode(first_change.credentials, inode_id_));
+    // Unlike a write at an offset, an append must not be repeated if it may have been applied.
+    if (is_outcome_unknown && current.attributes.data_generation != attributes_.data_generation) {
+      co_return add_context(error, "the append may or may not have been applied");
+    }
+    attributes_ = current.attributes;
+    first_change.base_offset = attributes_.size;
+  }
+  for (size_t index = 0; index < change_count && !is_conflict; ++index) queue_[index]->lease->retire_grants();
+  for (size_t index = 0; index < change_count; ++index) start_storing(*queue_[index]);
+  co_return {};
+}
+
+void FileWriter::record_reply(ChangeContentsReply reply) {
+  if (reply.attributes.data_generation != attributes_.data_generation) {
+    written_generation_ = reply.attributes.data_generation;
+  }
+  attributes_ = reply.attributes;
+  // A change of attributes returns no layout.
+  if (reply.layout.mirrors.empty()) return;
+  if (is_file_synchronized(reply.layout)) synchronized_generation_ = reply.layout.data_generation;
+  layout_ = std::make_shared<FileLayout>(std::move(reply.layout));
+}
+
+// Later bytes are discarded too, so that an append never lands after a gap.
+void FileWriter::discard_buffers(Error error) {
+  ++failure_count_;
+  last_failure_ = add_context(std::move(error), "buffered writes were not saved");
+  is_failure_reported_ = false;
+  open_chunks_.clear();
+  open_append_.reset();
+  write_back_deadline_ = TimePoint::max();
+  std::erase_if(queue_, [](const auto& change) { return !change->operation; });
+}
+
+}  // namespace ridge

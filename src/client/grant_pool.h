@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/namespace/shard_caller.h"
+#include "client/shared_result.h"
+#include "transfer/chunk_writer.h"
+
+namespace ridge {
+
+// The grants of one shard. It acquires the next grant before the present one runs out, renews those that have
+// uncommitted blobs, and releases the rest so that their garbage is collected. An idle pool has no timer.
+class GrantPool {
+ public:
+  GrantPool(ShardCaller& caller, ShardId shard_id) : caller_(caller), shard_id_(shard_id) {}
+
+  // Starts acquiring a grant if few ids are left.
+  void prefetch_grant();
+  // Releases all grants. No GrantLease may exist.
+  Task<> close();
+
+ private:
+  friend class GrantLease;
+
+  struct Grant {
+    GrantId id{};
+    uint64_t next_index = 0;
+    TimePoint retirement_time;  // No id is allocated from then on.
+  };
+
+  void retire_grants();
+  Task<Status> acquire_grant();
+  Task<> maintain_grants(Duration interval);
+  Task<> renew_grants();
+
+  ShardCaller& caller_;
+  ShardId shard_id_;
+  std::deque<std::shared_ptr<Grant>> usable_grants_;
+  std::vector<std::shared_ptr<Grant>> retired_grants_;
+  std::shared_ptr<SharedResult<Status>> acquisition_;
+  bool is_maintenance_running_ = false;
+  Condition maintenance_requested_;
+  TaskGroup tasks_;
+};
+
+// Allocates the blob ids of one commit, and keeps their grants open for as long as it exists.
+class GrantLease : public BlobIdSource {
+ public:
+  explicit GrantLease(GrantPool& pool) : pool_(pool) {}
+
+  Task<Result<BlobId>> allocate_blob_id() override;
+  // Call it after kGrantClosed, so that the next attempt uses other grants.
+  void retire_grants();
+
+ private:
+  GrantPool& pool_;
+  absl::InlinedVector<std::shared_ptr<GrantPool::Grant>, 1> grants_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,181 @@
+#include "client/open_file.h"
+
+#include "client/open_file_handle.h"
+
+namespace ridge {
+namespace {
+
+// Bounds the retries of a read that races with this client's own truncations and appends.
+constexpr int kMaxOverlayAttemptCount = 3;
+
+Status check_file_range(uint64_t offset, uint64_t size) {
+  if (offset <= kMaxFileSize && size <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kTooLarge, "offset {} plus size {} exceeds the maximum file size {}", offset,
+                    size, kMaxFileSize);
+}
+
+}  // namespace
+
+OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& credentials,
+                         AccessMask access_mask, InodeReply reply)
+    : context(client_context),
+      access(access_mask),
+      writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
+      caller{credentials, writer->get_failure_count()},
+      reader(context, credentials, std::move(reply)) {
+  // The writer holds its own reference.
+  context.names.release_file(writer->get_committed_attributes().inode_id);
+}
+
+OpenFile::Handle::~Handle() {
+  if (is_closed) return;
+  end_truncation();
+  if ((access & kWriteAccess) != 0) writer->seal_buffers();
+}
+
+Task<Status> OpenFile::Handle::truncate_on_open() {
+  is_truncating = true;
+  RIDGE_CO_TRY(co_await writer->begin_truncation(caller.credentials));
+  co_return {};
+}
+
+void OpenFile::Handle::end_truncation() {
+  if (std::exchange(is_truncating, false)) writer->end_truncation(caller.credentials);
+}
+
+Status OpenFile::Handle::require_access(AccessMask required_access) const {
+  if (is_closed) return Error{ErrorCode::kInvalidArgument, "the file is closed"};
+  if ((access & required_access) == required_access) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the file is not open for {}",
+                    required_access == kReadAccess ? "reading" : "writing");
+}
+
+Task<Error> OpenFile::Handle::describe_error(Error error) const {
+  if (!path.empty()) co_return add_context(std::move(error), path);
+  const InodeId inode_id = writer->get_committed_attributes().inode_id;
+  // After another error the shard may be unreachable, and asking it would double the caller's wait.
+  if (error.code == ErrorCode::kDataUnavailable) {
+    const Result<std::string> found_path = co_await context.names.get_path(inode_id);
+    if (found_path) co_return add_context(std::move(error), *found_path);
+  }
+  co_return add_context(std::move(error), fmt::format("inode {}", inode_id));
+}
+
+OpenFile::OpenFile(std::unique_ptr<Handle> handle) : handle_(std::move(handle)) {}
+OpenFile::OpenFile(OpenFile&& other) noexcept = default;
+OpenFile& OpenFile::operator=(OpenFile&& other) noexcept = default;
+OpenFile::~OpenFile() = default;
+
+InodeId OpenFile::get_inode_id() const { return handle_->writer->get_committed_attributes().inode_id; }
+
+bool OpenFile::is_writable() const { return (handle_->access & kWriteAccess) != 0; }
+
+Attributes OpenFile::get_cached_attributes() const {
+  Attributes attributes = handle_->writer->get_committed_attributes();
+  handle_->writer->apply_buffered_writes(attributes);
+  return attributes;
+}
+
+Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
+  Handle& handle = *handle_;
+  RIDGE_CO_TRY(handle.require_access(kReadAccess));
+  if (size > kMaxReadSize) {
+    co_return make_error(ErrorCode::kTooLarge, "size {} exceeds the limit of {} for one read", size,
+                         kMaxReadSize);
+  }
+  if (size == 0 || offset >= kMaxFileSize) co_return ByteChain();
+  const ByteRange range{offset, std::min(offset + size, kMaxFileSize)};
+
+  for (int attempt_count = 1;; ++attempt_count) {
+    FileWriter::Overlay overlay;
+    if (attempt_count < kMaxOverlayAttemptCount) {
+      overlay = co_await handle.writer->get_overlay(range);
+    } else {
+      co_await handle.writer->flush();
+    }
+    Result<FileContents> contents = co_await handle.reader.read(range);
+    if (!contents) co_return co_await handle.describe_error(contents.error());
+    if (overlay.end_offset <= offset) co_return std::move(contents->data);
+    if (!handle.writer->is_overlay_valid(overlay)) continue;
+    const uint64_t end_offset =
+        std::max(offset + contents->data.size(), std::min(range.end, overlay.end_offset));
+    co_return overlay_extents({offset, end_offset}, std::move(contents->data), overlay.extents);
+  }
+}
+
+Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget target) {
+  RIDGE_CO_TRY(handle_->require_access(0));
+  co_await handle_->writer->flush();
+  co_return co_await handle_->reader.seek(offset, target);
+}
+
+Task<Status> OpenFile::write(uint64_t offset, ByteChain data) {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  RIDGE_CO_TRY(check_file_range(offset, data.size()));
+  const Status status = co_await handle_->writer->write(handle_->caller, offset, std::move(data));
+  if (!status) co_return co_await handle_->describe_error(status.error());
+  co_return {};
+}
+
+Task<Status> OpenFile::append(ByteChain data) {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  if (data.size() > kMaxAppendSize) {
+    co_return make_error(ErrorCode::kTooLarge, "size {} exceeds the limit of {} for one append", data.size(),
+                         kMaxAppendSize);
+  }
+  const Status status = co_await handle_->writer->append(handle_->caller, std::move(data));
+  if (!status) co_return co_await handle_->describe_error(status.error());
+  co_return {};
+}
+
+Task<Status> OpenFile::truncate(uint64_t size) {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  RIDGE_CO_TRY(check_file_range(0, size));
+  RIDGE_CO_TRY(co_await handle_->writer->set_attributes(handle_->caller.credentials,
+                                                        {.size = size, .is_open_for_writing = true}));
+  co_return {};
+}
+
+Task<Status> OpenFile::punch_hole(ByteRange range) {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  range = intersect_range(range, kWholeFile);
+  if (range.empty()) co_return {};
+  RIDGE_CO_TRY(co_await handle_->writer->punch_hole(handle_->caller.credentials, range));
+  co_return {};
+}
+
+Task<Status> OpenFile::sync() {
+  RIDGE_CO_TRY(handle_->require_access(0));
+  const Status status = co_await handle_->writer->sync(handle_->caller);
+  if (!status) co_return co_await handle_->describe_error(status.error());
+  co_return {};
+}
+
+Task<Status> OpenFile::close() {
+  RIDGE_CO_TRY(handle_->require_access(0));
+  handle_->end_truncation();
+  Status status;
+  if (is_writable()) status = co_await sync();
+  handle_->is_closed = true;
+  co_return status;
+}
+
+Task<Result<Attributes>> OpenFile::publish() {
+  Handle& handle = *handle_;
+  if (!handle.destination) co_return Error{ErrorCode::kInvalidArgument, "the file already has a name"};
+  RIDGE_CO_TRY(co_await sync());
+  const Credentials& credentials = handle.caller.credentials;
+  if (const auto time = handle.put_options.modification_time) {
+    RIDGE_CO_TRY(
+        co_await handle.writer->set_attributes(credentials, {.modification_time = TimeChange{time}}));
+  }
+  const bool should_replace = handle.put_options.create_mode != CreateMode::kExclusive;
+  const Link link = *handle.destination;
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await handle.context.names.link(credentials, get_inode_id(), link.directory_id,
+                                                     link.name, should_replace));
+  handle.destination.reset();
+  co_return reply.attributes;
+}
+
+}  // namespace ridge

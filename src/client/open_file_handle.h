@@ -1,0 +1,41 @@
+#pragma once
+
+// The state behind an OpenFile. Private to the client library.
+
+#include <string>
+
+#include "client/file_reader.h"
+#include "client/file_writer.h"
+#include "client/open_file.h"
+
+namespace ridge {
+
+class OpenFile::Handle {
+ public:
+  // Takes over the open reference of `reply`, which is a regular file with a layout.
+  Handle(ClientContext& client_context, const Credentials& credentials, AccessMask access_mask,
+         InodeReply reply);
+  Handle(const Handle&) = delete;
+  ~Handle();
+
+  // O_TRUNC.
+  Task<Status> truncate_on_open();
+  void end_truncation();
+  Status require_access(AccessMask required_access) const;
+  // Adds the file's path or inode number to the message.
+  Task<Error> describe_error(Error error) const;
+
+  ClientContext& context;
+  const AccessMask access;
+  const std::shared_ptr<FileWriter> writer;
+  const FileWriter::Caller caller;
+  FileReader reader;
+  std::string path;  // Empty unless the file was opened by its path.
+  bool is_truncating = false;
+  bool is_closed = false;
+  // Set for an unnamed file.
+  std::optional<Link> destination;
+  PutOptions put_options;
+};
+
+}  // namespace ridge

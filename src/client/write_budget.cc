@@ -1,0 +1,34 @@
+#include "client/write_budget.h"
+
+namespace ridge {
+
+WriteBudget::Account::~Account() {
+  mark_flushing();
+  budget_.used_bytes_ -= memory_bytes_;
+  budget_.space_released_.notify_all();
+}
+
+void WriteBudget::Account::record_write(uint64_t memory_bytes) {
+  const uint64_t added_bytes = memory_bytes - std::exchange(memory_bytes_, memory_bytes);
+  budget_.used_bytes_ += added_bytes;
+  budget_.idle_bytes_ += added_bytes;
+  unlink();
+  budget_.idle_accounts_.push_back(*this);
+}
+
+void WriteBudget::Account::mark_flushing() {
+  if (!is_linked()) return;
+  unlink();
+  budget_.idle_bytes_ -= memory_bytes_;
+}
+
+Task<> WriteBudget::wait_for_space() {
+  const Semaphore::Permit permit = co_await admission_.acquire();
+  while (used_bytes_ > capacity_bytes_) co_await space_released_.wait();
+}
+
+void WriteBudget::flush_excess() {
+  while (idle_bytes_ > capacity_bytes_ / 2) idle_accounts_.front().start_flush_();
+}
+
+}  // namespace ridge
