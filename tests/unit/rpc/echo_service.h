@@ -1,8 +1,7 @@
 #pragma once
 
 #include "rpc/server.h"
-#include "runtime/real/real_runtime.h"
-#include "support/simulation_test.h"
+#include "unit/runtime/both_runtimes_test.h"
 
 namespace ridge {
 
@@ -82,12 +81,3 @@ inline ByteChain make_zeros(size_t size) {
 }
 
 }  // namespace ridge
-
-// Runs the coroutine body on the real and on the simulated runtime.
-// NOLINTBEGIN(bugprone-macro-parentheses): the arguments are names.
-#define BOTH_RUNTIMES_TEST(suite, name)                                           \
-  static ::ridge::Task<> run_##suite##_##name(); /* NOLINT */                     \
-  TEST(suite, name##Real) { ::ridge::RealRuntime().run(run_##suite##_##name()); } \
-  SIMULATION_TEST(suite, name##Simulated) { return run_##suite##_##name(); }      \
-  static ::ridge::Task<> run_##suite##_##name() /* NOLINT */
-// NOLINTEND(bugprone-macro-parentheses)

@@ -1,0 +1,1 @@
+ridge_add_test(runtime ridge_runtime ridge_test_support)
