@@ -19,11 +19,10 @@ void Node::tick_election() {
   if (++election_tick_count_ < election_timeout_ticks_) return;
   const bool is_new_round = (election_tick_count_ - election_timeout_ticks_) % kElectionTicks == 0;
   if (is_new_round) pre_votes_.clear();
-  if (!can_campaign()) {
-    // A leader answers with kRemoved if this replica is no longer a member.
-    if (is_new_round && !restart_proof_) send_handshakes();
-    return;
-  }
+  // A learner or a removed member may hold the only log that the voters accept, so it campaigns too, but
+  // later. If there is a leader, that answers a removed member with kRemoved.
+  const bool is_voter = find_member(log_.get_latest_configuration().voters, options_.self.id) != nullptr;
+  if (!can_campaign() || (!is_voter && election_tick_count_ < 2 * election_timeout_ticks_)) return;
   // A candidate remains one meanwhile, so that votes that a slow disk delayed still count.
   pre_votes_.insert(options_.self.id);
   send_to_other_members({.type = MessageType::kPreVote, .position = log_.get_last_position()});
@@ -31,10 +30,7 @@ void Node::tick_election() {
 }
 
 bool Node::can_campaign() const {
-  if (is_leader() || !is_vote_durable() || !can_vote_for(log_.get_last_position())) return false;
-  return std::ranges::any_of(list_active_configurations(), [this](const Configuration& configuration) {
-    return find_member(configuration.voters, options_.self.id) != nullptr;
-  });
+  return !is_leader() && is_vote_durable() && can_vote_for(log_.get_last_position());
 }
 
 bool Node::can_vote_for(Position candidate_position) const {

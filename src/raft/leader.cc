@@ -104,6 +104,7 @@ void Node::track_recovery(Follower& follower, const Message& message) {
     follower.durable_index = follower.read_sequence = follower.admission_index = 0;
     follower.healthy_tick_count = 0;
     follower.is_recovering = message.is_recovering;
+    follower.was_sent_admission = false;
   }
   // A delayed reply must not undo the end of a recovery.
   follower.is_recovering &= message.is_recovering;
@@ -159,6 +160,7 @@ void Node::send_appends(Follower& follower) {
                                    .read_sequence = read_sequence_,
                                    .nonce = is_admitted ? follower.nonce : 0});
   };
+  if (is_admitted && !std::exchange(follower.was_sent_admission, true)) follower.needs_heartbeat = true;
   if (std::exchange(follower.needs_heartbeat, false)) send_append({});
   while (!follower.is_probing && follower.next_index <= log_.get_last_index() &&
          log_.count_bytes(follower.window_start_index, follower.next_index - 1) <

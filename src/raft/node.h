@@ -122,6 +122,7 @@ class Node {
     uint64_t silent_tick_count = 0;
     uint64_t healthy_tick_count = 0;
     bool is_recovering = false;
+    bool was_sent_admission = false;
     bool is_probing = false;  // No entries are sent until its log is known to match at next_index - 1.
     bool needs_snapshot = false;
     bool needs_heartbeat = true;
@@ -226,8 +227,8 @@ class Node {
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;
   uint64_t term_start_index_ = 0;
-  // Once this entry is committed, a majority durably knows that the configuration is committed, so no election
-  // needs a removed member.
+  // Once this entry is committed, a majority durably knows that the configuration is committed, so no
+  // election needs a removed member.
   uint64_t settled_index_ = 0;
   uint64_t read_sequence_ = 0;
   bool has_read_request_ = false;

@@ -13,7 +13,11 @@ void RestartProof::add_report(MetaNodeId member_id, Report report) {
 void RestartProof::evaluate(Quorum quorum) {
   if (!has_quorum(quorum)) return;
   if (fence_term_) {
-    vote_floor_ = find_best_report()->last_position;
+    vote_floor_ = Position{};
+    for (const Member& voter : list_voters()) {
+      if (reports_.contains(voter.id))
+        vote_floor_ = std::max(*vote_floor_, reports_.at(voter.id).last_position);
+    }
     return;
   }
   uint64_t max_term = 0;

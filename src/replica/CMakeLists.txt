@@ -1,3 +1,4 @@
-pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET GLOBAL rocksdb)
+find_package(RocksDB REQUIRED GLOBAL)
 
-ridge_add_library(replica ridge_raft ridge_rpc PkgConfig::rocksdb)
+# The static library, because the shared one calls __tls_get_addr in every key comparison.
+ridge_add_library(replica ridge_raft ridge_rpc RocksDB::rocksdb)

@@ -1,0 +1,1 @@
+ridge_add_test(raft ridge_raft ridge_test_support)

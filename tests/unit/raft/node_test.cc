@@ -1,0 +1,185 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "unit/raft/test_group.h"
+
+namespace ridge::raft {
+namespace {
+
+using testing::ElementsAre;
+
+TestGroup start_group(uint32_t voter_count, uint32_t spare_count = 0) {
+  TestGroup group(voter_count, voter_count + spare_count, 1);
+  group.run_ticks(5);
+  EXPECT_EQ(group.find_leader(), 1);
+  return group;
+}
+
+// Returns the index of the entry.
+uint64_t commit_entry(TestGroup& group) {
+  const uint32_t leader = group.find_leader();
+  group.propose_entry(leader);
+  group.run_ticks(1);
+  EXPECT_EQ(group.get_node(leader).get_commit_index(), group.get_node(leader).get_log().get_last_index());
+  return group.get_node(leader).get_commit_index();
+}
+
+TEST(RaftNode, SoleVoterCommitsAndReads) {
+  TestGroup group = start_group(1);
+  commit_entry(group);
+  group.start_read(1);
+  EXPECT_EQ(group.confirmed_read_count, 1);
+}
+
+TEST(RaftNode, ReplacesPausedLeaderWithinSixteenTicks) {
+  TestGroup group = start_group(5);
+  group.paused_nodes = {1};
+  group.run_ticks(16);
+  EXPECT_GT(group.find_leader(), 1);
+}
+
+TEST(RaftNode, StalledDisksCauseNoElectionAndDelayNoRead) {
+  TestGroup group = start_group(3);
+  const uint64_t term = group.get_node(1).get_term();
+  group.stalled_disks = {1, 2, 3};
+  group.propose_entry(1);
+  group.run_ticks(100);
+  group.start_read(1);
+  group.run_ticks(1);
+  EXPECT_EQ(group.confirmed_read_count, 1);
+  EXPECT_TRUE(group.get_node(1).is_leader());
+  EXPECT_EQ(group.get_node(2).get_term(), term);
+  EXPECT_LT(group.get_node(1).get_commit_index(), group.get_node(1).get_log().get_last_index());
+}
+
+TEST(RaftNode, FollowersCommitWithoutTheLeadersDisk) {
+  TestGroup group = start_group(3);
+  group.stalled_disks = {1};
+  commit_entry(group);
+}
+
+TEST(RaftNode, IsolatedFollowerDoesNotDeposeLeader) {
+  TestGroup group = start_group(3);
+  const uint64_t term = group.get_node(1).get_term();
+  group.is_link_blocked = [](uint32_t, uint32_t receiver) { return receiver == 3; };
+  group.run_ticks(100);
+  group.is_link_blocked = [](uint32_t, uint32_t) { return false; };
+  group.run_ticks(5);
+  EXPECT_EQ(group.get_node(3).get_term(), term);
+}
+
+TEST(RaftNode, LeaderThatHearsNobodyStepsDown) {
+  TestGroup group = start_group(3);
+  group.is_link_blocked = [](uint32_t, uint32_t receiver) { return receiver == 1; };
+  group.run_ticks(40);
+  EXPECT_FALSE(group.get_node(1).is_leader());
+  EXPECT_GT(group.find_leader(), 1);
+}
+
+TEST(RaftNode, RestartedFollowerIsReadmittedWithoutElection) {
+  TestGroup group = start_group(3);
+  const uint64_t term = group.get_node(1).get_term();
+  const TestGroup::Disk old_disk = group.get_disk(3);
+  const uint64_t index = commit_entry(group);
+  group.get_disk(3) = old_disk;
+  group.restart_node(3);
+  EXPECT_TRUE(group.get_node(3).is_recovering());
+  group.run_ticks(3);
+  EXPECT_FALSE(group.get_node(3).is_recovering());
+  EXPECT_GT(group.get_node(3).get_commit_index(), index);
+  EXPECT_EQ(group.get_node(3).get_term(), term);
+}
+
+// Nodes 1 and 2 commit an entry without node 3. Then node 1 stops, and node 2 restarts from an old disk.
+TestGroup lose_entry_on_old_disk() {
+  TestGroup group = start_group(3);
+  const TestGroup::Disk old_disk = group.get_disk(2);
+  group.paused_nodes = {3};
+  commit_entry(group);
+  group.paused_nodes = {1};
+  group.get_disk(2) = old_disk;
+  group.restart_node(2);
+  group.run_ticks(100);
+  return group;
+}
+
+TEST(RaftNode, OldDiskWaitsForTheMemberThatHoldsTheEntry) {
+  TestGroup group = lose_entry_on_old_disk();
+  EXPECT_FALSE(group.get_node(2).is_leader() || group.get_node(3).is_leader());
+  EXPECT_THAT(group.get_node(2).list_awaited_members(), ElementsAre(TestGroup::make_member(1)));
+  group.paused_nodes = {};
+  group.restart_node(1);
+  group.run_ticks(30);
+  commit_entry(group);
+}
+
+TEST(RaftNode, CheckerReportsTheEntryThatAnOverrideLoses) {
+  TestGroup group = lose_entry_on_old_disk();
+  group.get_node(2).override_recovery();
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    group.run_ticks(60);
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("commits a different entry"));
+}
+
+TEST(RaftNode, FourOfFiveStartButThreeDoNot) {
+  for (const uint32_t missing_count : {1, 2}) {
+    TestGroup group = start_group(5);
+    commit_entry(group);
+    for (uint32_t number = 1; number <= 5; ++number) group.restart_node(number);
+    for (uint32_t number = 1; number <= missing_count; ++number) group.paused_nodes.insert(number);
+    group.packets.clear();
+    group.run_ticks(50);
+    EXPECT_EQ(group.find_leader() != 0, missing_count == 1);
+  }
+}
+
+TEST(RaftNode, OverrideLetsTwoOfThreeStart) {
+  TestGroup group = start_group(3);
+  for (uint32_t number = 1; number <= 3; ++number) group.restart_node(number);
+  group.paused_nodes = {1};
+  group.run_ticks(50);
+  EXPECT_EQ(group.find_leader(), 0);
+  for (uint32_t number : {2, 3}) group.get_node(number).override_recovery();
+  group.run_ticks(50);
+  commit_entry(group);
+}
+
+TEST(RaftNode, ForcedSoleVoterRebuildsTheGroup) {
+  TestGroup group = start_group(3, 2);
+  group.paused_nodes = {1, 2};
+  group.restart_node(3);
+  group.get_node(3).force_sole_voter();
+  group.desired = {
+      .voters = {TestGroup::make_member(3), TestGroup::make_member(4), TestGroup::make_member(5)}};
+  group.run_ticks(30);
+  EXPECT_EQ(group.get_node(5).get_log().get_latest_configuration(), group.desired);
+}
+
+TEST(RaftNode, ReplacesEveryVoter) {
+  TestGroup group = start_group(3, 3);
+  const uint64_t index = commit_entry(group);
+  group.desired = {
+      .voters = {TestGroup::make_member(6), TestGroup::make_member(5), TestGroup::make_member(4)}};
+  group.run_ticks(60);
+  EXPECT_EQ(group.find_leader(), 6);
+  EXPECT_GT(commit_entry(group), index);
+  for (uint32_t number = 1; number <= 3; ++number) EXPECT_FALSE(group.get_node(number).has_state());
+}
+
+TEST(RaftNode, KeepsVotersWhileTheReplacementIsDown) {
+  TestGroup group = start_group(3, 1);
+  const std::vector<Member> voters = group.desired.voters;
+  group.desired.voters[2] = TestGroup::make_member(4);
+  group.paused_nodes = {4};
+  group.run_ticks(60);
+  EXPECT_EQ(group.get_node(1).get_log().get_latest_configuration().voters, voters);
+  EXPECT_THAT(group.get_node(1).list_lagging_members(), ElementsAre(MetaNodeId{4}));
+}
+
+}  // namespace
+}  // namespace ridge::raft

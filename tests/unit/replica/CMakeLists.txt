@@ -1,0 +1,1 @@
+ridge_add_test(replica ridge_replica ridge_test_support)

@@ -1,0 +1,126 @@
+#include "unit/replica/counter_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr ShardId kShard{1};
+constexpr CounterRequest kIncrement{.amount = 1};
+
+struct ReplicaHostTest {
+  Task<> start_cluster(size_t node_count, uint32_t group_count = 1) {
+    co_await cluster.start(node_count, node_count, group_count);
+    CO_ASSERT_TRUE(co_await wait_for_convergence());
+    CO_ASSERT_EQ(co_await cluster.call_leader(kShard, kIncrement), 1);
+  }
+
+  Task<bool> wait_for_convergence() {
+    return wait_until([this] { return cluster.is_converged(); });
+  }
+
+  void set_disk_latency(size_t node_count, Duration latency) {
+    for (size_t index = 0; index < node_count; ++index) {
+      cluster.get_host(index).get_disk().set_conditions({.latency = {latency, latency}});
+    }
+  }
+
+  CounterCluster cluster;
+};
+
+// The durations in these tests are virtual time.
+SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderWithinTwoSeconds) {
+  co_await start_cluster(3);
+  cluster.get_host(0).pause();
+  CO_ASSERT_TRUE(co_await wait_until([this] { return cluster.find_leader(kShard) > 0; }, 2s));
+  EXPECT_EQ(co_await cluster.call_leader(kShard, kIncrement), 2);
+  cluster.get_host(0).resume();
+  EXPECT_TRUE(co_await wait_for_convergence());
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, SlowDisksAndShortPausesCauseNoElection) {
+  co_await start_cluster(3);
+  const uint64_t term = cluster.get_status(0, kShard)->term;
+  set_disk_latency(3, 3s);
+  for (size_t index = 0; index < 6; ++index) {
+    cluster.get_host(index % 3).pause();
+    co_await sleep_for(700ms);
+    cluster.get_host(index % 3).resume();
+    CO_ASSERT_OK(co_await cluster.call_node(0, kShard, kIncrement));
+  }
+  EXPECT_EQ(cluster.get_status(1, kShard)->term, term);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, ElectsLeaderWhileSyncsOutlastTheElectionTimeout) {
+  co_await start_cluster(5);
+  set_disk_latency(5, 2s);
+  cluster.get_host(0).kill();
+  EXPECT_EQ(co_await with_timeout(60s, cluster.call_leader(kShard, kIncrement)), 2);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, ReadWaitsOnlyForTheWritesThatItSaw) {
+  co_await start_cluster(3);
+  set_disk_latency(3, 3s);
+  EXPECT_FALSE(co_await with_timeout(100ms, cluster.call_node(0, kShard, kIncrement)));
+  EXPECT_EQ(co_await with_timeout(100ms, cluster.call_leader(kShard, {.counter_id = 1})), 0);
+  EXPECT_FALSE(co_await with_timeout(100ms, cluster.call_leader(kShard, {})));
+  EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 2);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, StalledStoresCauseNoElection) {
+  co_await start_cluster(3);
+  const uint64_t term = cluster.get_status(0, kShard)->term;
+  cluster.stall_probability = 1;
+  EXPECT_EQ(co_await cluster.call_leader(kShard, kIncrement), 2);
+  co_await sleep_for(10s);
+  EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 2);
+  cluster.stall_probability = 0;
+  EXPECT_TRUE(co_await wait_for_convergence());
+  EXPECT_EQ(cluster.get_status(0, kShard)->term, term);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, OldDiskNamesTheAwaitedNodeUntilOverridden) {
+  co_await start_cluster(3);
+  const DiskSnapshot old_disk = cluster.get_host(1).get_disk().take_snapshot();
+  EXPECT_EQ(co_await cluster.call_leader(kShard, kIncrement), 2);
+  co_await sleep_for(1s);
+  cluster.get_host(0).crash();
+  cluster.get_host(1).crash();
+  cluster.get_host(1).get_disk().restore_snapshot(old_disk);
+  cluster.start_node(1);
+  co_await sleep_for(30s);
+  EXPECT_FALSE(cluster.find_leader(kShard));
+  EXPECT_THAT(cluster.get_status(1, kShard)->awaited_members, testing::ElementsAre(cluster.get_member(0)));
+  EXPECT_ERROR(cluster.get_replica_host(1)->override_recovery(ShardId{9}), ErrorCode::kNotFound);
+  EXPECT_OK(cluster.get_replica_host(1)->override_recovery(kShard));
+  EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 2);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, SurvivesWipingEveryNodeInTurn) {
+  co_await start_cluster(3, 2);
+  co_await cluster.call_leader(kShard, {.amount = 1, .copy_count = 2000});
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.wipe_node(index);
+    cluster.start_node(index);
+    CO_ASSERT_TRUE(co_await wait_for_convergence());
+  }
+  EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 2);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, IdleGroupDoesNotPinTheLog) {
+  co_await start_cluster(1, 2);
+  for (int count = 0; count < 1000; ++count) co_await cluster.call_leader(ShardId{2}, kIncrement);
+  EXPECT_LE(cluster.get_host(0).get_disk().list_directory("/log")->size(), 2);
+  cluster.get_host(0).crash();
+  cluster.start_node(0);
+  EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 1);
+  EXPECT_EQ(co_await cluster.call_leader(ShardId{2}, {}), 1000);
+}
+
+SIMULATION_TEST(FormatGroups, RefusesFormattedGroup) {
+  CO_ASSERT_ASSIGN(const auto store, co_await open_memory_store("/store"));
+  const std::vector<GroupDefinition> groups{{kShard, {{MetaNodeId{1}, {}}}}};
+  EXPECT_OK(co_await format_groups(*store, groups));
+  EXPECT_ERROR(co_await format_groups(*store, groups), ErrorCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace ridge
