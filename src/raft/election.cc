@@ -9,9 +9,7 @@ namespace ridge::raft {
 void Node::reset_election_timer() {
   election_tick_count_ = 0;
   pre_votes_.clear();
-  // The range widens after failed elections, so that one finishes even if a sync takes several timeouts.
-  const uint64_t jitter_ticks = kElectionJitterTicks << std::min<uint64_t>(failed_election_count_, 4);
-  election_timeout_ticks_ = kElectionTicks + random_() % (jitter_ticks + 1);
+  election_timeout_ticks_ = kElectionTicks + random_() % (kElectionJitterTicks + 1);
 }
 
 void Node::tick_election() {
@@ -48,8 +46,11 @@ void Node::send_to_other_members(const Message& message) {
 
 void Node::start_election() {
   adopt_term(term_ + 1);
-  reset_election_timer();
-  ++failed_election_count_;
+  // A split vote is retried soon. The range widens with each failure, so that an election finishes even if a
+  // sync takes several timeouts.
+  election_tick_count_ = 0;
+  election_timeout_ticks_ =
+      2 + random_() % (kElectionJitterTicks << std::min<uint64_t>(failed_election_count_++, 4));
   role_ = Role::kCandidate;
   voted_for_ = options_.self.id;
   votes_ = {options_.self.id};

@@ -241,7 +241,9 @@ class ReplicaHost::Implementation {
   // A pause of this process counts as one tick, so it is not mistaken for the silence of others.
   Task<> run_ticks() {
     for (uint64_t tick_count = 1;; ++tick_count) {
-      co_await sleep_for(context_.options.tick_interval);
+      // The jitter keeps nodes that started together from timing out together.
+      const Duration interval = context_.options.tick_interval;
+      co_await sleep_for(get_random_duration(interval * 3 / 4, interval * 5 / 4));
       for (const auto& [shard_id, replica] : replicas_) {
         replica->tick();
         if (const auto desired = desired_configurations_.find(shard_id);

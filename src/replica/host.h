@@ -66,7 +66,7 @@ struct ReplicaHostOptions {
   // For each group: the bound of Leadership::wait_for_capacity().
   uint64_t max_uncommitted_bytes = 8 * kMiB;
   // Larger batches of writes are split over several entries, and snapshots into messages of this size.
-  uint64_t fragment_bytes = kMiB;
+  uint64_t fragment_bytes = 256 * kKiB;
 };
 
 // Runs the replicas of one thread of a metadata node. It creates a replica when a leader adds this node to a

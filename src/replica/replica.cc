@@ -27,7 +27,9 @@ Replica::Replica(ReplicaContext& context, ShardId shard_id, GroupStore::Record r
     : context_(context),
       shard_id_(shard_id),
       store_(context.store, shard_id, std::move(record)),
-      node_(make_node_options(context.options), store_.get_applied(), std::move(saved)) {}
+      node_(make_node_options(context.options), store_.get_applied(), std::move(saved)) {
+  tasks_.spawn(run_applier());
+}
 
 GroupStatus Replica::get_status() const {
   const raft::Configuration& configuration = node_.get_log().get_latest_configuration();
@@ -63,9 +65,6 @@ void Replica::tick() {
 }
 
 void Replica::process(std::vector<raft::OutgoingMessage>& output) {
-  // The service must be gone before entries of a later term change the store below it.
-  update_leader_term();
-  apply_entries();
   update_leader_term();
   if (leader_term_) {
     leader_term_->report_progress();
@@ -75,6 +74,7 @@ void Replica::process(std::vector<raft::OutgoingMessage>& output) {
   // A sole voter confirms a read without a message.
   if (leader_term_) leader_term_->report_progress();
   node_.compact_log(true);
+  if (node_.get_applied_index() < node_.get_commit_index()) has_committed_entries_.notify_all();
 }
 
 void Replica::update_leader_term() {
@@ -101,8 +101,9 @@ uint64_t Replica::find_batch_end(uint64_t index) const {
   return 0;
 }
 
-void Replica::apply_entries() {
-  if (is_store_stalled_ || node_.get_applied_index() == node_.get_commit_index()) return;
+Task<bool> Replica::apply_entries() {
+  // The service must be gone before entries of a later term change the store below it.
+  update_leader_term();
   const raft::Log& log = node_.get_log();
   const uint64_t applied_index = node_.get_applied_index();
   uint64_t index = applied_index;
@@ -115,21 +116,25 @@ void Replica::apply_entries() {
     // A batch whose last entry is continued was cut off by a change of leader.
     if (!log.get_entry(batch_end_index).is_continued) write_lists.push_back(entry.data.flatten());
   }
-  if (index == applied_index) return;
+  if (index == applied_index) co_return false;
   if (!store_.try_apply(write_lists, {log.get_position(index), log.get_configuration_at(index)})) {
-    is_store_stalled_ = true;
-    tasks_.spawn(resume_applying());
-    return;
+    co_await sleep_for(kStoreRetryInterval);
+    co_return true;
   }
   node_.set_applied_index(index);
   batch_end_index_ = batch_end_index;
-  if (index < node_.get_commit_index()) context_.request_processing(shard_id_);
+  context_.request_processing(shard_id_);
+  co_return index < node_.get_commit_index();
 }
 
-Task<> Replica::resume_applying() {
-  co_await sleep_for(kStoreRetryInterval);
-  is_store_stalled_ = false;
-  context_.request_processing(shard_id_);
+Task<> Replica::run_applier() {
+  while (true) {
+    co_await has_committed_entries_.wait();
+    // Replies, messages and the log write leave first, and the loop serves the network between the steps.
+    do {
+      co_await yield_now();
+    } while (co_await apply_entries());
+  }
 }
 
 Task<> Replica::run_snapshot_transfer(GroupMember receiver) {

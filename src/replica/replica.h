@@ -37,8 +37,7 @@ class Replica {
   bool is_store_consistent() const { return batch_end_index_ <= node_.get_applied_index(); }
 
   void tick();
-  // Applies a bounded amount of the log, starts or ends the leader's service, seals its writes, and appends
-  // the outgoing messages to `output`.
+  // Starts or ends the leader's service, seals its writes, and appends the outgoing messages to `output`.
   void process(std::vector<raft::OutgoingMessage>& output);
   // Returns kBusy, having changed nothing, while the store is stalled.
   Status receive_snapshot_part(const SnapshotPartRequest& request);
@@ -51,10 +50,12 @@ class Replica {
   };
 
   void update_leader_term();
-  void apply_entries();
+  Task<> run_applier();
+  // Applies a bounded amount. Returns false if no committed batch is left.
+  Task<bool> apply_entries();
   // Returns the last index of the committed batch that starts at `index`, or zero if that is not yet known.
   uint64_t find_batch_end(uint64_t index) const;
-  Task<> resume_applying();
+
   Task<> run_snapshot_transfer(GroupMember receiver);
   Task<Status> send_snapshot(const GroupMember& receiver);
 
@@ -65,7 +66,7 @@ class Replica {
 
   // The batch that is being applied. Its entries are applied in several steps if it is large.
   uint64_t batch_end_index_ = 0;
-  bool is_store_stalled_ = false;
+  Condition has_committed_entries_;
   std::optional<IncomingSnapshot> incoming_snapshot_;
   bool has_stale_staging_ = true;
   absl::btree_set<MetaNodeId> snapshot_receivers_;

@@ -35,7 +35,7 @@ class StoreCursor {
 };
 
 // An ordered key-value store without a write-ahead log, for one thread. A crash loses a suffix of the batches
-// that were written after the last flush. The empty key is reserved. A read or write error aborts the
+// that were written after the last flush.  A read or write error aborts the
 // process.
 class KeyValueStore {
  public:
@@ -59,7 +59,7 @@ Task<> write_to_store(KeyValueStore& store, std::span<const StoreWrite> batch);
 
 struct RocksDbOptions {
   uint64_t block_cache_bytes = 256 * kMiB;
-  uint64_t memtable_bytes = 64 * kMiB;  // Up to four exist at a time.
+  uint64_t buffer_bytes = 64 * kMiB;  // Of recent writes. Up to three such buffers exist at a time.
 };
 
 // Opens or creates a RocksDB database, bypassing the runtime's file system. The parent of `directory` exists.

@@ -27,13 +27,20 @@ struct ReplicaHostTest {
 };
 
 // The durations in these tests are virtual time.
-SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderWithinTwoSeconds) {
+SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderQuickly) {
   co_await start_cluster(3);
-  cluster.get_host(0).pause();
-  CO_ASSERT_TRUE(co_await wait_until([this] { return cluster.find_leader(kShard) > 0; }, 2s));
-  EXPECT_EQ(co_await cluster.call_leader(kShard, kIncrement), 2);
-  cluster.get_host(0).resume();
-  EXPECT_TRUE(co_await wait_for_convergence());
+  Duration max_delay{};
+  for (uint64_t round = 0; round < 200; ++round) {
+    const TimePoint pause_time = get_time();
+    cluster.get_host(0).pause();
+    CO_ASSERT_TRUE(co_await wait_until([this] { return cluster.find_leader(kShard) > 0; }));
+    CO_ASSERT_EQ(co_await cluster.call_leader(kShard, kIncrement), round + 2);
+    max_delay = std::max(max_delay, get_time() - pause_time);
+    cluster.get_host(0).resume();
+    CO_ASSERT_TRUE(co_await wait_for_convergence());
+  }
+  testing::Test::RecordProperty("max_delay_ms", max_delay / 1ms);
+  EXPECT_LT(max_delay, 2500ms);
 }
 
 SIMULATION_TEST_F(ReplicaHostTest, SlowDisksAndShortPausesCauseNoElection) {

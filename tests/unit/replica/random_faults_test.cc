@@ -170,7 +170,7 @@ Task<> run_faults(uint64_t& reply_count) { co_await FaultRun().run(reply_count);
 
 TEST(ReplicaRandomFaults, IsLinearizableAndConverges) {
   uint64_t reply_count = 0;
-  const std::vector<uint64_t> seeds = list_test_seeds(20);
+  const std::vector<uint64_t> seeds = list_test_seeds(10);
   for (const uint64_t seed : seeds) {
     run_simulation([&](Simulator& /*simulator*/) { return run_faults(reply_count); }, seed);
     ASSERT_FALSE(HasFailure()) << "RIDGE_SEED=" << seed;

@@ -1,0 +1,38 @@
+#include "replica/empty_ranges.h"
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxRangeCount = 256;
+
+auto find_range(auto& ends_by_begin, std::string_view key) {
+  auto iterator = ends_by_begin.upper_bound(key);
+  return iterator != ends_by_begin.begin() && key < (--iterator)->second ? iterator : ends_by_begin.end();
+}
+
+}  // namespace
+
+std::string_view EmptyRanges::skip_empty_range(std::string_view key) const {
+  const auto range = find_range(ends_by_begin_, key);
+  return range == ends_by_begin_.end() ? key : range->second;
+}
+
+void EmptyRanges::add_range(std::string begin, std::string end) {
+  if (begin >= end) return;
+  if (const auto range = find_range(ends_by_begin_, begin); range != ends_by_begin_.end())
+    begin = range->first;
+  auto range = ends_by_begin_.lower_bound(begin);
+  for (; range != ends_by_begin_.end() && range->first <= end; range = ends_by_begin_.erase(range)) {
+    end = std::max(end, range->second);
+  }
+  if (ends_by_begin_.size() >= kMaxRangeCount) ends_by_begin_.clear();
+  ends_by_begin_.emplace(std::move(begin), std::move(end));
+}
+
+void EmptyRanges::exclude_key(std::string_view key) {
+  if (const auto range = find_range(ends_by_begin_, key); range != ends_by_begin_.end()) range->second = key;
+}
+
+}  // namespace ridge

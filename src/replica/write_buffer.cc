@@ -1,0 +1,123 @@
+#include "replica/write_buffer.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+namespace ridge {
+namespace {
+
+// Few are allowed in one buffer, because every read searches them linearly.
+constexpr uint64_t kRangeCostBytes = 512 * kKiB;
+
+class LayeredCursor final : public SeekableCursor {
+ public:
+  LayeredCursor(std::shared_ptr<const WriteBuffer> buffer, std::unique_ptr<SeekableCursor> older,
+                std::string_view end)
+      : buffer_(std::move(buffer)),
+        older_(std::move(older)),
+        end_key_(end),
+        end_(buffer_->get_items().lower_bound(WriteBuffer::Item(end, 0))) {}
+
+  bool is_valid() const override { return is_at_item_ || older_->is_valid(); }
+  std::string_view get_key() const override { return is_at_item_ ? item_->get_key() : older_->get_key(); }
+  std::string_view get_value() const override {
+    return is_at_item_ ? *item_->get_value() : older_->get_value();
+  }
+
+  void advance() override {
+    if (is_at_item_)
+      ++item_;
+    else
+      older_->advance();
+    skip_hidden_keys();
+  }
+
+  void seek(std::string_view key) override {
+    item_ = key < end_key_ ? buffer_->get_items().lower_bound(WriteBuffer::Item(key, 0)) : end_;
+    older_->seek(key);
+    skip_hidden_keys();
+  }
+
+ private:
+  void skip_hidden_keys() {
+    while (true) {
+      const WriteBuffer::Range* range =
+          older_->is_valid() ? buffer_->find_erased_range(older_->get_key()) : nullptr;
+      if (range != nullptr) {
+        older_->seek(range->end);
+        continue;
+      }
+      const int order = item_ == end_        ? 1
+                        : older_->is_valid() ? item_->get_key().compare(older_->get_key())
+                                             : -1;
+      is_at_item_ = order <= 0;
+      if (order == 0)
+        older_->advance();
+      else if (is_at_item_ && !item_->get_value())
+        ++item_;
+      else
+        return;
+    }
+  }
+
+  std::shared_ptr<const WriteBuffer> buffer_;
+  std::unique_ptr<SeekableCursor> older_;
+  std::string end_key_;
+  WriteBuffer::Items::const_iterator end_;
+  WriteBuffer::Items::const_iterator item_;
+  bool is_at_item_ = false;
+};
+
+}  // namespace
+
+WriteBuffer::Item::Item(std::string_view key, uint32_t value_size)
+    : data_(key.data()), key_size_(static_cast<uint32_t>(key.size())), value_size_(value_size) {
+  key.copy(reinterpret_cast<char*>(prefix_.data()), sizeof(prefix_));
+  for (uint64_t& word : prefix_) boost::endian::big_to_native_inplace(word);
+}
+
+std::optional<std::string_view> WriteBuffer::Item::get_value() const {
+  if (value_size_ == kErased) return std::nullopt;
+  return std::string_view(data_ + key_size_, value_size_);
+}
+
+void WriteBuffer::write(std::span<const StoreWrite> batch) {
+  // A batch is mostly sorted, so each key is tried first just after the previous one.
+  auto hint = items_.end();
+  for (const auto& [kind, key, value] : batch) {
+    if (kind == StoreWrite::Kind::kEraseRange) {
+      hint = items_.erase(items_.lower_bound(Item(key, 0)), items_.lower_bound(Item(value, 0)));
+      erased_ranges_.push_back({std::string(key), std::string(value)});
+      size_bytes_ += kRangeCostBytes;
+      continue;
+    }
+    char* const data = static_cast<char*>(arena_.allocate(key.size() + value.size(), 1));
+    std::ranges::copy(value, std::ranges::copy(key, data).out);
+    const Item item({data, key.size()},
+                    kind == StoreWrite::Kind::kPut ? static_cast<uint32_t>(value.size()) : Item::kErased);
+    hint = items_.insert(hint, item);
+    hint->data_ = item.data_;
+    hint->value_size_ = item.value_size_;
+    ++hint;
+    size_bytes_ += key.size() + value.size() + 3 * sizeof(Item) / 2;
+  }
+}
+
+const WriteBuffer::Item* WriteBuffer::find_item(std::string_view key) const {
+  const auto iterator = items_.find(Item(key, 0));
+  return iterator == items_.end() ? nullptr : &*iterator;
+}
+
+const WriteBuffer::Range* WriteBuffer::find_erased_range(std::string_view key) const {
+  const auto iterator = std::ranges::find_if(
+      erased_ranges_, [key](const Range& range) { return range.begin <= key && key < range.end; });
+  return iterator == erased_ranges_.end() ? nullptr : &*iterator;
+}
+
+std::unique_ptr<SeekableCursor> make_layered_cursor(std::shared_ptr<const WriteBuffer> buffer,
+                                                    std::unique_ptr<SeekableCursor> older,
+                                                    std::string_view end) {
+  return std::make_unique<LayeredCursor>(std::move(buffer), std::move(older), end);
+}
+
+}  // namespace ridge

@@ -1,0 +1,131 @@
+#include <filesystem>
+#include <map>
+
+#include "base/key_encoding.h"
+#include "replica/store.h"
+#include "replica/write_list.h"
+#include "runtime/real/real_runtime.h"
+#include "support/assertions.h"
+
+namespace ridge {
+namespace {
+
+using Model = std::map<std::string, std::string>;
+
+class RocksDbStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    reopen_store();
+  }
+
+  void TearDown() override {
+    store_.reset();
+    std::filesystem::remove_all(directory_);
+  }
+
+  void reopen_store() {
+    store_.reset();
+    auto store = open_rocksdb_store(directory_, {.buffer_bytes = 64 * kKiB});
+    ASSERT_OK(store);
+    store_ = std::move(*store);
+  }
+
+  // The keys share long prefixes and contain zero bytes, which the buffer's prefix comparison must handle.
+  std::string draw_key() {
+    constexpr std::array<size_t, 4> kPrefixSizes{1, 7, 14, 16};
+    std::string key(kPrefixSizes.at(random_() % 4), '\0');
+    for (uint64_t count = random_() % 5; count > 0; --count) key += "\0a\xff"[random_() % 3];
+    return key;
+  }
+
+  Task<> write_randomly() {
+    std::string key = draw_key();
+    std::string value = draw_key();
+    StoreWrite::Kind kind = StoreWrite::Kind::kPut;
+    if (random_() % 500 == 0 && key < value) {
+      kind = StoreWrite::Kind::kEraseRange;
+      model_.erase(model_.lower_bound(key), model_.lower_bound(value));
+    } else if (random_() % 2 == 0) {
+      kind = StoreWrite::Kind::kErase;
+      model_.erase(key);
+    } else {
+      value.resize(random_() % 200, 'v');
+      model_[key] = value;
+    }
+    const StoreWrite write{kind, key, value};
+    co_await write_to_store(*store_, {&write, 1});
+  }
+
+  static Model read_all(StoreCursor& cursor) {
+    Model pairs;
+    for (; cursor.is_valid(); cursor.advance()) {
+      EXPECT_TRUE(pairs.empty() || pairs.rbegin()->first < cursor.get_key());
+      pairs.emplace(cursor.get_key(), cursor.get_value());
+    }
+    return pairs;
+  }
+
+  Task<> compare_with_model() {
+    std::unique_ptr<StoreCursor> snapshot;
+    Model snapshot_model;
+    for (int step = 1; step <= 20'000; ++step) {
+      co_await write_randomly();
+      const std::string key = draw_key();
+      CO_ASSERT_EQ(store_->get(key), model_.contains(key) ? std::optional(model_.at(key)) : std::nullopt);
+      if (const std::string end = draw_key(); key < end) {
+        CO_ASSERT_TRUE(read_all(*store_->scan(key, end)) ==
+                       Model(model_.lower_bound(key), model_.lower_bound(end)));
+      }
+      if (step % 2000 != 0) continue;
+      CO_ASSERT_TRUE(!snapshot || read_all(*snapshot) == snapshot_model);
+      snapshot.reset();
+      if (step % 4000 == 0) {
+        CO_ASSERT_OK(co_await store_->flush());
+        reopen_store();
+      }
+      snapshot = store_->scan_snapshot("", "z");
+      snapshot_model = model_;
+    }
+  }
+
+  Task<> write_numbered_batches(uint32_t first, uint32_t end) {
+    for (uint32_t number = first; number < end; ++number) {
+      const std::string keys[] = {make_key('a', number), make_key('b', number)};
+      const StoreWrite batch[] = {{.key = keys[0], .value = keys[0]}, {.key = keys[1], .value = keys[1]}};
+      co_await write_to_store(*store_, batch);
+    }
+  }
+
+  std::string directory_ = testing::TempDir() + "ridge-store-XXXXXX";
+  RealRuntime runtime_;
+  std::mt19937_64 random_;
+  std::unique_ptr<KeyValueStore> store_;
+  Model model_;
+};
+
+TEST_F(RocksDbStoreTest, MatchesModel) { runtime_.run(compare_with_model()); }
+
+TEST_F(RocksDbStoreTest, ReopensWithAPrefixOfWholeBatches) {
+  runtime_.run(write_numbered_batches(0, 1000));
+  ASSERT_OK(runtime_.run(store_->flush()));
+  runtime_.run(write_numbered_batches(1000, 5000));
+  reopen_store();
+  const Model pairs = read_all(*store_->scan("a", "b"));
+  ASSERT_GE(pairs.size(), 1000);
+  EXPECT_EQ(pairs.rbegin()->first, make_key('a', static_cast<uint32_t>(pairs.size() - 1)));
+  EXPECT_EQ(read_all(*store_->scan("b", "c")).size(), pairs.size());
+}
+
+TEST_F(RocksDbStoreTest, RefusesSecondOpen) { EXPECT_ERROR(open_rocksdb_store(directory_), ErrorCode::kIo); }
+
+TEST(WriteList, ReportsTruncatedList) {
+  std::string list;
+  append_write(list, "key", "value");
+  for (size_t size = 1; size < list.size(); ++size) {
+    EXPECT_ERROR(visit_writes(list.substr(0, size), [](auto, auto) {}), ErrorCode::kCorrupt);
+  }
+}
+
+}  // namespace
+}  // namespace ridge
