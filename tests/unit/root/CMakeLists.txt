@@ -1,0 +1,1 @@
+ridge_add_test(root ridge_root)
