@@ -107,6 +107,9 @@ class MetaThread {
         if (shard.epoch > known_epoch)
           replica_host_->set_desired_members(shard.id, shard.epoch, get_group_members(*map, shard.id));
       }
+      const MetaNodeInfo* self = find_meta_node(*map, identity_.node_id);
+      if (thread_index_ == 0 && self != nullptr && self->is_removed && self->epoch > known_epoch)
+        spdlog::warn("{} is removed from the cluster; stop it once its replicas have moved", self->name);
       known_epoch = map->epoch;
     }
   }

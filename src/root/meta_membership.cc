@@ -12,14 +12,16 @@ namespace ridge {
 
 MetaMembership::MetaMembership(RootState& state, RpcClient& client, const RootOptions& options)
     : state_(state), client_(client), options_(options) {
-  for (const MetaNodeRecord& node : state_.get_records<MetaNodeRecord>()) tasks_.spawn(monitor_node(node.info.id));
+  for (const MetaNodeRecord& node : state_.get_records<MetaNodeRecord>())
+    tasks_.spawn(monitor_node(node.info.id));
 }
 
 Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity& /*caller*/,
                                                                   RegisterMetaNodeRequest request) {
   RIDGE_CO_TRY(validate_node_name(request.name));
   RIDGE_CO_TRY(validate_meta_address(request.address, state_.get_header().thread_count));
-  if (request.id >= state_.get_next_id<MetaNodeRecord>() || (request.id == MetaNodeId{} && request.join_nonce == 0)) {
+  if (request.id >= state_.get_next_id<MetaNodeRecord>() ||
+      (request.id == MetaNodeId{} && request.join_nonce == 0)) {
     co_await state_.commit();
     co_return make_error(ErrorCode::kRefused, "the cluster map has no metadata node with id {}", request.id);
   }
@@ -31,8 +33,8 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
   for (const MetaNodeId id : displaced_ids) {
     const MetaNodeInfo node = state_.get_meta_node(id).info;
     if (node.address == request.address || !co_await probe_node(id)) continue;
-    co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}", node.name,
-                         format_address(node.address));
+    co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}",
+                         node.name, format_address(node.address));
   }
   const MetaNodeId id = apply_registration(request);
   co_return RegisterMetaNodeReply{co_await state_.commit(), id};
@@ -58,15 +60,17 @@ std::vector<MetaNodeId> MetaMembership::find_predecessors(const RegisterMetaNode
   std::vector<MetaNodeId> ids;
   for (const MetaNodeRecord& record : state_.get_records<MetaNodeRecord>()) {
     const MetaNodeInfo& node = record.info;
-    if (node.id != own_id && !node.is_removed && (node.name == request.name || node.address == request.address))
+    if (node.id != own_id && !node.is_removed &&
+        (node.name == request.name || node.address == request.address))
       ids.push_back(node.id);
   }
   return ids;
 }
 
 MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& request) {
-  MetaNodeRecord node{.info = {.id = state_.get_next_id<MetaNodeRecord>(), .address = request.address, .is_up = true},
-                      .join_nonce = request.join_nonce};
+  MetaNodeRecord node{
+      .info = {.id = state_.get_next_id<MetaNodeRecord>(), .address = request.address, .is_up = true},
+      .join_nonce = request.join_nonce};
   const MetaNodeId known_id = find_registered_id(request);
   if (known_id != MetaNodeId{}) node = state_.get_meta_node(known_id);
   const MetaNodeId id = node.info.id;
@@ -99,7 +103,8 @@ Status MetaMembership::apply_removal(const std::string& name) {
   const auto has_name = [&](const MetaNodeRecord& node) { return node.info.name == name; };
   if (std::ranges::none_of(nodes, has_name))
     return make_error(ErrorCode::kNotFound, "no metadata node has the name {:?}", name);
-  const auto found = std::ranges::find_if(nodes, [&](const auto& node) { return has_name(node) && !node.info.is_removed; });
+  const auto found =
+      std::ranges::find_if(nodes, [&](const auto& node) { return has_name(node) && !node.info.is_removed; });
   if (found == nodes.end()) return {};
   const size_t replica_count = state_.get_records<ShardRecord>().front().info.replicas.size();
   std::vector<MetaNodeId> remaining_nodes = get_eligible_nodes();
@@ -154,7 +159,8 @@ Task<Status> MetaMembership::probe_node(MetaNodeId id) {
     RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
                     co_await client_.call(get_thread_address(address, index), kNodeRoute,
                                           GetReplicaStatusRequest{}, kProbeCallOptions));
-    if (reply.node_id != id) co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
+    if (reply.node_id != id)
+      co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
   }
   co_return {};
 }
@@ -166,6 +172,7 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
   while (!state_.get_meta_node(id).info.is_removed || state_.get_meta_node(id).info.is_up) {
     co_await sleep_for(draw_probe_delay(failed_probe_count > 0));
     const Status status = co_await probe_node(id);
+    if (status.has_error_code(ErrorCode::kBusy)) continue;
     failed_probe_count = status ? 0 : failed_probe_count + 1;
     if (failed_probe_count == kFailedProbeLimit) verdict_time = get_time();
     if (!status && failed_probe_count < kFailedProbeLimit) continue;

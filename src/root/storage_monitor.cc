@@ -112,6 +112,8 @@ Task<> StorageMonitor::probe_endpoint(Address address) {
 }
 
 void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& reply) {
+  // An overloaded server is alive.
+  if (reply.has_error_code(ErrorCode::kBusy)) return;
   TargetRecord target = state_.get_target(id);
   Observation& observation = get_observation(id);
   const Result<TargetStatus> status = find_answer(reply, id, options_.disk_timeout);

@@ -7,6 +7,7 @@ constexpr int64_t kMillion = 1'000'000;
 constexpr WallTime kInitialWallTime{std::chrono::sys_days{2030y / 1 / 1}};
 
 Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
+  if (numerator == denominator) return duration;
   return duration / denominator * numerator + duration % denominator * numerator / denominator;
 }
 

@@ -213,9 +213,12 @@ bool SimulatedNetwork::is_blocked(const std::string& source_host, const std::str
 
 std::shared_ptr<SimulatedNetwork::Pipe> SimulatedNetwork::make_pipe(const std::string& source_host,
                                                                     const std::string& destination_host) {
-  std::erase_if(pipes_, [](const auto& pipe) {
-    return !pipe->has_sender && !pipe->has_receiver && pipe->segments_in_flight.empty();
-  });
+  if (pipes_.size() > 2 * live_pipe_count_) {
+    std::erase_if(pipes_, [](const auto& pipe) {
+      return !pipe->has_sender && !pipe->has_receiver && pipe->segments_in_flight.empty();
+    });
+    live_pipe_count_ = pipes_.size();
+  }
   const std::shared_ptr<Pipe>& pipe = pipes_.emplace_back(std::make_shared<Pipe>());
   pipe->source_host = source_host;
   pipe->destination_host = destination_host;

@@ -49,8 +49,9 @@ class SimulatedNetwork {
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> hosts_without_power_;
   std::map<Address, ListeningSocket*> listeners_;
-  // Each pipe stays until both ends are closed and nothing is in flight.
+  // Each pipe stays at least until both ends are closed and nothing is in flight.
   std::list<std::shared_ptr<Pipe>> pipes_;
+  size_t live_pipe_count_ = 0;  // At the last removal of closed pipes.
 };
 
 }  // namespace ridge

@@ -46,12 +46,14 @@ Simulator& get_simulator() {
   return dynamic_cast<SimulatedProcess&>(get_runtime()).get_host().get_simulator();
 }
 
-uint64_t get_test_seed() {
-  uint64_t seed = 1;
-  const char* text = std::getenv("RIDGE_SEED");
-  RIDGE_ASSERT(text == nullptr || absl::SimpleAtoi(text, &seed), "RIDGE_SEED '{}' is not an integer", text);
-  return seed;
+uint64_t get_integer_variable(const char* name, uint64_t default_value) {
+  uint64_t value = default_value;
+  const char* text = std::getenv(name);
+  RIDGE_ASSERT(text == nullptr || absl::SimpleAtoi(text, &value), "{} '{}' is not an integer", name, text);
+  return value;
 }
+
+uint64_t get_test_seed() { return get_integer_variable("RIDGE_SEED", 1); }
 
 uint64_t run_simulation(const std::function<Task<>(Simulator&)>& body, uint64_t seed, Duration timeout) {
   SCOPED_TRACE(fmt::format("RIDGE_SEED={}", seed));

@@ -20,6 +20,9 @@ namespace ridge {
 // Returns the simulator that runs the calling code, for fixtures.
 Simulator& get_simulator();
 
+// Returns the value of the environment variable `name`, or `default_value` if it is not set.
+uint64_t get_integer_variable(const char* name, uint64_t default_value);
+
 // Returns the value of RIDGE_SEED, or 1.
 uint64_t get_test_seed();
 
