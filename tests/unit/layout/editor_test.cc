@@ -90,6 +90,24 @@ TEST_F(Editor, KeepsTheSnapshotWhileATruncatingWriterIsOpen) {
   EXPECT_TRUE(file.store.chunks.empty());
 }
 
+TEST_F(Editor, MirrorStaysStaleUntilALongTruncationHasVisitedEveryChunk) {
+  FakeFile file(disks, {.data_mirror_count = 2});
+  Cells cells;
+  for (ChunkIndex index = 0; index < 100; ++index) cells[index * kChunkSize / kCellSize] = 1;
+  ASSERT_TRUE(file.write(cells));
+  file.resync();
+  ASSERT_TRUE(file.edit().truncate(0));
+  EXPECT_EQ(file.read_mirror(MirrorId{1}), Cells());
+  for (const Chunk& chunk : file.store.scan_chunks(0, 100, 100)) {
+    const ResyncPlan plan = plan_resync(file.layout, chunk, disks.map, {});
+    if (!plan.empty())
+      ASSERT_TRUE(file.edit().apply_resync(FileLayout(file.layout), {}, disks.run_plan(chunk, plan)));
+  }
+  EXPECT_EQ(file.get_state(2), MirrorState::kStale);
+  file.resync();
+  EXPECT_TRUE(file.store.chunks.empty());
+}
+
 TEST_F(Editor, ShiftsAnAppendUnlessItCrossesAChunkBoundary) {
   FakeFile file(disks, {});
   const auto append = [&] {

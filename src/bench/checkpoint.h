@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "bench/workload.h"
+
+namespace ridge {
+
+// What happens to one node during the last burst.
+enum class Fault : uint8_t { kNone, kKillStorage, kPauseStorage, kKillMeta, kPauseMeta };
+
+struct CheckpointOptions {
+  // A `client_count` of zero follows the scale. It counts the clients of all hosts.
+  WorkloadOptions workload;
+  // Without either of these two, the workload's default layout applies.
+  std::optional<uint32_t> data_mirror_count;
+  std::optional<Geometry> geometry;
+  SyncMode sync_mode = SyncMode::kDelayed;
+  // What one client has in progress.
+  uint32_t max_operation_count = 256;
+  uint64_t max_byte_count = 8 * kMiB;
+
+  // A new local cluster, in a new subdirectory of `directory`. Counts of zero follow the scale.
+  std::string directory = ".";
+  uint32_t storage_count = 0;
+  uint32_t meta_count = 0;
+  Fault fault = Fault::kNone;
+  Duration fault_delay = 2s;
+
+  // An existing cluster instead. The same command runs on each host, with its own `host_index`.
+  std::string config_path;
+  uint32_t host_index = 0;
+  uint32_t host_count = 1;
+};
+
+// Runs the benchmark, removes its data, and adds the figures of docs/performance.md to `result`. A wrong
+// byte is reported in `wrong_read_count`; any other failure is an error.
+Status run_checkpoint_benchmark(CheckpointOptions options, nlohmann::ordered_json& result);
+
+}  // namespace ridge

@@ -1,0 +1,68 @@
+#include "bench/client_pool.h"
+
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "runtime/real/unique_descriptor.h"
+
+namespace ridge {
+
+ClientPool::~ClientPool() {
+  for (const Process& process : processes_) ::kill(process.pid, SIGKILL);
+  for (const Process& process : processes_) ::waitpid(process.pid, nullptr, 0);
+}
+
+Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count) {
+  first_index_ = first_index;
+  const std::array<const char*, 6> arguments{"ridge", "bench", "client", "--config", config_path.c_str(),
+                                             nullptr};
+  for (uint32_t index = 0; index < count; ++index) {
+    std::array<int, 2> sockets{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0)
+      return make_system_error(errno, "socketpair");
+    Process process{.channel = MessageChannel(sockets[0])};
+    const UniqueDescriptor child_socket(sockets[1]);
+    posix_spawn_file_actions_t actions;
+    ::posix_spawn_file_actions_init(&actions);
+    ::posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
+    const int error_number = ::posix_spawn(&process.pid, "/proc/self/exe", &actions, nullptr,
+                                           const_cast<char* const*>(arguments.data()), environ);
+    ::posix_spawn_file_actions_destroy(&actions);
+    if (error_number != 0)
+      return make_system_error(error_number, fmt::format("cannot start benchmark client {}", index));
+    processes_.push_back(std::move(process));
+  }
+  return {};
+}
+
+std::vector<pid_t> ClientPool::get_pids() const {
+  std::vector<pid_t> pids;
+  pids.reserve(processes_.size());
+  for (const Process& process : processes_) pids.push_back(process.pid);
+  return pids;
+}
+
+Status ClientPool::send_command(Command command, uint32_t owner_shift) {
+  uint32_t client_index = first_index_;
+  for (Process& process : processes_) {
+    command.owner_index = (client_index++ + owner_shift) % command.files.client_count;
+    RIDGE_TRY(process.channel.send_message(command));
+  }
+  return {};
+}
+
+Result<Report> ClientPool::collect_reports() {
+  Report total;
+  for (Process& process : processes_) {
+    RIDGE_ASSIGN(const Report report, process.channel.receive_message<Report>());
+    merge_report(total, report);
+  }
+  return total;
+}
+
+}  // namespace ridge

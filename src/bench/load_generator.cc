@@ -1,0 +1,174 @@
+#include "bench/load_generator.h"
+
+#include <cmath>
+#include <random>
+
+#include "client/namespace/path_resolution.h"
+#include "config/client_config.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr double kAnalystReadsPerSecond = 500;
+constexpr double kZipfExponent = 0.99;
+constexpr uint32_t kDirectoryMode = 0755;
+
+Task<> receive_command(MessageChannel& channel, std::optional<Command>& command, Event& received) {
+  Result<Command> result = co_await run_blocking([&channel] { return channel.receive_message<Command>(); });
+  if (result) command = std::move(*result);
+  received.set();
+}
+
+Task<Status> serve_commands(ClientOptions options, MessageChannel& channel) {
+  RIDGE_CO_ASSIGN(const std::unique_ptr<Client> client, co_await Client::connect(std::move(options)));
+  LoadGenerator generator(*client);
+  std::optional<Command> command;
+  do {
+    std::optional<Command> next_command;
+    Event received;
+    TaskGroup receiver;
+    receiver.spawn(receive_command(channel, next_command, received));
+    if (command && command->action != Action::kStopReading) {
+      RIDGE_CO_TRY(channel.send_message(co_await generator.run_command(*command, received)));
+    }
+    co_await received.wait();
+    command = std::move(next_command);
+  } while (command);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Report> LoadGenerator::run_command(const Command& command, Event& stop_event) {
+  if (const Status status = co_await execute(command, stop_event); !status) record_error(status.error());
+  co_return std::exchange(report_, {});
+}
+
+Task<Status> LoadGenerator::execute(const Command& command, Event& stop_event) {
+  if (command.action == Action::kReadContinuously)
+    co_return co_await read_continuously(command.files, stop_event);
+  RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(command.files, command.owner_index)));
+  if (command.action == Action::kPrepare) co_return {};
+  if (command.files.shared_file_size > 0 && command.action != Action::kDelete) {
+    co_return co_await process_own_records(command);
+  }
+  co_await process_own_files(command);
+  co_return {};
+}
+
+Task<Status> LoadGenerator::prepare_directory(const std::string& path) {
+  if (directory_ids_.contains(path)) co_return {};
+  RIDGE_CO_ASSIGN(const Attributes directory,
+                  co_await make_directories(client_.get_namespace(), {}, path, kDirectoryMode));
+  client_.add_policy_hint(directory);
+  directory_ids_[path] = directory.inode_id;
+  co_return {};
+}
+
+Task<> LoadGenerator::process_own_files(const Command& command) {
+  const FileSet& files = command.files;
+  Semaphore byte_budget(command.max_byte_count);
+  TaskGroup operations;
+  for (uint64_t index = command.owner_index; index < get_file_count(files); index += files.client_count) {
+    const uint64_t size = command.action == Action::kDelete ? 0 : get_file_size(files, index);
+    co_await operations.join(command.max_operation_count - 1);
+    Semaphore::Permit permit = co_await byte_budget.acquire(size);
+    if (report_.error_count > 0) break;
+    Link link = get_link(files, index);
+    operations.spawn(
+        record_operation(command.action == Action::kWrite ? write_file(files, index)
+                         : command.action == Action::kVerify
+                             ? verify_range(files, index, kWholeFile)
+                             : client_.get_namespace().unlink({}, link.directory_id, std::move(link.name)),
+                         get_time(), std::move(permit)));
+  }
+  co_await operations.join();
+}
+
+Task<Status> LoadGenerator::process_own_records(const Command& command) {
+  const FileSet& files = command.files;
+  const bool is_write = command.action == Action::kWrite;
+  // A verifier takes whole chunks, which makes fewer and larger reads.
+  const uint64_t record_size = is_write ? files.record_size : kChunkSize;
+  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, 0),
+                                                            is_write ? O_WRONLY | O_CREAT : O_RDONLY));
+  for (uint64_t offset = command.owner_index * record_size; offset < files.shared_file_size;
+       offset += files.client_count * record_size) {
+    const ByteRange range{offset, std::min(offset + record_size, files.shared_file_size)};
+    RIDGE_CO_TRY(co_await (is_write ? file.write(offset, generate_contents(files, 0, range))
+                                    : verify_range(files, 0, range)));
+  }
+  co_await record_operation(file.close(), get_time());
+  co_return {};
+}
+
+Task<Status> LoadGenerator::read_continuously(const FileSet& files, Event& stop_event) {
+  for (uint32_t index = 0; index < files.client_count; ++index) {
+    RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(files, index)));
+  }
+  std::vector<double> weights(get_file_count(files));
+  for (size_t rank = 0; rank < weights.size(); ++rank) weights[rank] = std::pow(rank + 1, -kZipfExponent);
+  std::discrete_distribution<uint64_t> popularity(weights.begin(), weights.end());
+  std::exponential_distribution<double> interval_s(kAnalystReadsPerSecond);
+  auto& random = get_runtime().get_random();
+  TaskGroup reads;
+  // Latency counts from the scheduled time, so a delay of this process is not hidden.
+  for (TimePoint time = get_time(); !co_await stop_event.wait_until(time);
+       time += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(interval_s(random)))) {
+    reads.spawn(record_operation(verify_range(files, popularity(random), kWholeFile), time));
+  }
+  co_await reads.join();
+  co_return {};
+}
+
+Link LoadGenerator::get_link(const FileSet& files, uint64_t file_index) const {
+  return {directory_ids_.at(get_directory_path(files, file_index % files.client_count)),
+          get_file_name(file_index)};
+}
+
+Task<Status> LoadGenerator::write_file(const FileSet& files, uint64_t file_index) {
+  const ByteRange range = get_written_range(files, file_index);
+  Bytes contents = generate_contents(files, file_index, range);
+  if (range.size() == get_file_size(files, file_index)) {
+    RIDGE_CO_TRY(co_await client_.put_file({}, get_link(files, file_index), std::move(contents)));
+    co_return {};
+  }
+  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, file_index), O_WRONLY));
+  RIDGE_CO_TRY(co_await file.write(range.begin, std::move(contents)));
+  co_return co_await file.close();
+}
+
+Task<Status> LoadGenerator::verify_range(const FileSet& files, uint64_t file_index, ByteRange range) {
+  RIDGE_CO_ASSIGN(const FileContents contents,
+                  co_await client_.get_file({}, get_link(files, file_index), range));
+  const uint64_t size = get_file_size(files, file_index);
+  if (contents.attributes.size == size &&
+      is_expected_contents(files, file_index, intersect_range(range, {0, size}), contents.data)) {
+    co_return {};
+  }
+  ++report_.wrong_read_count;
+  co_return make_error(ErrorCode::kCorrupt, "{} of {} has the wrong size or contents",
+                       get_file_name(file_index), files.path);
+}
+
+Task<> LoadGenerator::record_operation(Task<Status> operation, TimePoint start_time,
+                                       Semaphore::Permit /*permit*/) {
+  if (const Status status = co_await operation; !status) co_return record_error(status.error());
+  report_.latencies_us.push_back(static_cast<uint32_t>((get_time() - start_time) / 1us));
+}
+
+void LoadGenerator::record_error(const Error& error) {
+  if (report_.error_count++ == 0) report_.first_error = error.message;
+}
+
+Status serve_benchmark_commands(const std::string& config_path, MessageChannel& channel) {
+  RIDGE_ASSIGN(ConnectionOptions connection, load_client_config(config_path));
+  // Hundreds of clients start at once.
+  connection.connect_timeout = 60s;
+  return RealRuntime().run(
+      serve_commands({.connection = std::move(connection), .unavailable_timeout = 30s}, channel));
+}
+
+}  // namespace ridge

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "bench/commands.h"
+#include "client/client.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// Carries out the commands of one benchmark client.
+class LoadGenerator {
+ public:
+  explicit LoadGenerator(Client& client) : client_(client) {}
+
+  // `stop_event` ends Action::kReadContinuously.
+  Task<Report> run_command(const Command& command, Event& stop_event);
+
+ private:
+  Task<Status> execute(const Command& command, Event& stop_event);
+  Task<Status> prepare_directory(const std::string& path);
+  Task<> process_own_files(const Command& command);
+  Task<Status> process_own_records(const Command& command);
+  Task<Status> read_continuously(const FileSet& files, Event& stop_event);
+
+  Link get_link(const FileSet& files, uint64_t file_index) const;
+  Task<Status> write_file(const FileSet& files, uint64_t file_index);
+  Task<Status> verify_range(const FileSet& files, uint64_t file_index, ByteRange range);
+  // Runs `operation` and adds its latency since `start_time`, or its error, to the report.
+  Task<> record_operation(Task<Status> operation, TimePoint start_time, Semaphore::Permit permit = {});
+  void record_error(const Error& error);
+
+  Client& client_;
+  std::map<std::string, InodeId> directory_ids_;
+  Report report_;
+};
+
+// The main function of a client process: runs the commands from `channel` until it closes.
+Status serve_benchmark_commands(const std::string& config_path, MessageChannel& channel);
+
+}  // namespace ridge

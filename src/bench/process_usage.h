@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <span>
+
+#include "base/units.h"
+
+namespace ridge {
+
+// Totals over processes, from /proc.
+struct ProcessUsage {
+  Duration cpu_time{};  // User and system, of all threads.
+  uint64_t disk_read_bytes = 0;
+  uint64_t disk_written_bytes = 0;
+  // The sum of each process's own peak, with mapped program text counted once. The real peak is not higher.
+  uint64_t peak_memory_bytes = 0;
+};
+
+// Processes that no longer exist are skipped.
+ProcessUsage get_process_usage(std::span<const pid_t> pids);
+
+// Returns the busy time of all cores, including interrupts, kernel threads and unrelated programs.
+Duration get_machine_cpu_time();
+
+}  // namespace ridge

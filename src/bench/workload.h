@@ -1,0 +1,69 @@
+#pragma once
+
+// The files of the benchmark. Sizes and contents are functions of a seed, so any process can verify any file.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "layout/policy.h"
+#include "layout/ranges.h"
+
+namespace ridge {
+
+enum class Workload : uint8_t { kSmall, kLarge, kRewrite, kShared, kSteady, kMetadata };
+
+// One burst. File i belongs to client i % client_count.
+struct FileSet {
+  std::string path;  // Of its directory.
+  uint64_t seed = 0;
+  uint32_t client_count = 0;
+  bool is_single_directory = false;  // Otherwise each client has a subdirectory.
+  // The large files come first, then the small ones, then the empty ones.
+  uint64_t large_file_count = 0;
+  uint64_t small_file_count = 0;
+  uint64_t empty_file_count = 0;
+  // If not zero, the set is instead one file, in which record i belongs to client i % client_count.
+  uint64_t shared_file_size = 0;
+  uint64_t record_size = 0;
+  bool is_rewritten = false;  // The files have their second version.
+};
+
+uint64_t get_file_count(const FileSet& files);
+uint64_t get_file_size(const FileSet& files, uint64_t file_index);
+std::string get_file_name(uint64_t file_index);
+std::string get_directory_path(const FileSet& files, uint32_t client_index);
+
+// Returns the part of the file that the latest write covers: all of it, or part of every other rewritten
+// file.
+ByteRange get_written_range(const FileSet& files, uint64_t file_index);
+// Sums get_written_range() over the set.
+uint64_t count_written_bytes(const FileSet& files);
+
+// Returns the file's present contents in `range`.
+Bytes generate_contents(const FileSet& files, uint64_t file_index, ByteRange range);
+bool is_expected_contents(const FileSet& files, uint64_t file_index, ByteRange range, const ByteChain& data);
+
+// Fills `output` with the incompressible stream of `key`, from `offset` on.
+void fill_random_bytes(uint64_t key, uint64_t offset, std::span<char> output);
+
+struct WorkloadOptions {
+  Workload workload = Workload::kSmall;
+  double scale = 1;
+  uint64_t seed = 0;
+  uint32_t client_count = 0;
+  bool is_single_directory = false;
+  uint64_t record_size = 1'000'003;
+};
+
+struct WorkloadPlan {
+  Policy default_policy;
+  FileSet analyst_files;
+  std::vector<FileSet> bursts;
+};
+
+// `root_path` is the directory of the run.
+WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& root_path);
+
+}  // namespace ridge

@@ -1,0 +1,125 @@
+#include "cli/bench_command.h"
+
+#include <unistd.h>
+
+#include <random>
+
+#include "bench/checkpoint.h"
+#include "bench/load_generator.h"
+#include "cli/text.h"
+#include "config/quantities.h"
+
+namespace ridge {
+namespace {
+
+struct BenchOptions {
+  CheckpointOptions checkpoint;
+  std::string workload_name;
+  std::optional<uint64_t> seed;
+};
+
+const std::map<std::string, Workload>& get_workloads() {
+  static const std::map<std::string, Workload> workloads{
+      {"small", Workload::kSmall},   {"large", Workload::kLarge},   {"rewrite", Workload::kRewrite},
+      {"shared", Workload::kShared}, {"steady", Workload::kSteady}, {"metadata", Workload::kMetadata}};
+  return workloads;
+}
+
+// Adds an option whose values are the keys of `choices`.
+template <typename Value>
+void add_choice_option(CLI::App& command, const std::string& name, Value& value,
+                       const std::map<std::string, Value>& choices, const std::string& description) {
+  const auto store = [&value, choices](const std::string& text) { value = choices.at(text); };
+  command.add_option_function<std::string>(name, store, description)->check(CLI::IsMember(choices));
+}
+
+Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions& bench_options) {
+  CheckpointOptions options = bench_options.checkpoint;
+  options.config_path = global.config_path;
+  options.workload.workload = get_workloads().at(bench_options.workload_name);
+  options.workload.seed = bench_options.seed.value_or(std::random_device()());
+  if (options.host_index >= options.host_count)
+    return report_usage_error("--host-index must be below --hosts");
+  if (options.host_count > 1 && (options.config_path.empty() || !bench_options.seed)) {
+    return report_usage_error("--hosts needs --config, and the same --seed on every host");
+  }
+  if (options.fault != Fault::kNone && !options.config_path.empty()) {
+    return report_usage_error("--fault applies only to a cluster that the benchmark starts; omit --config");
+  }
+  if (options.workload.record_size == 0 || options.max_byte_count == 0) {
+    return report_usage_error("--record-size and --window must be positive");
+  }
+  Json result{{"workload", bench_options.workload_name}, {"seed", options.workload.seed}};
+  RIDGE_TRY(run_checkpoint_benchmark(std::move(options), result));
+  fmt::print("{}\n", format_json(result));
+  if (result["wrong_read_count"] == 0) return ExitCode::kSuccess;
+  print_error("some reads returned wrong bytes, so the result is void");
+  return ExitCode::kFailure;
+}
+
+Result<ExitCode> run_client(const GlobalOptions& global) {
+  MessageChannel channel(STDIN_FILENO);
+  RIDGE_TRY(serve_benchmark_commands(global.config_path, channel));
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+void add_bench_command(CommandLine& command_line) {
+  command_line.add_group("bench", "Measure performance");
+  // An empty group hides the command, which only `bench checkpoint` runs.
+  command_line.add_command("bench client", "One client process of a benchmark", run_client).group("");
+
+  auto bench_options = std::make_shared<BenchOptions>();
+  CheckpointOptions& options = bench_options->checkpoint;
+  CLI::App& command = command_line.add_command(
+      "bench checkpoint",
+      "Write a checkpoint burst, wait until it is protected, destroy servers and verify it. Prints one JSON "
+      "object. "
+      "Starts its own cluster unless --config names one",
+      [bench_options](const GlobalOptions& global) { return run_checkpoint(global, *bench_options); });
+  command.add_option("--workload", bench_options->workload_name, "The burst")
+      ->required()
+      ->check(CLI::IsMember(get_workloads()));
+  command.add_option("-N", options.data_mirror_count, "Data mirrors")
+      ->check(CLI::Range(1U, kMaxDataMirrorCount));
+  add_parsed_option(command, "--ec", options.geometry, parse_geometry, "Parity for each data mirror, as K+P");
+  add_choice_option(command, "--sync", options.sync_mode,
+                    {{"delayed", SyncMode::kDelayed}, {"immediate", SyncMode::kImmediate}},
+                    "When mirrors and parity are written");
+  command
+      .add_option("--scale", options.workload.scale,
+                  "Multiplies the file counts, and below 1 the process counts")
+      ->check(CLI::Range(1e-6, 1000.0));
+  command.add_option("--storage", options.storage_count, "Storage servers (600 at scale 1)")
+      ->check(CLI::Range(1, 2000));
+  command.add_option("--meta", options.meta_count, "Metadata nodes (5 at scale 1)")->check(CLI::Range(1, 31));
+  command
+      .add_option("--clients", options.workload.client_count,
+                  "Client processes on all hosts (400 at scale 1)")
+      ->check(CLI::Range(1, 4000));
+  command.add_option("--seed", bench_options->seed, "Selects sizes and contents (default: random)");
+  command.add_option("--directory", options.directory,
+                     "Where the cluster's data goes (default: the working directory)");
+  command.add_option("--depth", options.max_operation_count, "Files that a client has in progress")
+      ->check(CLI::Range(1, 16384));
+  add_parsed_option(command, "--window", options.max_byte_count, parse_size,
+                    "Bytes that a client has in progress");
+  command.add_flag("--single-directory", options.workload.is_single_directory,
+                   "Put all files of a burst in one directory");
+  add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,
+                    "Of the `shared` workload");
+  add_choice_option(command, "--fault", options.fault,
+                    {{"kill-storage", Fault::kKillStorage},
+                     {"pause-storage", Fault::kPauseStorage},
+                     {"kill-meta", Fault::kKillMeta},
+                     {"pause-meta", Fault::kPauseMeta}},
+                    "Takes one node out until the burst is durable");
+  add_parsed_option(command, "--fault-delay", options.fault_delay, parse_duration,
+                    "From the start of the burst");
+  command.add_option("--hosts", options.host_count, "Hosts that run this command together")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--host-index", options.host_index, "Of this host, from 0");
+}
+
+}  // namespace ridge
