@@ -31,7 +31,7 @@ class DiskFile {
   virtual Result<uint64_t> get_size() = 0;
 };
 
-struct OpenOptions {
+struct DiskOpenOptions {
   bool should_create = false;  // With mode 0600, if the file does not exist.
   bool is_direct = false;      // Bypasses the page cache where the file system supports that.
   bool should_lock = false;    // Fails with kWouldBlock while another process has the file locked.
@@ -47,7 +47,7 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  virtual Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, OpenOptions options) = 0;
+  virtual Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, DiskOpenOptions options) = 0;
   virtual Task<Status> remove(std::string path) = 0;
   virtual Task<Status> rename(std::string old_path, std::string new_path) = 0;
   virtual Task<Status> sync_directory(std::string path) = 0;

@@ -34,7 +34,8 @@ bool is_block_aligned(const Bytes& slice) {
 
 class SimulatedDisk::OpenFile final : public DiskFile {
  public:
-  OpenFile(SimulatedDisk& disk, std::string path, std::shared_ptr<SimulatedInode> inode, OpenOptions options)
+  OpenFile(SimulatedDisk& disk, std::string path, std::shared_ptr<SimulatedInode> inode,
+           DiskOpenOptions options)
       : disk_(disk), path_(std::move(path)), inode_(std::move(inode)), options_(options) {
     if (options_.should_lock) inode_->is_locked = true;
   }
@@ -105,10 +106,10 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   SimulatedDisk& disk_;
   std::string path_;
   std::shared_ptr<SimulatedInode> inode_;
-  OpenOptions options_;
+  DiskOpenOptions options_;
 };
 
-Task<Result<std::unique_ptr<DiskFile>>> SimulatedDisk::open(std::string path, OpenOptions options) {
+Task<Result<std::unique_ptr<DiskFile>>> SimulatedDisk::open(std::string path, DiskOpenOptions options) {
   path = normalize_path(path);
   co_await wait_for_half_latency(path);
   if (directories_.contains(path)) co_return make_system_error(EISDIR, path);

@@ -32,7 +32,7 @@ class SimulatedDisk final : public FileSystem {
  public:
   explicit SimulatedDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, OpenOptions options) override;
+  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, DiskOpenOptions options) override;
   Task<Status> remove(std::string path) override;
   Task<Status> rename(std::string old_path, std::string new_path) override;
   Task<Status> sync_directory(std::string path) override;

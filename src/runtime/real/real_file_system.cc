@@ -116,7 +116,7 @@ class RealDiskFile final : public DiskFile {
   ThreadPool& thread_pool_;
 };
 
-Result<OpenFile> open_file(const std::string& path, OpenOptions options) {
+Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
   UniqueDescriptor descriptor(
       ::open(path.c_str(), O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0), 0600));
   RIDGE_TRY(check_system_call(descriptor.get(), "open", path));
@@ -153,7 +153,7 @@ Status create_directories_blocking(const std::filesystem::path& path) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<DiskFile>>> RealFileSystem::open(std::string path, OpenOptions options) {
+Task<Result<std::unique_ptr<DiskFile>>> RealFileSystem::open(std::string path, DiskOpenOptions options) {
   RIDGE_CO_ASSIGN(OpenFile file,
                   co_await thread_pool_.run([path, options] { return open_file(path, options); }));
   if (device_ids_.insert(file.device_id).second) {

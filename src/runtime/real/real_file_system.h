@@ -15,7 +15,7 @@ class RealFileSystem final : public FileSystem {
   RealFileSystem(ThreadPool& thread_pool, bool is_io_uring_enabled)
       : thread_pool_(thread_pool), disk_queue_(is_io_uring_enabled) {}
 
-  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, OpenOptions options) override;
+  Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, DiskOpenOptions options) override;
   Task<Status> remove(std::string path) override;
   Task<Status> rename(std::string old_path, std::string new_path) override;
   Task<Status> sync_directory(std::string path) override;
