@@ -1,7 +1,6 @@
 // Measures the segment engine without the network: processes with one target each write a burst at the same
 // time, then reopen their targets and verify every blob. See docs/storage.md.
 
-#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -30,7 +29,6 @@ struct SharedState {
   pthread_barrier_t barrier{};
   std::atomic<uint64_t> cpu_us = 0;
   std::atomic<uint64_t> stored_bytes = 0;
-  std::atomic<uint64_t> heap_bytes = 0;
   std::atomic<uint64_t> failure_count = 0;
 };
 
@@ -62,7 +60,6 @@ class Worker {
     pthread_barrier_wait(&shared_.barrier);
 
     co_await open_store();
-    shared_.heap_bytes += mallinfo2().uordblks;
     pthread_barrier_wait(&shared_.barrier);
 
     co_await run_concurrently(&Worker::read_blob);
@@ -174,17 +171,19 @@ int run_benchmark(const Options& options) {
   const double read_s = time_phase(shared);
   while (wait(nullptr) > 0) {
   }
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
   std::filesystem::remove_all(options.directory);
 
   const auto blob_count = static_cast<double>(round_down(options.blob_count, options.process_count));
   const double byte_count = blob_count * options.blob_size;
   fmt::print(
       R"({{"write_mb_per_s": {:.0f}, "blobs_per_s": {:.0f}, "cpu_us_per_blob": {:.1f}, "stored_ratio": {:.3f}, )"
-      R"("restart_s": {:.2f}, "heap_bytes": {}, "read_mb_per_s": {:.0f}, "failure_count": {}}})"
+      R"("restart_s": {:.2f}, "peak_memory_bytes": {}, "read_mb_per_s": {:.0f}, "failure_count": {}}})"
       "\n",
       byte_count / write_s / 1e6, blob_count / write_s, static_cast<double>(shared.cpu_us) / blob_count,
-      static_cast<double>(shared.stored_bytes) / byte_count, restart_s,
-      shared.heap_bytes / options.process_count, byte_count / read_s / 1e6, shared.failure_count.load());
+      static_cast<double>(shared.stored_bytes) / byte_count, restart_s, usage.ru_maxrss * kKiB,
+      byte_count / read_s / 1e6, shared.failure_count.load());
   return shared.failure_count == 0 ? 0 : 1;
 }
 
