@@ -115,8 +115,9 @@ struct RecoveredSegment {
 // it, so it is written again. Returns false if it cannot be read.
 Task<Result<bool>> rewrite_last_batch(DiskFile& file, uint64_t start_offset, uint64_t end_offset) {
   const Buffer buffer(round_up(end_offset, kDiskBlockSize) - start_offset, kDiskBlockSize);
-  const Result<Bytes> contents = co_await read_unaligned(file, start_offset, end_offset - start_offset);
-  if (!contents) co_return false;
+  // The rest of the last block may hold a record that the scan could not read.
+  const Result<Bytes> contents = co_await file.read(start_offset, buffer.size());
+  if (!contents || start_offset + contents->size() < end_offset) co_return false;
   std::fill(std::ranges::copy(contents->view(), buffer.data()).out, buffer.data() + buffer.size(), 0);
   // A copy-on-write file system may have no room for it.
   const Status status = co_await file.write(start_offset, buffer.share());

@@ -118,6 +118,25 @@ SIMULATION_TEST_F(Recovery, UnreadableSegmentIsKeptForTheNextRestart) {
   EXPECT_OK(co_await verify_blobs(blobs));
 }
 
+SIMULATION_TEST_F(Recovery, PassingReadErrorsDuringRecoveryDestroyNothing) {
+  CO_ASSERT_OK(co_await open_store());
+  const std::vector<TestBlob> blobs = make_test_blobs(10, 3000);
+  CO_ASSERT_OK(co_await put_blobs_concurrently(blobs));
+  const std::string path = get_segment_path(blobs[0]);
+  // The preallocated space is returned, so that the scan is short.
+  co_await sleep_for(10s);
+  const DiskSnapshot snapshot = get_disk().take_snapshot();
+  for (int round = 0; round < 100; ++round) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    get_disk().set_conditions({.read_error_probability = 0.5}, path);
+    CO_ASSERT_OK(co_await open_store());
+    get_disk().set_conditions({}, path);
+    CO_ASSERT_OK(co_await open_store());
+    CO_ASSERT_OK(co_await verify_blobs(blobs));
+  }
+}
+
 SIMULATION_TEST_F(Recovery, RetriedPutIsDurableAlthoughItsFirstSyncFailed) {
   CO_ASSERT_OK(co_await open_store());
   const std::vector<TestBlob> blobs = make_test_blobs(2, 50000);
