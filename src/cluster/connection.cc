@@ -59,8 +59,8 @@ class ClusterConnection::Implementation {
   Task<Result<ReceivedMessage>> call_shard(ShardId shard_id, MethodId method, EncodedMessage request,
                                            Duration timeout, CallOptions call_options) {
     if (shard_id != kRootShard && to_integer(shard_id) >= map_->shards.size()) {
-      co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist: the cluster has {}", shard_id,
-                           map_->get_shard_count());
+      co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist: the cluster has {}",
+                           shard_id, map_->get_shard_count());
     }
     LeaderLocator& locator = get_locator(shard_id);
     const TimePoint deadline = get_time() + timeout;
@@ -77,8 +77,8 @@ class ClusterConnection::Implementation {
       else if (!reply.has_error_code(ErrorCode::kBusy))
         co_return reply;
       if (get_time() >= deadline) {
-        co_return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}", shard_id,
-                             to_seconds(timeout), reply.error().message);
+        co_return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}",
+                             shard_id, to_seconds(timeout), reply.error().message);
       }
     }
   }
@@ -89,8 +89,8 @@ class ClusterConnection::Implementation {
     const TargetInfo* target = map_->find_target(target_id);
     if (target == nullptr)
       co_return make_error(ErrorCode::kUnreachable, "target {} is not in the cluster map", target_id);
-    Result<ReceivedMessage> reply =
-        co_await client_.call_encoded(target->address, get_route(target_id), method, std::move(request), call_options);
+    Result<ReceivedMessage> reply = co_await client_.call_encoded(target->address, get_route(target_id),
+                                                                  method, std::move(request), call_options);
     if (reply) co_return reply;
     Error error = reply.error();
     if (error.code == ErrorCode::kNotLeader)

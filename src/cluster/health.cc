@@ -1,7 +1,7 @@
 #include "cluster/health.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "cluster/map_changes.h"
 #include "runtime/task_group.h"
@@ -10,7 +10,8 @@ namespace ridge {
 namespace {
 
 // Returns the answers of the threads of all metadata nodes that are not removed.
-Task<std::vector<GetReplicaStatusReply>> get_replica_statuses(ClusterConnection& connection, uint64_t minimum_map_epoch = 0) {
+Task<std::vector<GetReplicaStatusReply>> get_replica_statuses(ClusterConnection& connection,
+                                                              uint64_t minimum_map_epoch = 0) {
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
   std::vector<Task<Result<GetReplicaStatusReply>>> calls;
   for (const MetaNodeInfo& node : map->meta_nodes) {
@@ -26,24 +27,41 @@ Task<std::vector<GetReplicaStatusReply>> get_replica_statuses(ClusterConnection&
   co_return statuses;
 }
 
-const GroupStatus* find_leader_status(const std::vector<GetReplicaStatusReply>& statuses, ShardId shard_id) {
+// Returns the replica's own status, or null if its node does not report one.
+const GroupStatus* find_replica_status(const std::vector<GetReplicaStatusReply>& statuses, ShardId shard_id,
+                                       MetaNodeId node_id) {
   for (const GetReplicaStatusReply& status : statuses) {
     const auto group = std::ranges::find(status.groups, shard_id, &GroupStatus::shard_id);
-    if (group != status.groups.end() && std::ranges::count(status.served_shards, shard_id) > 0) return &*group;
+    if (status.node_id == node_id && group != status.groups.end()) return &*group;
   }
   return nullptr;
 }
 
-Status check_group_health(const ClusterMap& map, const ShardInfo& shard, const GroupStatus* leader) {
-  if (leader == nullptr) return make_error(ErrorCode::kUnreachable, "metadata shard {} has no leader", shard.id);
+const GroupStatus* find_leader_status(const std::vector<GetReplicaStatusReply>& statuses, ShardId shard_id) {
+  const auto status = std::ranges::find_if(
+      statuses, [&](const auto& thread) { return std::ranges::count(thread.served_shards, shard_id) > 0; });
+  return status == statuses.end() ? nullptr : find_replica_status(statuses, shard_id, status->node_id);
+}
+
+Status check_group_health(const ClusterMap& map, const ShardInfo& shard,
+                          const std::vector<GetReplicaStatusReply>& statuses) {
+  const GroupStatus* leader = find_leader_status(statuses, shard.id);
+  if (leader == nullptr)
+    return make_error(ErrorCode::kUnreachable, "metadata shard {} has no leader", shard.id);
   if (leader->is_changing_members ||
       !std::ranges::is_permutation(leader->voters, shard.replicas, {}, &GroupMember::id)) {
     return make_error(ErrorCode::kBusy, "metadata shard {} is moving a replica", shard.id);
   }
-  if (leader->lagging_members.empty()) return {};
-  const MetaNodeInfo* node = find_meta_node(map, leader->lagging_members.front());
-  return make_error(ErrorCode::kBusy, "the replica of metadata shard {} on {} is down or catching up", shard.id,
-                    node != nullptr ? node->name : "a new node");
+  for (const MetaNodeId id : shard.replicas) {
+    // The leader notices a restart only after a while, so the replica itself must agree.
+    const GroupStatus* replica = find_replica_status(statuses, shard.id, id);
+    if (replica == nullptr || replica->role == ReplicaRole::kRecovering ||
+        replica->role == ReplicaRole::kLearner || std::ranges::count(leader->lagging_members, id) > 0) {
+      return make_error(ErrorCode::kBusy, "the replica of metadata shard {} on {} is down or catching up",
+                        shard.id, find_meta_node(map, id)->name);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -52,25 +70,29 @@ Task<Status> check_metadata_health(ClusterConnection& connection) {
   RIDGE_CO_TRY(co_await connection.refresh_map());
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
   const std::vector<GetReplicaStatusReply> statuses = co_await get_replica_statuses(connection);
-  for (const ShardInfo& shard : map->shards)
-    RIDGE_CO_TRY(check_group_health(*map, shard, find_leader_status(statuses, shard.id)));
+  for (const ShardInfo& shard : map->shards) RIDGE_CO_TRY(check_group_health(*map, shard, statuses));
   co_return {};
 }
 
-Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names) {
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply status,
-                  co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = true}));
-  std::set<std::string> missing_names(server_names.begin(), server_names.end());
+Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names,
+                                  uint32_t target_count) {
+  RIDGE_CO_ASSIGN(
+      const GetClusterStatusReply status,
+      co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = true}));
+  std::map<std::string, uint32_t> up_target_counts;
   uint64_t required_epoch = 0;
   for (const TargetReport& report : status.targets) {
     const TargetInfo* target = status.map.find_target(report.id);
     if (target == nullptr || target->state != TargetState::kUp || !report.is_reachable) continue;
-    if (missing_names.erase(get_server_name(status.map, report.id)) > 0)
-      required_epoch = std::max(required_epoch, target->epoch);
+    ++up_target_counts[get_server_name(status.map, report.id)];
+    required_epoch = std::max(required_epoch, target->epoch);
   }
-  if (!missing_names.empty()) {
+  const size_t server_count = server_names.size();
+  std::erase_if(server_names,
+                [&](const std::string& name) { return up_target_counts[name] >= target_count; });
+  if (!server_names.empty()) {
     co_return make_error(ErrorCode::kUnreachable, "{} of {} storage servers are not up, among them {}",
-                         missing_names.size(), server_names.size(), *missing_names.begin());
+                         server_names.size(), server_count, server_names.front());
   }
   RIDGE_CO_TRY(co_await connection.require_map_epoch(required_epoch));
   const std::vector<GetReplicaStatusReply> statuses =

@@ -8,8 +8,9 @@ namespace ridge {
 // Otherwise the error names the first group that does not. It checks once, and needs a Role::kAdmin key.
 Task<Status> check_metadata_health(ClusterConnection& connection);
 
-// Succeeds if each of the storage servers has a target that is up and answers now, and every metadata thread
-// that answers has a map that says so. It checks once, and needs a Role::kAdmin key.
-Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names);
+// Succeeds if each of the storage servers has `target_count` targets that are up and answer now, and every
+// metadata thread that answers has a map that says so. It checks once, and needs a Role::kAdmin key.
+Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names,
+                                  uint32_t target_count = 1);
 
 }  // namespace ridge

@@ -15,11 +15,8 @@ bool is_connection_rejected(const Error& error) {
   return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kProtocol;
 }
 
-LeaderLocator::LeaderLocator(RpcClient& client, ShardId shard_id,
-                             CandidateSource get_candidates)
-    : client_(client),
-      shard_id_(shard_id),
-      get_candidates_(std::move(get_candidates)) {}
+LeaderLocator::LeaderLocator(RpcClient& client, ShardId shard_id, CandidateSource get_candidates)
+    : client_(client), shard_id_(shard_id), get_candidates_(std::move(get_candidates)) {}
 
 void LeaderLocator::forget_leader(const Address& address) {
   if (leader_ == address) leader_.reset();
@@ -77,13 +74,14 @@ std::optional<Error> LeaderLocator::find_rejection() const {
 }
 
 Error LeaderLocator::make_timeout_error() const {
-  std::string message = shard_id_ == kRootShard ? "found no leader of the root group"
-                                                : fmt::format("found no leader of metadata shard {}", shard_id_);
+  std::string message = shard_id_ == kRootShard
+                            ? "found no leader of the root group"
+                            : fmt::format("found no leader of metadata shard {}", shard_id_);
   for (const auto& [address, candidate] : candidates_) {
     std::string answer = candidate.has_result ? "running, but not the leader" : "no answer";
     if (candidate.error) answer = candidate.error->message;
     const std::string name = format_address(address);
-    message += "; " + (answer.find(name) == std::string::npos ? name + ": " : "") + answer;
+    message += answer.find(name) == std::string::npos ? fmt::format("; {}: {}", name, answer) : "; " + answer;
   }
   return {ErrorCode::kUnreachable, std::move(message)};
 }

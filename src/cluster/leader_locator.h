@@ -18,8 +18,7 @@ class LeaderLocator {
   // Returns the addresses to ask. It is called repeatedly, with the duration of the search so far.
   using CandidateSource = std::function<std::vector<Address>(Duration)>;
 
-  LeaderLocator(RpcClient& client, ShardId shard_id,
-                CandidateSource get_candidates);
+  LeaderLocator(RpcClient& client, ShardId shard_id, CandidateSource get_candidates);
 
   const std::optional<Address>& get_leader() const { return leader_; }
   // Does nothing if the cached leader is no longer `address`.

@@ -38,10 +38,11 @@ Result<ClusterFormat> complete_format(ClusterFormat format) {
   RIDGE_TRY(validate_initial_nodes(format));
   const auto node_count = static_cast<uint32_t>(format.meta_nodes.size());
   if (format.shard_count == 0)
-    format.shard_count = std::clamp(2 * node_count * format.thread_count, kMinDefaultShardCount, kMaxShardCount);
+    format.shard_count =
+        std::clamp(2 * node_count * format.thread_count, kMinDefaultShardCount, kMaxShardCount);
   if (format.shard_count > kMaxShardCount) {
-    return make_error(ErrorCode::kInvalidArgument, "shard_count {} is above the limit of {}", format.shard_count,
-                      kMaxShardCount);
+    return make_error(ErrorCode::kInvalidArgument, "shard_count {} is above the limit of {}",
+                      format.shard_count, kMaxShardCount);
   }
   if (format.replica_count == 0) format.replica_count = node_count >= 5 ? 5 : 3;
   if (format.replica_count > kMaxReplicaCount) {

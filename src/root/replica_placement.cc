@@ -24,12 +24,15 @@ class LoadTable {
   std::pair<int, int> get_load(MetaNodeId node, size_t shard_index) {
     return {node_loads_[node], thread_loads_[{node, shard_index % thread_count_}]};
   }
-  // Moves one unit if that makes the loads more even: those of the threads without harm to those of the nodes,
-  // or, with `may_harm_threads`, those of the nodes. Either lowers a sum of squares, so a loop on it ends.
+  // Moves one unit if that makes the loads more even: those of the threads without harm to those of the
+  // nodes, or, with `may_harm_threads`, those of the nodes. Either lowers a sum of squares, so a loop on it
+  // ends.
   bool try_move(MetaNodeId source, MetaNodeId destination, size_t shard_index, bool may_harm_threads) {
     const int node_excess = get_load(source, shard_index).first - get_load(destination, shard_index).first;
-    const int thread_excess = get_load(source, shard_index).second - get_load(destination, shard_index).second;
-    if (!(node_excess > 1 && (may_harm_threads || thread_excess > 0)) && !(node_excess > 0 && thread_excess > 1))
+    const int thread_excess =
+        get_load(source, shard_index).second - get_load(destination, shard_index).second;
+    if (!(node_excess > 1 && (may_harm_threads || thread_excess > 0)) &&
+        !(node_excess > 0 && thread_excess > 1))
       return false;
     add_load(source, shard_index, -1);
     add_load(destination, shard_index, 1);
@@ -68,7 +71,8 @@ class Planner {
   void repeat_until_stable(bool (Planner::*move)(size_t, bool)) {
     const auto run_pass = [&](bool may_harm_threads) {
       bool has_moved = false;
-      for (size_t index = 0; index < lists_.size(); ++index) has_moved |= (this->*move)(index, may_harm_threads);
+      for (size_t index = 0; index < lists_.size(); ++index)
+        has_moved |= (this->*move)(index, may_harm_threads);
       return has_moved;
     };
     while (run_pass(false) || run_pass(true)) {
@@ -89,7 +93,8 @@ class Planner {
   void fill_group(size_t index) {
     std::vector<MetaNodeId>& list = lists_[index];
     while (const std::optional<MetaNodeId> spare_node = find_spare_node(index)) {
-      const auto evicted_node = std::ranges::find_if(list, [&](MetaNodeId node) { return !is_eligible(node); });
+      const auto evicted_node =
+          std::ranges::find_if(list, [&](MetaNodeId node) { return !is_eligible(node); });
       if (list.size() < goal_.replica_count)
         list.push_back(*spare_node);
       else if (evicted_node != list.end())

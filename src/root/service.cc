@@ -48,7 +48,8 @@ class RootService final : public LeaderService {
     std::vector<TargetId> outdated_ids;
     for (const TargetRecord& target : targets) {
       // Just after a failover there are no figures yet.
-      if (target.info.state == TargetState::kUp && (request.should_refresh || !monitor_.was_probed(target.info.id)))
+      if (target.info.state == TargetState::kUp &&
+          (request.should_refresh || !monitor_.was_probed(target.info.id)))
         outdated_ids.push_back(target.info.id);
     }
     co_await monitor_.refresh_targets(std::move(outdated_ids));
@@ -84,7 +85,8 @@ class RootService final : public LeaderService {
 
 }  // namespace
 
-std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server, RpcClient& client,
+std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server,
+                                                   RpcClient& client,
                                                    const std::optional<ClusterFormat>& format,
                                                    uint64_t cluster_id, const RootOptions& options) {
   return std::make_unique<RootService>(leadership, server, client, format, cluster_id, options);

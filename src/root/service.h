@@ -11,7 +11,8 @@ namespace ridge {
 
 // Returns the root group's service for one term, which serves protocol/root_messages.h on `server` and probes
 // nodes through `client`. `format` is that of an initial node, and is used only in the cluster's first term.
-std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server, RpcClient& client,
+std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server,
+                                                   RpcClient& client,
                                                    const std::optional<ClusterFormat>& format,
                                                    uint64_t cluster_id, const RootOptions& options);
 

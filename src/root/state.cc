@@ -46,7 +46,8 @@ RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>&
 
 const ServerRecord* RootState::find_server(std::string_view name) const {
   const auto& servers = get_records<ServerRecord>();
-  const auto server = std::ranges::find_if(servers, [&](const auto& record) { return record.info.name == name; });
+  const auto server =
+      std::ranges::find_if(servers, [&](const auto& record) { return record.info.name == name; });
   return server == servers.end() ? nullptr : &*server;
 }
 
@@ -107,7 +108,8 @@ void RootState::write_changes(Transaction& transaction) {
     ++header_.epoch;
     epoch_changed_.notify_all();
   }
-  for (auto& [key, value] : std::exchange(pending_writes_, {})) transaction.put(std::move(key), std::move(value));
+  for (auto& [key, value] : std::exchange(pending_writes_, {}))
+    transaction.put(std::move(key), std::move(value));
   transaction.put(kHeaderKey, encode(header_));
 }
 

@@ -23,7 +23,9 @@ class RootState {
   const std::vector<Record>& get_records() const {
     return std::get<std::vector<Record>>(tables_);
   }
-  const TargetRecord& get_target(TargetId id) const { return get_records<TargetRecord>()[to_integer(id) - 1]; }
+  const TargetRecord& get_target(TargetId id) const {
+    return get_records<TargetRecord>()[to_integer(id) - 1];
+  }
   const MetaNodeRecord& get_meta_node(MetaNodeId id) const {
     return get_records<MetaNodeRecord>()[to_integer(id) - 1];
   }

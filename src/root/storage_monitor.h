@@ -20,7 +20,9 @@ class StorageMonitor {
   // Returns once each of the targets has had a probe that began after this call.
   Task<> refresh_targets(std::vector<TargetId> ids);
   TargetReport get_report(TargetId id);
-  bool was_probed(TargetId id) { return get_observation(id).is_reachable || get_observation(id).failed_probe_count > 0; }
+  bool was_probed(TargetId id) {
+    return get_observation(id).is_reachable || get_observation(id).failed_probe_count > 0;
+  }
 
  private:
   // The address of one thread of a storage server.

@@ -14,7 +14,8 @@ constexpr size_t kMaxServerTargetCount = 1024;
 Status validate_request(const RegisterTargetsRequest& request) {
   RIDGE_TRY(validate_node_name(request.server_name));
   RIDGE_TRY(validate_node_name(request.domain_name));
-  if (request.targets.empty()) return make_error(ErrorCode::kInvalidArgument, "a registration needs a target");
+  if (request.targets.empty())
+    return make_error(ErrorCode::kInvalidArgument, "a registration needs a target");
   if (std::max(request.targets.size(), request.server_directories.size()) > kMaxServerTargetCount)
     return make_error(ErrorCode::kTooLarge, "a server can have at most {} targets", kMaxServerTargetCount);
   for (const TargetRegistration& target : request.targets) {
@@ -109,9 +110,10 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   for (const TargetRegistration& registration : request.targets) {
     const TargetRecord* target = find_disk(registration.disk_id);
     if (registration.id != TargetId{} && (target == nullptr || target->info.id != registration.id)) {
-      return make_error(ErrorCode::kRefused,
-                        "{} holds target {}, which the cluster map does not have; it is newer than the metadata",
-                        registration.directory, registration.id);
+      return make_error(
+          ErrorCode::kRefused,
+          "{} holds target {}, which the cluster map does not have; it is newer than the metadata",
+          registration.directory, registration.id);
     }
     if (target != nullptr && target->info.domain_id != get_domain_id(request.domain_name)) {
       return make_error(ErrorCode::kRefused,

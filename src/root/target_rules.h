@@ -16,7 +16,8 @@ void mark_target_failed(TargetRecord& target);
 
 void apply_server_action(TargetRecord& target, ServerAction action, bool is_reachable);
 
-// True if more than two failure domains, and more than a quarter of those in use, have a target that is kDown.
+// True if more than two failure domains, and more than a quarter of those in use, have a target that is
+// kDown.
 bool is_mass_outage(const std::vector<TargetRecord>& targets);
 
 }  // namespace ridge

@@ -70,13 +70,13 @@ Task<Status> SimulatedCluster::start() {
   for (const std::string& name : meta_names_) start_node(name);
   for (const std::string& name : storage_names_) start_node(name);
   RIDGE_CO_ASSIGN(connection_, co_await ClusterConnection::connect(get_connection_options()));
-  co_return co_await wait_until_ready();
+  co_return co_await wait_until_ready(120s, options_.targets_per_server);
 }
 
-Task<Status> SimulatedCluster::wait_until_ready(Duration timeout) {
+Task<Status> SimulatedCluster::wait_until_ready(Duration timeout, uint32_t target_count) {
   const TimePoint deadline = get_time() + timeout;
   for (;; co_await sleep_for(200ms)) {
-    const Status status = co_await check_readiness();
+    const Status status = co_await check_readiness(target_count);
     if (status || get_time() >= deadline) co_return status;
   }
 }
@@ -165,13 +165,13 @@ Task<> SimulatedCluster::run_node(std::string node_name) {
   exit_errors_[node_name] = status.error();
 }
 
-Task<Status> SimulatedCluster::check_readiness() {
+Task<Status> SimulatedCluster::check_readiness(uint32_t target_count) {
   if (!exit_errors_.empty()) co_return add_context(exit_errors_.begin()->second, exit_errors_.begin()->first);
   RIDGE_CO_TRY(co_await check_metadata_health(*connection_));
   std::vector<std::string> running_names = storage_names_;
   std::erase_if(running_names,
                 [&](const std::string& name) { return !get_host(name).has_running_process(); });
-  co_return co_await check_storage_health(*connection_, std::move(running_names));
+  co_return co_await check_storage_health(*connection_, std::move(running_names), target_count);
 }
 
 }  // namespace ridge

@@ -37,8 +37,9 @@ class SimulatedCluster {
 
   // Formats and starts all nodes, and waits until they are ready.
   Task<Status> start();
-  // Waits until all groups are healthy, and each storage server that has a process is up.
-  Task<Status> wait_until_ready(Duration timeout = 120s);
+  // Waits until all groups are healthy, and each storage server that has a process has `target_count` targets
+  // up.
+  Task<Status> wait_until_ready(Duration timeout = 120s, uint32_t target_count = 1);
 
   SimulatedHost& get_host(const std::string& node_name) { return simulator_.get_host(node_name); }
   // Does nothing if the node is running. A new name that starts with "meta" or "storage" adds a node.
@@ -62,7 +63,7 @@ class SimulatedCluster {
   NodeOptions make_node_options(const std::string& node_name) const;
   Task<> format_node(std::string node_name, Status& status);
   Task<> run_node(std::string node_name);
-  Task<Status> check_readiness();
+  Task<Status> check_readiness(uint32_t target_count);
 
   Simulator& simulator_;
   SimulatedClusterOptions options_;

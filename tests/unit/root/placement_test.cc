@@ -35,6 +35,7 @@ ReplicaLists make_initial_lists(uint32_t node_count, uint32_t replica_count) {
 // Returns the largest difference between two nodes in how often they are among the first `prefix_length`.
 int get_load_spread(const ReplicaLists& lists, const PlacementGoal& goal, size_t prefix_length) {
   std::vector<int> loads;
+  loads.reserve(goal.eligible_nodes.size());
   for (const MetaNodeId node : goal.eligible_nodes) {
     loads.push_back(static_cast<int>(std::ranges::count_if(lists, [&](const auto& list) {
       return std::count(list.begin(), list.begin() + static_cast<int>(prefix_length), node) > 0;
