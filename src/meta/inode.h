@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "meta/files/file_contents.h"
+#include "meta/files/inode_contents.h"
 #include "protocol/namespace_types.h"
 
 namespace ridge {
@@ -31,7 +31,7 @@ struct Inode {
   WallTime change_time;
   // Every name of the inode. Empty for the root, and for a file that is only kept because it is open.
   absl::InlinedVector<Link, 1> links;
-  FileContents contents;  // Regular files only.
+  InodeContents contents;  // Regular files only.
   std::optional<DirectoryState> directory;
   std::string symlink_target;
   uint64_t device_number = 0;

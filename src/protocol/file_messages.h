@@ -104,6 +104,9 @@ struct GetLayoutRequest {
   ChunkIndex first_chunk_index = 0;
   ChunkIndex end_chunk_index = 0;
   uint32_t chunk_limit = 0;  // At most kMaxChunkPageSize.
+  // For reports: sets BlobRef::is_missing in the reply as the targets that restarted, and that the shard has
+  // not reconciled yet, answer now.
+  bool should_check_blobs = false;
 };
 
 struct ResyncFileReply {

@@ -2,15 +2,22 @@
 
 // Requests of operators to one shard, about all of its files. All are safe to retry.
 
+#include <boost/pfr/core.hpp>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "layout/ranges.h"
+#include "layout/chunk.h"
 #include "rpc/message.h"
 
 namespace ridge {
+
+// Reads a bitmap in the format of GrantState::live_bitmap.
+inline bool is_in_bitmap(std::string_view bitmap, BlobId blob_id) {
+  const uint64_t index = get_index_in_grant(blob_id);
+  return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
+}
 
 // Exact totals over regular files, kept by every layout transaction. Targets that are only down do not count
 // as damage here.
@@ -41,8 +48,17 @@ struct FileCounts {
   bool operator==(const FileCounts&) const = default;
 };
 
-// Durations in logarithmic buckets: bucket i counts those up to 1 ms * 2^(i / 8).
+// Adds `sign` (1 or -1) times `counts` to `total`.
+inline void add_file_counts(FileCounts& total, const FileCounts& counts, int sign = 1) {
+  boost::pfr::for_each_field(total, [&](uint64_t& field, auto index) {
+    field += static_cast<uint64_t>(sign) * boost::pfr::get<index>(counts);
+  });
+}
+
+// Durations in logarithmic buckets: bucket i counts those up to 1 ms * 2^(i / kBucketsPerDoubling).
 struct DurationHistogram {
+  static constexpr int kBucketsPerDoubling = 8;
+
   std::vector<uint64_t> counts;
 };
 
@@ -113,6 +129,12 @@ struct WaitForShardRequest {
   bool is_repair_only = false;  // Waits only for the replacement of blobs.
 };
 
+// Appends ranges of chunk `index` to those of earlier chunks, as offsets in the file.
+inline void append_file_ranges(RangeList& file_ranges, const RangeList& chunk_ranges, ChunkIndex index) {
+  const uint64_t offset = get_chunk_range(index).begin;
+  for (const ByteRange range : chunk_ranges) append_range(file_ranges, {offset + range.begin, offset + range.end});
+}
+
 struct DamagedFile {
   InodeId inode_id{};
   RangeList lost_ranges;
@@ -123,6 +145,7 @@ struct DamagedFile {
 struct ListDamagedFilesReply {
   std::vector<DamagedFile> files;  // A file of several chunks may have several entries.
   std::string next_cursor;         // Empty at the end.
+  InodeId end_inode_id{};          // Later pages have no entry of a lower inode.
 };
 
 // Lists a page of the files that have bytes which cannot be read.

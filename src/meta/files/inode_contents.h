@@ -33,7 +33,7 @@ struct QueueEntry {
 };
 
 // Only FileStore changes it.
-struct FileContents {
+struct InodeContents {
   FileLayout layout;
   std::optional<Chunk> first_chunk;  // Chunk 0, not normalized. The others have their own keys.
   std::optional<QueueEntry> queue_entry;

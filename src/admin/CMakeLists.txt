@@ -1,0 +1,1 @@
+ridge_add_library(admin ridge_client)

@@ -1,0 +1,121 @@
+// check_cluster() of cluster_admin.h.
+
+#include <absl/container/btree_map.h>
+
+#include "admin/cluster_admin.h"
+#include "admin/cluster_view.h"
+#include "protocol/collection_messages.h"
+#include "protocol/storage_messages.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxReportedViolationCount = 1000;
+constexpr size_t kMaxConcurrentTargetCount = 64;
+constexpr uint32_t kBlobPageSize = 4096;
+// A target collects the uncommitted blobs of a closed grant well within this time.
+constexpr Duration kCollectionTimeout = 45s;
+
+void add_violations(CheckReport& report, uint64_t count, std::vector<std::string> violations) {
+  report.violation_count += count;
+  violations.resize(std::min(violations.size(), kMaxReportedViolationCount - report.violations.size()));
+  std::ranges::move(violations, std::back_inserter(report.violations));
+}
+
+Task<Result<CheckShardReply>> check_shard(ClusterConnection& connection, CheckShardRequest request,
+                                          ShardId shard_id) {
+  while (true) {
+    RIDGE_CO_ASSIGN(CheckShardReply reply, co_await connection.call_shard(shard_id, request));
+    if (reply.is_finished) co_return reply;
+    request.check_id = reply.check_id;
+  }
+}
+
+// Returns those of `blobs` that their grants allow the target to delete.
+Task<Result<std::vector<BlobId>>> find_garbage(ClusterConnection& connection, std::vector<ListedBlob> blobs) {
+  absl::btree_map<ShardId, GetGrantStatesRequest> requests;
+  for (const ListedBlob& blob : blobs) {
+    const ShardId shard_id = get_shard_id(blob.blob_id);
+    if (shard_id == kRootShard || to_integer(shard_id) > connection.get_map()->get_shard_count()) continue;
+    std::vector<GrantId>& grant_ids = requests[shard_id].grant_ids;
+    if (grant_ids.empty() || grant_ids.back() != get_grant_id(blob.blob_id)) {
+      grant_ids.push_back(get_grant_id(blob.blob_id));
+    }
+  }
+  absl::btree_map<GrantId, GrantState> grants;
+  for (const auto& [shard_id, request] : requests) {
+    RIDGE_CO_ASSIGN(GetGrantStatesReply reply, co_await connection.call_shard(shard_id, request));
+    for (GrantState& grant : reply.grants) grants[grant.grant_id] = std::move(grant);
+  }
+  std::vector<BlobId> blob_ids;
+  for (const ListedBlob& blob : blobs) {
+    const GrantState& grant = grants[get_grant_id(blob.blob_id)];
+    if (grant.is_closed && !is_in_bitmap(grant.live_bitmap, blob.blob_id)) blob_ids.push_back(blob.blob_id);
+  }
+  co_return blob_ids;
+}
+
+// Returns the number of garbage blobs that the target still has at `deadline`.
+Task<Result<uint64_t>> count_leaked_blobs(ClusterConnection& connection, TargetId target_id) {
+  std::optional<TimePoint> deadline;
+  uint64_t leaked_count = 0;
+  for (ListBlobsRequest request{.max_count = kBlobPageSize};;) {
+    RIDGE_CO_ASSIGN(ListBlobsReply page, co_await connection.call_target(target_id, request));
+    if (page.blobs.empty()) co_return leaked_count;
+    request.first_blob_id = BlobId{to_integer(page.blobs.back().blob_id) + 1};
+    RIDGE_CO_ASSIGN(const std::vector<BlobId> garbage_ids, co_await find_garbage(connection, std::move(page.blobs)));
+    for (Backoff backoff(100ms, 1s); !garbage_ids.empty(); co_await backoff.wait()) {
+      if (!deadline) deadline = get_time() + kCollectionTimeout;
+      RIDGE_CO_ASSIGN(const CheckBlobsReply check,
+                      co_await connection.call_target(target_id, CheckBlobsRequest{garbage_ids}));
+      if (check.missing_blob_ids.size() == garbage_ids.size()) break;
+      if (get_time() < *deadline) continue;
+      leaked_count += garbage_ids.size() - check.missing_blob_ids.size();
+      break;
+    }
+  }
+}
+
+Task<> check_target(ClusterConnection& connection, TargetId target_id, CheckReport& report) {
+  const Result<uint64_t> leaked_count = co_await count_leaked_blobs(connection, target_id);
+  if (leaked_count && *leaked_count == 0) co_return;
+  const std::string name = get_server_name(*connection.get_map(), target_id);
+  add_violations(report, 1,
+                 {leaked_count ? fmt::format("target {} of {} keeps {} blobs that no file references", target_id,
+                                             name, *leaked_count)
+                               : fmt::format("target {} of {} cannot be checked: {}", target_id, name,
+                                             leaked_count.error().message)});
+}
+
+}  // namespace
+
+Task<Result<CheckReport>> check_cluster(NamespaceClient& client, ClusterConnection& connection,
+                                        bool should_read_blobs) {
+  CheckReport report;
+  RIDGE_CO_ASSIGN(CheckNamespaceReply names, co_await client.check_namespace());
+  const size_t name_violation_count = names.violations.size();
+  add_violations(report, name_violation_count, std::move(names.violations));
+
+  RIDGE_CO_TRY(co_await connection.refresh_map());
+  const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  const CheckShardRequest request{.map_epoch = map->epoch, .should_read_blobs = should_read_blobs};
+  RIDGE_CO_ASSIGN(std::vector<CheckShardReply> shards,
+                  co_await run_on_shards<CheckShardReply>(
+                      connection, std::bind_front(check_shard, std::ref(connection), request)));
+  for (CheckShardReply& shard : shards) {
+    report.file_count += shard.checked_file_count;
+    report.blob_count += shard.checked_blob_count;
+    add_violations(report, shard.violation_count, std::move(shard.violations));
+  }
+
+  TaskGroup tasks;
+  for (const TargetInfo& target : map->targets) {
+    if (target.state == TargetState::kFailed) continue;
+    co_await tasks.join(kMaxConcurrentTargetCount - 1);
+    tasks.spawn(check_target(connection, target.id, report));
+  }
+  co_await tasks.join();
+  co_return report;
+}
+
+}  // namespace ridge

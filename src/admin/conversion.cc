@@ -1,0 +1,53 @@
+#include "admin/conversion.h"
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+// What it takes to reuse a data mirror, cheapest first.
+enum class Reuse : uint8_t { kAsItIs, kWithoutParity, kWithNewParity, kImpossible };
+
+Reuse assess_reuse(const FileLayout& layout, MirrorId mirror_id, Geometry geometry) {
+  const Mirror* parity = find_parity_mirror(layout, mirror_id);
+  if (parity == nullptr) return geometry.has_parity() ? Reuse::kWithNewParity : Reuse::kAsItIs;
+  if (!geometry.has_parity()) return Reuse::kWithoutParity;
+  return parity->geometry == geometry && !parity->is_nosync ? Reuse::kAsItIs : Reuse::kImpossible;
+}
+
+MirrorChange make_removal(MirrorId mirror_id) {
+  return {.action = MirrorAction::kDelete, .mirror_id = mirror_id, .should_require_synchronized = true};
+}
+
+}  // namespace
+
+ConversionPlan plan_conversion(const FileLayout& layout, const Policy& policy) {
+  std::vector<std::pair<Reuse, MirrorId>> mirrors;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync) continue;
+    mirrors.emplace_back(assess_reuse(layout, mirror.id, policy.geometry), mirror.id);
+  }
+  std::ranges::sort(mirrors);
+  ConversionPlan plan;
+  uint32_t missing_count = policy.data_mirror_count;
+  for (const auto& [reuse, mirror_id] : mirrors) {
+    if (missing_count == 0 || reuse == Reuse::kImpossible) {
+      plan.removals.push_back(make_removal(mirror_id));
+      continue;
+    }
+    --missing_count;
+    if (reuse == Reuse::kWithoutParity) plan.removals.push_back(make_removal(find_parity_mirror(layout, mirror_id)->id));
+    if (reuse == Reuse::kWithNewParity) {
+      plan.additions.push_back({.action = MirrorAction::kAddParity, .mirror_id = mirror_id, .geometry = policy.geometry});
+    }
+  }
+  if (missing_count > 0) {
+    plan.additions.push_back({.action = MirrorAction::kAddDataMirrors, .count = missing_count, .geometry = policy.geometry});
+  }
+  if (layout.sync_mode != policy.sync_mode) {
+    plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = policy.sync_mode});
+  }
+  return plan;
+}
+
+}  // namespace ridge

@@ -1,0 +1,222 @@
+#include "admin/file_admin.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "admin/cluster_view.h"
+#include "admin/conversion.h"
+#include "admin/mirror_reader.h"
+#include "client/namespace/namespace_client.h"
+#include "layout/health.h"
+#include "protocol/shard_admin_messages.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kMaxViewAge = 5s;
+constexpr int kMaxConversionAttemptCount = 8;
+
+// Accumulates the health of a file over the pages of its chunks.
+class ReportBuilder {
+ public:
+  void add_page(GetLayoutReply page, const ClusterMap& map) {
+    for (const Chunk& chunk : page.chunks) add_chunk(*page.layout, chunk, map);
+    report_.layout = std::move(*page.layout);
+  }
+
+  LayoutReport finish(const ClusterMap& map) {
+    const FileLayout& layout = report_.layout;
+    report_.fault_tolerance = std::min(fault_tolerance_, get_nominal_fault_tolerance(layout));
+    report_.is_lost = !report_.lost_ranges.empty();
+    report_.is_protected = is_file_protected(layout) && fault_tolerance_ > 0;
+    for (const Mirror& mirror : layout.mirrors) {
+      MirrorReport& entry = report_.mirrors.emplace_back(mirror, get_mirror_state(layout, mirror),
+                                                         is_mirror_current(layout, mirror),
+                                                         degraded_mirror_ids_.contains(mirror.id));
+      for (const ServerId server_id : server_ids_[mirror.id]) {
+        entry.server_names.push_back(map.servers.at(to_integer(server_id) - 1).name);
+      }
+    }
+    return std::move(report_);
+  }
+
+ private:
+  void add_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+    const ChunkHealth health = assess_chunk(layout, chunk, map);
+    fault_tolerance_ = std::min(fault_tolerance_, health.fault_tolerance);
+    degraded_mirror_ids_.insert(health.degraded_mirror_ids.begin(), health.degraded_mirror_ids.end());
+    append_file_ranges(report_.lost_ranges, health.lost_ranges, chunk.index);
+    append_file_ranges(report_.unavailable_ranges, health.unavailable_ranges, chunk.index);
+    for (const Mirror& mirror : layout.mirrors) {
+      for (const BlobRef& blob : list_mirror_blobs(chunk, mirror.id)) {
+        if (const TargetInfo* target = map.find_target(blob.target_id)) server_ids_[mirror.id].insert(target->server_id);
+      }
+    }
+  }
+
+  LayoutReport report_;
+  uint32_t fault_tolerance_ = UINT32_MAX;
+  absl::btree_set<MirrorId> degraded_mirror_ids_;
+  absl::btree_map<MirrorId, absl::btree_set<ServerId>> server_ids_;
+};
+
+}  // namespace
+
+bool matches_filter(const LayoutReport& report, const LayoutFilter& filter) {
+  const auto count_mirrors = [&](auto predicate) {
+    return static_cast<size_t>(std::ranges::count_if(report.mirrors, predicate));
+  };
+  const size_t state_count = count_mirrors([&](const MirrorReport& entry) { return entry.state == filter.state; });
+  const size_t server_count = count_mirrors(
+      [&](const MirrorReport& entry) { return std::ranges::count(entry.server_names, filter.server_name) > 0; });
+  const size_t data_count = count_mirrors([](const MirrorReport& entry) { return entry.mirror.kind == MirrorKind::kData; });
+  return (!filter.state || state_count >= (filter.state == MirrorState::kInSync ? report.mirrors.size() : 1)) &&
+         (!filter.is_unprotected || !report.is_protected) && (!filter.server_name || server_count > 0) &&
+         filter.data_mirror_count.value_or(data_count) == data_count;
+}
+
+class FileAdmin::Implementation {
+ public:
+  Implementation(ShardCaller& caller, Credentials credentials) : fetcher(caller, std::move(credentials)) {}
+
+  // Concurrent calls share one probe of the servers.
+  Task<Result<std::shared_ptr<const ClusterMap>>> get_probed_map(uint64_t minimum_epoch) {
+    const auto is_usable = [&] {
+      return map_ != nullptr && map_->epoch >= minimum_epoch && get_time() - map_time_ < kMaxViewAge;
+    };
+    if (is_usable()) co_return map_;
+    const Semaphore::Permit permit = co_await probe_mutex_.acquire();
+    if (is_usable()) co_return map_;
+    RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(fetcher.get_connection()));
+    map_time_ = get_time();
+    co_return map_ = std::make_shared<ClusterMap>(std::move(view.map));
+  }
+
+  // Returns an epoch that is no older than the call. Concurrent calls share requests.
+  Task<Result<uint64_t>> get_fresh_epoch() {
+    RIDGE_CO_TRY(co_await fetcher.get_connection().refresh_map());
+    co_return fetcher.get_connection().get_map()->epoch;
+  }
+
+  Task<Result<WaitOutcome>> wait_for_file(InodeId inode_id, WaitOutcome& outcome) {
+    const TimePoint grace_end = get_time() + kUnplaceableGracePeriod;
+    WaitForFileRequest request{.header = fetcher.make_header(), .inode_id = inode_id};
+    RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
+    while (true) {
+      RIDGE_CO_ASSIGN(const WaitForFileReply reply, co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
+      request.barrier = reply.barrier;
+      outcome = reply.outcome;
+      if (outcome == WaitOutcome::kPending) continue;
+      if (outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return outcome;
+      RIDGE_CO_ASSIGN(const auto map, co_await get_probed_map(request.map_epoch));
+      if (!has_down_target(*map) && map->epoch == request.map_epoch) co_return outcome;
+      request.map_epoch = map->epoch;
+      co_await sleep_for(1s);
+    }
+  }
+
+  // The shard finds an existing name itself, except in a dry run.
+  Task<Status> check_name_is_free(const Link& link) {
+    NamespaceClient client(fetcher.get_caller());
+    const auto entry = co_await client.lookup_entry(fetcher.make_header().credentials, link.directory_id, link.name);
+    if (entry) co_return make_error(ErrorCode::kAlreadyExists, "the new name exists");
+    if (!entry.has_error_code(ErrorCode::kNotFound)) co_return entry.error();
+    co_return {};
+  }
+
+  LayoutFetcher fetcher;
+  MirrorReader reader{fetcher};
+
+ private:
+  Semaphore probe_mutex_{1};
+  std::shared_ptr<const ClusterMap> map_;
+  TimePoint map_time_;
+};
+
+FileAdmin::FileAdmin(ShardCaller& caller, Credentials credentials)
+    : implementation_(std::make_unique<Implementation>(caller, std::move(credentials))) {}
+
+FileAdmin::~FileAdmin() = default;
+
+Task<Result<LayoutReport>> FileAdmin::describe_layout(InodeId inode_id) {
+  ReportBuilder builder;
+  for (ChunkIndex next_index = 0;;) {
+    RIDGE_CO_ASSIGN(GetLayoutReply page,
+                    co_await implementation_->fetcher.fetch_page(inode_id, next_index, kMaxChunkPageSize, true));
+    RIDGE_CO_ASSIGN(const auto map, co_await implementation_->get_probed_map(page.map_epoch));
+    next_index = page.end_chunk_index;
+    builder.add_page(std::move(page), *map);
+    if (next_index == kLastPageEnd) co_return builder.finish(*map);
+  }
+}
+
+Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, MirrorChange change) {
+  const LayoutFetcher& fetcher = implementation_->fetcher;
+  if (change.is_dry_run && change.action == MirrorAction::kSplit) {
+    RIDGE_CO_TRY(co_await implementation_->check_name_is_free(change.new_link));
+  }
+  ChangeMirrorsRequest request{fetcher.make_header(), inode_id, std::move(change)};
+  co_return co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request));
+}
+
+Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, bool is_dry_run) {
+  const LayoutFetcher& fetcher = implementation_->fetcher;
+  RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
+  RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher.fetch_layout(inode_id));
+  ConversionPlan plan = plan_conversion(layout, policy);
+  if (plan.additions.empty() && plan.removals.empty()) co_return false;
+  for (MirrorChange& addition : plan.additions) {
+    addition.is_dry_run = is_dry_run;
+    RIDGE_CO_TRY(co_await change_mirrors(inode_id, addition));
+  }
+  if (is_dry_run) co_return true;
+  RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
+  for (const MirrorChange& removal : plan.removals) {
+    Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, removal);
+    for (int attempt_count = 1; reply.has_error_code(ErrorCode::kConflict) && attempt_count < kMaxConversionAttemptCount;
+         ++attempt_count) {
+      RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
+      reply = co_await change_mirrors(inode_id, removal);
+    }
+    RIDGE_CO_TRY(reply);
+  }
+  co_return true;
+}
+
+Task<Status> FileAdmin::resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids) {
+  const LayoutFetcher& fetcher = implementation_->fetcher;
+  ResyncFileRequest request{fetcher.make_header(), inode_id, std::move(only_mirror_ids)};
+  while (true) {
+    RIDGE_CO_ASSIGN(const ResyncFileReply reply, co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
+    if (!reply.next_chunk_index) co_return {};
+    request.first_chunk_index = *reply.next_chunk_index;
+  }
+}
+
+Task<Result<VerifyReport>> FileAdmin::verify_mirrors(InodeId inode_id) {
+  return implementation_->reader.verify_mirrors(inode_id);
+}
+
+Task<Status> FileAdmin::read_mirror(InodeId inode_id, MirrorId mirror_id, bool should_allow_stale, DataSink sink) {
+  return implementation_->reader.read_mirror(inode_id, mirror_id, should_allow_stale, std::move(sink));
+}
+
+Task<Result<WaitOutcome>> FileAdmin::wait_for_resync(InodeId inode_id, TimePoint deadline) {
+  WaitOutcome outcome = WaitOutcome::kPending;
+  Task<Result<WaitOutcome>> wait = implementation_->wait_for_file(inode_id, outcome);
+  if (deadline == TimePoint::max()) co_return co_await wait;
+  const Duration timeout = std::max(deadline - get_time(), kMinWaitTime);
+  co_return (co_await with_timeout(timeout, std::move(wait))).value_or(outcome);
+}
+
+Task<Status> FileAdmin::restore_file(InodeId inode_id) {
+  const LayoutFetcher& fetcher = implementation_->fetcher;
+  RestoreFileRequest request{fetcher.make_header(), inode_id};
+  RIDGE_CO_ASSIGN(request.map_epoch, co_await implementation_->get_fresh_epoch());
+  RIDGE_CO_TRY(co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request)));
+  co_return {};
+}
+
+}  // namespace ridge

@@ -1,0 +1,169 @@
+// The counters and the lists of cluster_admin.h.
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "admin/cluster_admin.h"
+#include "admin/cluster_view.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxPathLookupCount = 256;
+
+void add_elements(std::vector<uint64_t>& totals, const std::vector<uint64_t>& values) {
+  totals.resize(std::max(totals.size(), values.size()));
+  for (size_t index = 0; index < values.size(); ++index) totals[index] += values[index];
+}
+
+void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
+  add_file_counts(total.counts, shard.counts);
+  total.counts.degraded_file_count += shard.outage_counts.degraded_file_count;
+  total.counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
+  total.outage_counts.degraded_file_count += shard.outage_counts.degraded_file_count;
+  total.outage_counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
+  total.outage_counts.unavailable_file_count += shard.outage_counts.unavailable_file_count;
+  total.outage_counts.is_partial |= shard.outage_counts.is_partial;
+  total.statistics.completed_task_count += shard.statistics.completed_task_count;
+  total.statistics.failed_task_count += shard.statistics.failed_task_count;
+  total.statistics.written_bytes += shard.statistics.written_bytes;
+  total.statistics.repaired_bytes += shard.statistics.repaired_bytes;
+  total.statistics.throttled_write_count += shard.statistics.throttled_write_count;
+  add_elements(total.statistics.exposure.counts, shard.statistics.exposure.counts);
+  total.running_task_count += shard.running_task_count;
+  total.open_grant_count += shard.open_grant_count;
+  total.unchecked_target_count = std::max(total.unchecked_target_count, shard.unchecked_target_count);
+  total.oldest_queue_age = std::max(total.oldest_queue_age, shard.oldest_queue_age);
+}
+
+Task<Result<std::vector<uint64_t>>> count_shard_blobs(ClusterConnection& connection, ShardId shard_id) {
+  std::vector<uint64_t> counts;
+  CountTargetBlobsRequest request;
+  do {
+    RIDGE_CO_ASSIGN(CountTargetBlobsReply reply, co_await connection.call_shard(shard_id, request));
+    add_elements(counts, reply.blob_counts);
+    request.cursor = std::move(reply.next_cursor);
+  } while (!request.cursor.empty());
+  co_return counts;
+}
+
+std::string explain_damage(const DamagedFile& file, const ClusterMap& map) {
+  absl::btree_set<std::string> causes;
+  for (const TargetId target_id : file.target_ids) {
+    const TargetInfo* target = map.find_target(target_id);
+    const TargetState state = target != nullptr ? target->state : TargetState::kDown;
+    causes.insert(fmt::format("{} {}", get_server_name(map, target_id),
+                              state == TargetState::kFailed ? "has failed"
+                              : state == TargetState::kDown ? "is down"
+                                                            : "no longer has an intact blob"));
+  }
+  return fmt::format("no other mirror or parity holds the current bytes, and {}", fmt::join(causes, ", "));
+}
+
+class LostFileLister {
+ public:
+  LostFileLister(NamespaceClient& client, ClusterConnection& connection, ClusterView view,
+                 std::function<void(const LostFile&)> visitor)
+      : client_(client), connection_(connection), view_(std::move(view)), visitor_(std::move(visitor)) {}
+
+  Task<Result<EmptyReply>> list_shard(ShardId shard_id) {
+    ListDamagedFilesRequest request{view_.map.epoch, view_.unreachable_target_ids};
+    absl::btree_map<InodeId, DamagedFile> files;
+    Status status;
+    TaskGroup lookups;
+    do {
+      RIDGE_CO_ASSIGN(ListDamagedFilesReply reply, co_await connection_.call_shard(shard_id, request));
+      request.cursor = std::move(reply.next_cursor);
+      for (const DamagedFile& entry : reply.files) merge_entry(files[entry.inode_id], entry);
+      while (!files.empty() && (request.cursor.empty() || files.begin()->first < reply.end_inode_id)) {
+        co_await lookups.join(kMaxPathLookupCount);
+        lookups.spawn(report_file(std::move(files.extract(files.begin()).mapped()), status));
+      }
+    } while (!request.cursor.empty() && status);
+    co_await lookups.join();
+    RIDGE_CO_TRY(status);
+    co_return EmptyReply();
+  }
+
+ private:
+  static void merge_entry(DamagedFile& file, const DamagedFile& entry) {
+    file.inode_id = entry.inode_id;
+    file.lost_ranges = unite_ranges(file.lost_ranges, entry.lost_ranges);
+    file.unavailable_ranges = unite_ranges(file.unavailable_ranges, entry.unavailable_ranges);
+    for (const TargetId target_id : entry.target_ids) {
+      if (std::ranges::count(file.target_ids, target_id) == 0) file.target_ids.push_back(target_id);
+    }
+  }
+
+  Task<> report_file(DamagedFile file, Status& status) {
+    const Result<std::string> path = co_await client_.get_path(file.inode_id);
+    if (path.has_error_code(ErrorCode::kStaleHandle)) co_return;
+    if (!path && !path.has_error_code(ErrorCode::kNotFound)) {
+      status = path.error();
+      co_return;
+    }
+    visitor_({file.inode_id, path ? *path : "", !file.lost_ranges.empty(),
+              unite_ranges(file.lost_ranges, file.unavailable_ranges), explain_damage(file, view_.map)});
+  }
+
+  NamespaceClient& client_;
+  ClusterConnection& connection_;
+  ClusterView view_;
+  std::function<void(const LostFile&)> visitor_;
+};
+
+}  // namespace
+
+Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection, StatusDetail detail) {
+  GetShardStatusRequest request{.should_count_outages = detail == StatusDetail::kHealth};
+  if (request.should_count_outages) {
+    RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
+    request.map_epoch = view.map.epoch;
+    request.unreachable_target_ids = std::move(view.unreachable_target_ids);
+  }
+  RIDGE_CO_ASSIGN(const std::vector<ShardStatus> shards, co_await call_all_shards(connection, request));
+  ShardStatus total;
+  for (const ShardStatus& shard : shards) add_shard_status(total, shard);
+  co_return total;
+}
+
+Duration get_quantile(const DurationHistogram& histogram, double fraction) {
+  const uint64_t total_count = std::reduce(histogram.counts.begin(), histogram.counts.end());
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < histogram.counts.size(); ++bucket) {
+    count += histogram.counts[bucket];
+    if (count == 0 || static_cast<double>(count) < fraction * static_cast<double>(total_count)) continue;
+    const double factor = std::exp2(static_cast<double>(bucket) / DurationHistogram::kBucketsPerDoubling);
+    return std::chrono::duration_cast<Duration>(1ms * factor);
+  }
+  return {};
+}
+
+DurationHistogram subtract_histogram(DurationHistogram later, const DurationHistogram& earlier) {
+  for (size_t bucket = 0; bucket < std::min(later.counts.size(), earlier.counts.size()); ++bucket) {
+    later.counts[bucket] -= std::min(later.counts[bucket], earlier.counts[bucket]);
+  }
+  return later;
+}
+
+Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
+                             std::function<void(const LostFile&)> visitor) {
+  RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
+  LostFileLister lister(client, connection, std::move(view), std::move(visitor));
+  RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(connection, std::bind_front(&LostFileLister::list_shard, &lister)));
+  co_return {};
+}
+
+Task<Result<std::vector<uint64_t>>> count_target_blobs(ClusterConnection& connection) {
+  RIDGE_CO_ASSIGN(const auto shards, co_await run_on_shards<std::vector<uint64_t>>(
+                                         connection, std::bind_front(count_shard_blobs, std::ref(connection))));
+  RIDGE_CO_TRY(co_await connection.refresh_map());
+  std::vector<uint64_t> counts(connection.get_map()->targets.size());
+  for (const std::vector<uint64_t>& shard_counts : shards) add_elements(counts, shard_counts);
+  co_return counts;
+}
+
+}  // namespace ridge

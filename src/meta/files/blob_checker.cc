@@ -1,0 +1,45 @@
+#include "meta/files/blob_checker.h"
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/storage_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxLookupCount = 16384;
+constexpr size_t kMaxReadCount = 64;
+constexpr Duration kReadTimeout = 5min;
+
+Task<> check_target_blobs(ClusterConnection& connection, TargetId target_id, std::span<const BlobId> blob_ids,
+                          bool should_read, BlobCheck& check) {
+  const TargetInfo* target = connection.get_map()->find_target(target_id);
+  bool is_reachable = target != nullptr && target->state == TargetState::kUp;
+  while (is_reachable && !blob_ids.empty()) {
+    const auto batch = blob_ids.first(std::min(blob_ids.size(), should_read ? kMaxReadCount : kMaxLookupCount));
+    blob_ids = blob_ids.subspan(batch.size());
+    const CheckBlobsRequest request{{batch.begin(), batch.end()}, should_read};
+    const Result<CheckBlobsReply> reply = co_await connection.call_target(
+        target_id, request, should_read ? CallOptions{.timeout = kReadTimeout} : CallOptions());
+    is_reachable = reply.has_value();
+    if (reply) check.missing_blob_ids.insert(reply->missing_blob_ids.begin(), reply->missing_blob_ids.end());
+  }
+  if (!is_reachable) check.unreachable_target_ids.insert(target_id);
+}
+
+}  // namespace
+
+Task<BlobCheck> check_blobs(ClusterConnection& connection, std::span<const BlobRef> blobs, bool should_read) {
+  absl::btree_map<TargetId, std::vector<BlobId>> blob_ids_by_target;
+  for (const BlobRef& blob : blobs) blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
+  BlobCheck check;
+  TaskGroup tasks;
+  for (const auto& [target_id, blob_ids] : blob_ids_by_target) {
+    tasks.spawn(check_target_blobs(connection, target_id, blob_ids, should_read, check));
+  }
+  co_await tasks.join();
+  co_return check;
+}
+
+}  // namespace ridge

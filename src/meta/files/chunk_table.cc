@@ -1,0 +1,174 @@
+#include "meta/files/chunk_table.h"
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxReplyPageBytes = 2 * kMiB;
+
+bool has_later_chunks(const Inode& inode) {
+  return inode.contents.layout.chunk_counts.total > (inode.contents.first_chunk ? 1 : 0);
+}
+
+bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.needs_work(); }
+
+}  // namespace
+
+uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) {
+  uint64_t load_percent = 0;
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation || copy.layers.empty()) continue;
+    // Folding cannot shrink the first layer, so only those above it count.
+    const auto patches = std::span(copy.layers).subspan(1);
+    uint64_t range_count = 0;
+    for (const Layer& layer : patches) range_count += layer.ranges.size();
+    load_percent = std::max({load_percent, 100 * patches.size() / options.max_layer_count,
+                             100 * range_count / options.max_range_count});
+  }
+  return load_percent;
+}
+
+std::optional<Chunk> ChunkTable::load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index) {
+  if (index == 0) return inode.contents.first_chunk;
+  if (!has_later_chunks(inode)) return std::nullopt;
+  return load_record<Chunk>(transaction, make_key(FileKey::kChunk, inode.id, index));
+}
+
+ChunkTable::Page ChunkTable::scan_later_chunks(Transaction& transaction, InodeId inode_id,
+                                               ChunkIndex first_index, ChunkIndex end_index, size_t limit,
+                                               size_t max_encoded_bytes) {
+  Page page{.end_index = std::max(first_index, end_index)};
+  if (first_index >= end_index) return page;
+  size_t encoded_bytes = 0;
+  transaction.scan(make_key(FileKey::kChunk, inode_id, first_index),
+                   make_key(FileKey::kChunk, inode_id, end_index),
+                   [&](std::string_view key, std::string_view value) {
+                     if (page.chunks.size() == limit || encoded_bytes >= max_encoded_bytes) {
+                       key.remove_prefix(sizeof(FileKey) + sizeof(InodeId));
+                       page.end_index = take_key_component<ChunkIndex>(key);
+                       return false;
+                     }
+                     encoded_bytes += value.size();
+                     page.chunks.push_back(decode_record<Chunk>(value));
+                     return true;
+                   });
+  return page;
+}
+
+ChunkTable::Page ChunkTable::scan_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
+                                         ChunkIndex end_index, size_t limit, size_t max_encoded_bytes) {
+  if (limit == 0 || first_index >= end_index) return {.end_index = first_index};
+  const bool has_first_chunk = first_index == 0 && inode.contents.first_chunk;
+  Page page{.end_index = end_index};
+  if (has_later_chunks(inode)) {
+    page = scan_later_chunks(transaction, inode.id, first_index, end_index, limit - has_first_chunk,
+                             max_encoded_bytes);
+  }
+  if (has_first_chunk) page.chunks.insert(page.chunks.begin(), *inode.contents.first_chunk);
+  return page;
+}
+
+ChunkTable::Page ChunkTable::read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
+                                         ChunkIndex end_index, size_t limit) {
+  Page page = scan_chunks(transaction, inode, first_index, end_index, limit, kMaxReplyPageBytes);
+  for (Chunk& chunk : page.chunks) normalize_chunk(inode.contents.layout, chunk);
+  return page;
+}
+
+std::vector<ChunkIndex> ChunkTable::list_chunks_with_work(Transaction& transaction, const Inode& inode,
+                                                          ChunkIndex first_index, size_t limit) {
+  std::vector<ChunkIndex> indexes;
+  const std::optional<Chunk>& first_chunk = inode.contents.first_chunk;
+  if (first_index == 0 && first_chunk && first_chunk->flags.needs_work()) indexes.push_back(0);
+  if (!has_later_chunks(inode)) return indexes;
+  scan_key_suffixes(transaction, make_key(FileKey::kChunkWork, inode.id), make_key(first_index),
+                    [&](std::string_view key, std::string_view /*value*/) {
+                      if (indexes.size() == limit) return false;
+                      indexes.push_back(take_key_component<ChunkIndex>(key));
+                      return true;
+                    });
+  return indexes;
+}
+
+void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, ChunkIndex index,
+                               const Chunk* old_chunk, const Chunk* new_chunk) {
+  const std::vector<SizedBlob> old_blobs = old_chunk ? list_blobs(*old_chunk) : std::vector<SizedBlob>();
+  const std::vector<SizedBlob> new_blobs = new_chunk ? list_blobs(*new_chunk) : std::vector<SizedBlob>();
+  TargetCounts* target_counts = nullptr;
+  FileCounts counts;
+  const auto account_blob = [&](const SizedBlob& sized, int sign) {
+    if (target_counts == nullptr) {
+      target_counts = &target_index_.modify_group(transaction, get_chunk_group(inode_id, index));
+    }
+    target_counts->add_blob(sized.blob, sign);
+    counts.blob_count += static_cast<uint64_t>(sign);
+    counts.stored_bytes += static_cast<uint64_t>(sign) * sized.size;
+    reference_changes_.push_back({sized.blob.blob_id, sized.blob.target_id, sign});
+  };
+  auto old_blob = old_blobs.begin();
+  auto new_blob = new_blobs.begin();
+  while (old_blob != old_blobs.end() && new_blob != new_blobs.end()) {
+    if (old_blob->blob == new_blob->blob) {
+      ++old_blob;
+      ++new_blob;
+    } else if (old_blob->blob.blob_id <= new_blob->blob.blob_id) {
+      account_blob(*old_blob++, -1);
+    } else {
+      account_blob(*new_blob++, 1);
+    }
+  }
+  for (; old_blob != old_blobs.end(); ++old_blob) account_blob(*old_blob, -1);
+  for (; new_blob != new_blobs.end(); ++new_blob) account_blob(*new_blob, 1);
+  if (target_counts != nullptr) totals_.add_counts(inode_id, counts);
+}
+
+void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,
+                               const Chunk* new_chunk) {
+  const ChunkIndex index = (new_chunk != nullptr ? new_chunk : old_chunk)->index;
+  account_blobs(transaction, inode_id, index, old_chunk, new_chunk);
+  const uint64_t load_percent = new_chunk != nullptr ? get_patch_load_percent(*new_chunk, options_) : 0;
+  if (load_percent >= 100) {
+    overfull_chunks_[{inode_id, index}] = load_percent;
+  } else {
+    overfull_chunks_.erase({inode_id, index});
+  }
+  if (index == 0) return;
+
+  if (new_chunk != nullptr) {
+    transaction.put(make_key(FileKey::kChunk, inode_id, index), encode(*new_chunk));
+  } else {
+    transaction.erase(make_key(FileKey::kChunk, inode_id, index));
+  }
+  if (needs_work(old_chunk) == needs_work(new_chunk)) return;
+  if (needs_work(new_chunk)) {
+    transaction.put(make_key(FileKey::kChunkWork, inode_id, index), {});
+  } else {
+    transaction.erase(make_key(FileKey::kChunkWork, inode_id, index));
+  }
+}
+
+void ChunkTable::queue_dropped_blobs() {
+  std::ranges::sort(reference_changes_, {}, &ReferenceChange::blob_id);
+  for (auto change = reference_changes_.begin(); change != reference_changes_.end();) {
+    const DroppedBlob blob{change->target_id, change->blob_id};
+    int count = 0;
+    for (; change != reference_changes_.end() && change->blob_id == blob.blob_id; ++change) {
+      count += change->count;
+    }
+    RIDGE_ASSERT(count == 0 || count == -1, "the references of blob {} changed by {}", blob.blob_id, count);
+    if (count == -1) deletions_.push(blob);
+  }
+  reference_changes_.clear();
+}
+
+std::vector<std::pair<ChunkIndex, uint64_t>> ChunkTable::list_overfull_chunks(InodeId inode_id) const {
+  std::vector<std::pair<ChunkIndex, uint64_t>> chunks;
+  for (auto entry = overfull_chunks_.lower_bound({inode_id, 0});
+       entry != overfull_chunks_.end() && entry->first.first == inode_id; ++entry) {
+    chunks.emplace_back(entry->first.second, entry->second);
+  }
+  return chunks;
+}
+
+}  // namespace ridge

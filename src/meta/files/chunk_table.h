@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "meta/files/deletion_queue.h"
+#include "meta/files/file_options.h"
+#include "meta/files/target_index.h"
+#include "meta/inode.h"
+
+namespace ridge {
+
+inline constexpr ChunkIndex kEndChunkIndex = kMaxFileSize / kChunkSize;
+
+// Returns the size of the chunk's patches, in percent of the bounds in `options`.
+uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options);
+
+// Stores chunks, and keeps everything that is derived from their blobs.
+class ChunkTable {
+ public:
+  struct Page {
+    std::vector<Chunk> chunks;
+    ChunkIndex end_index = 0;  // `chunks` has all stored chunks up to this index.
+  };
+
+  ChunkTable(FileTotals& totals, TargetIndex& target_index, DeletionQueue& deletions,
+             const FileOptions& options)
+      : totals_(totals), target_index_(target_index), deletions_(deletions), options_(options) {}
+
+  // These return chunks as they are stored.
+  static std::optional<Chunk> load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index);
+  static Page scan_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
+                          ChunkIndex end_index, size_t limit, size_t max_encoded_bytes = SIZE_MAX);
+  // Leaves out chunk 0, and also works for a deleted file.
+  static Page scan_later_chunks(Transaction& transaction, InodeId inode_id, ChunkIndex first_index,
+                                ChunkIndex end_index, size_t limit, size_t max_encoded_bytes = SIZE_MAX);
+  // Returns a page of normalized chunks that fits a reply.
+  static Page read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
+                          ChunkIndex end_index, size_t limit);
+  // Returns the indexes, from `first_index` on, of up to `limit` chunks with ChunkFlags::needs_work().
+  static std::vector<ChunkIndex> list_chunks_with_work(Transaction& transaction, const Inode& inode,
+                                                       ChunkIndex first_index, size_t limit);
+
+  // As ChunkStore::replace_chunk(), except that the caller stores chunk 0. End with queue_dropped_blobs().
+  void replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,
+                     const Chunk* new_chunk);
+  // Notes a new live blob, which is dropped unless the transaction attaches it.
+  void offer_blob(const BlobRef& blob) { reference_changes_.push_back({blob.blob_id, blob.target_id, -1}); }
+  void queue_dropped_blobs();
+
+  // The chunks of the file that were at their bounds when they were last stored in this term, with their
+  // get_patch_load_percent().
+  std::vector<std::pair<ChunkIndex, uint64_t>> list_overfull_chunks(InodeId inode_id) const;
+
+ private:
+  struct ReferenceChange {
+    BlobId blob_id{};
+    TargetId target_id{};
+    int count = 0;
+  };
+
+  void account_blobs(Transaction& transaction, InodeId inode_id, ChunkIndex index, const Chunk* old_chunk,
+                     const Chunk* new_chunk);
+
+  FileTotals& totals_;
+  TargetIndex& target_index_;
+  DeletionQueue& deletions_;
+  const FileOptions& options_;
+  std::vector<ReferenceChange> reference_changes_;  // Of the present transaction.
+  absl::btree_map<std::pair<InodeId, ChunkIndex>, uint64_t> overfull_chunks_;
+};
+
+}  // namespace ridge

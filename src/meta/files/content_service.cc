@@ -1,0 +1,309 @@
+#include "meta/files/content_service.h"
+
+#include <algorithm>
+
+#include "meta/files/blob_checker.h"
+#include "meta/files/file_edit.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxListedGrantCount = 4096;
+// The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
+constexpr uint64_t kMaxParkedLoadPercent = 400;
+constexpr Duration kResyncRequestTime = 5s;
+
+// Returns the blobs of `write`, sorted by id.
+Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
+  std::vector<BlobRef> blobs;
+  const auto add_blob = [&](const BlobRef& blob, uint64_t /*size*/) { blobs.push_back(blob); };
+  for (const ChunkWrite& chunk : write.chunks) {
+    visit_layer_blobs(chunk.layer, add_blob);
+    for (const Layer& layer : chunk.extra_layers) visit_layer_blobs(layer, add_blob);
+  }
+  if (write.chunks.size() > kMaxCommitChunkCount || blobs.size() > kMaxCommitBlobCount) {
+    return make_error(ErrorCode::kTooLarge, "a commit of {} chunks and {} blobs is past the limits of {} and {}",
+                      write.chunks.size(), blobs.size(), kMaxCommitChunkCount, kMaxCommitBlobCount);
+  }
+  if (const auto missing = std::ranges::find_if(blobs, &BlobRef::is_missing); missing != blobs.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "new blob {} is marked as missing", missing->blob_id);
+  }
+  std::ranges::sort(blobs, {}, &BlobRef::blob_id);
+  return blobs;
+}
+
+Status check_grant_count(size_t count) {
+  if (count <= kMaxListedGrantCount) return {};
+  return make_error(ErrorCode::kTooLarge, "a request lists {} grants; the limit is {}", count,
+                    kMaxListedGrantCount);
+}
+
+bool has_contents_to_retain(const FileLayout& layout) {
+  return layout.chunk_counts.total > 0 || layout.retained_snapshot;
+}
+
+// A write cannot make a file placeable, and would otherwise cause a futile attempt each time.
+QueueUpdate get_write_queue_update(const Inode& inode) {
+  const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
+  if (entry && entry->section == QueueSection::kUnplaceable) return {.parked_section = entry->section};
+  return {};
+}
+
+// Runs `change`, before which a nonzero `session_id` becomes the file's truncating session.
+template <typename Change>
+Status run_truncation(LayoutEditor& editor, const FileLayout& layout, SessionId session_id, Change change) {
+  if (session_id == SessionId{} || !has_contents_to_retain(layout)) return change();
+  const SessionId old_session_id = layout.truncating_session_id;
+  editor.set_truncating_session(session_id);
+  const Status status = change();
+  if (!status) editor.set_truncating_session(old_session_id);
+  return status;
+}
+
+}  // namespace
+
+void ContentService::add_handlers(RpcService& service) {
+  service.add_handler(this, &ContentService::acquire_grant);
+  service.add_handler(this, &ContentService::renew_grants);
+  service.add_handler(this, &ContentService::get_grant_states);
+  service.add_handler(this, &ContentService::commit_write);
+  service.add_handler(this, &ContentService::punch_hole);
+  service.add_handler(this, &ContentService::get_layout);
+  service.add_handler(this, &ContentService::resync_file);
+}
+
+Task<> ContentService::refresh_map() { std::ignore = co_await state_.connection.refresh_map(); }
+
+Status ContentService::check_targets(std::span<const BlobRef> blobs) {
+  const ClusterMap& map = state_.shard.get_map();
+  for (const BlobRef& blob : blobs) {
+    if (map.find_target(blob.target_id) != nullptr) continue;
+    const bool may_exist = blob.target_id != TargetId{};
+    if (may_exist && map_refresh_.size() == 0) map_refresh_.spawn(refresh_map());
+    return make_error(may_exist ? ErrorCode::kBusy : ErrorCode::kInvalidArgument,
+                      "blob {} is on target {}, which the shard's map does not have", blob.blob_id,
+                      blob.target_id);
+  }
+  return {};
+}
+
+Status ContentService::check_backpressure(const Inode& inode, const FileWrite& write) {
+  if (write.chunks.empty()) return {};
+  const FileCounts& counts = state_.totals.get().counts;
+  const uint64_t backlog = counts.exposed_queue_length + counts.redundant_queue_length;
+  if (backlog >= state_.options.max_backlog_file_count && !inode.contents.queue_entry &&
+      !state_.is_resync_paused()) {
+    return make_error(ErrorCode::kBusy, "{} files of shard {} wait for resync", backlog, state_.shard.get_id());
+  }
+  if (write.should_truncate) return {};
+  for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(inode.id)) {
+    const auto chunk = std::ranges::find(write.chunks, index, &ChunkWrite::index);
+    const bool adds_patch = write.assumed_append_offset
+                                ? index == inode.contents.layout.size / kChunkSize
+                                : chunk != write.chunks.end() && count_bytes(chunk->layer.ranges) < kChunkSize;
+    if (!adds_patch) continue;
+    if (!is_parked(inode.contents.queue_entry)) {
+      scheduler_.expedite_file(inode.id);
+      return make_error(ErrorCode::kBusy, "the patches of chunk {} are being folded", index);
+    }
+    if (load_percent >= kMaxParkedLoadPercent) {
+      return make_error(ErrorCode::kDataUnavailable,
+                        "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
+    }
+  }
+  return {};
+}
+
+Status ContentService::write_file(Transaction& transaction, Inode& inode, SessionId session_id,
+                                  FileWrite write, const WriteOptions& options) {
+  RIDGE_ASSIGN(const std::vector<BlobRef> blobs, list_written_blobs(write));
+  if (session_id == kLeaderSession && !blobs.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "a commit needs a session");
+  }
+  RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
+  RIDGE_TRY(check_targets(blobs));
+  if (Status status = check_backpressure(inode, write); !status) {
+    ++state_.statistics.throttled_write_count;
+    return status;
+  }
+  FileEdit edit(state_, transaction, inode);
+  FileLayout& layout = inode.contents.layout;
+  if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
+  LayoutEditor& editor = edit.get_editor();
+  const bool should_keep_snapshot = options.should_keep_snapshot && write.should_truncate;
+  RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
+                           [&] { return editor.apply_write(std::move(write)); }));
+  if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
+  state_.claim_blobs(transaction, blobs);
+  edit.finish(get_write_queue_update(inode));
+  return {};
+}
+
+Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
+                                     SessionId truncating_session_id) {
+  FileEdit edit(state_, transaction, inode);
+  LayoutEditor& editor = edit.get_editor();
+  RIDGE_TRY(run_truncation(editor, inode.contents.layout, truncating_session_id,
+                           [&] { return editor.truncate(size); }));
+  edit.finish();
+  return {};
+}
+
+Result<Inode> ContentService::load_accessible_file(RequestContext& context, InodeId inode_id,
+                                                   AccessMask access) {
+  RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, inode_id));
+  RIDGE_TRY(check_content_access(context.caller, inode, access));
+  return inode;
+}
+
+Task<Result<AcquireGrantReply>> ContentService::acquire_grant(const Identity& identity,
+                                                              AcquireGrantRequest request) {
+  co_await state_.leadership.wait_for_capacity();
+  co_return co_await state_.shard.run_read<AcquireGrantReply>(
+      identity, request.header, {}, [&](RequestContext& context) -> Result<AcquireGrantReply> {
+        if (context.session_id == kLeaderSession) {
+          return make_error(ErrorCode::kInvalidArgument, "a grant needs a session");
+        }
+        RIDGE_TRY(state_.shard.activate_session(context));
+        RIDGE_ASSIGN(const GrantId grant_id, state_.grants.open_grant(context.transaction, context.session_id));
+        return AcquireGrantReply{grant_id, state_.options.grant_lifetime};
+      });
+}
+
+Task<Result<RenewGrantsReply>> ContentService::renew_grants(const Identity& identity,
+                                                            RenewGrantsRequest request) {
+  RIDGE_CO_TRY(check_grant_count(request.renewed_grant_ids.size() + request.released_grant_ids.size()));
+  co_return co_await state_.shard.run_read<RenewGrantsReply>(
+      identity, request.header, {}, [&](RequestContext& context) -> Result<RenewGrantsReply> {
+        if (context.session_id == kLeaderSession) {
+          return make_error(ErrorCode::kInvalidArgument, "a grant needs a session");
+        }
+        RIDGE_TRY(state_.shard.activate_session(context));
+        RenewGrantsReply reply;
+        for (const GrantId grant_id : request.released_grant_ids) {
+          state_.grants.close_grant(context.transaction, context.session_id, grant_id);
+        }
+        for (const GrantId grant_id : request.renewed_grant_ids) {
+          if (!state_.grants.renew_grant(context.session_id, grant_id)) reply.closed_grant_ids.push_back(grant_id);
+        }
+        return reply;
+      });
+}
+
+Task<Result<GetGrantStatesReply>> ContentService::get_grant_states(const Identity& /*identity*/,
+                                                                   GetGrantStatesRequest request) {
+  RIDGE_CO_TRY(check_grant_count(request.grant_ids.size()));
+  GetGrantStatesReply reply;
+  Transaction& transaction = state_.leadership.begin_transaction();
+  for (const GrantId grant_id : request.grant_ids) {
+    reply.grants.push_back(state_.grants.get_grant_state(transaction, grant_id));
+  }
+  co_await state_.leadership.commit_transaction();
+  co_return reply;
+}
+
+Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context,
+                                                         CommitWriteRequest& request) {
+  RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+  const FileLayout& layout = inode.contents.layout;
+  const bool should_truncate = request.write.should_truncate;
+  const uint64_t append_offset = should_truncate ? 0 : layout.size;
+  const Generation old_generation = layout.data_generation;
+  RIDGE_TRY(write_file(context.transaction, inode, context.session_id, std::move(request.write),
+                       {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing}));
+  if (layout.data_generation != old_generation || should_truncate) {
+    record_content_change(context.caller, context.now, inode);
+    inode.modification_time = request.modification_time.value_or(context.now);
+  }
+  state_.shard.get_inodes().store(context.transaction, inode);
+  return ChangeContentsReply{get_attributes(inode), std::move(inode.contents.layout), append_offset};
+}
+
+Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
+                                                               CommitWriteRequest request) {
+  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) { return apply_commit(context, request); });
+}
+
+Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
+                                                             PunchHoleRequest request) {
+  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
+      identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<ChangeContentsReply> {
+        RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+        FileEdit edit(state_, context.transaction, inode);
+        RIDGE_TRY(edit.get_editor().punch_hole(request.range));
+        edit.finish(get_write_queue_update(inode));
+        record_content_change(context.caller, context.now, inode);
+        state_.shard.get_inodes().store(context.transaction, inode);
+        return ChangeContentsReply{get_attributes(inode), inode.contents.layout, inode.contents.layout.size};
+      });
+}
+
+Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {
+  state_.map_tracker.update_map(*BackgroundTransaction(state_.leadership));
+  const auto visit_blobs = [&](auto visitor) {
+    for (Chunk& chunk : chunks) {
+      visit_layers(chunk, [&](Layer& layer) {
+        visit_layer_blobs(layer, [&](BlobRef& blob, uint64_t /*size*/) { visitor(blob); });
+      });
+    }
+  };
+  std::vector<BlobRef> blobs;
+  visit_blobs([&](const BlobRef& blob) {
+    if (state_.map_tracker.is_unverified(blob.target_id)) blobs.push_back(blob);
+  });
+  const BlobCheck check = co_await check_blobs(state_.connection, blobs);
+  visit_blobs([&](BlobRef& blob) { blob.is_missing |= check.missing_blob_ids.contains(blob.blob_id); });
+}
+
+Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity, GetLayoutRequest request) {
+  Result<GetLayoutReply> result = co_await state_.shard.run_read<GetLayoutReply>(
+      identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<GetLayoutReply> {
+        RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
+        // Chunks name the blobs, which lets their holder read them.
+        if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
+        GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
+        if (inode.contents.layout.layout_version == request.known_layout_version) return reply;
+        ChunkTable::Page page =
+            ChunkTable::read_chunks(context.transaction, inode, request.first_chunk_index,
+                                    request.end_chunk_index, std::min(request.chunk_limit, kMaxChunkPageSize));
+        reply.layout = std::move(inode.contents.layout);
+        reply.chunks = std::move(page.chunks);
+        reply.end_chunk_index = page.end_index;
+        return reply;
+      });
+  if (result && request.should_check_blobs) co_await mark_missing_blobs(result->chunks);
+  co_return result;
+}
+
+Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identity, ResyncFileRequest request) {
+  const PassOptions options{.scope = {.only_mirror_ids = std::move(request.only_mirror_ids)},
+                            .first_index = request.first_chunk_index,
+                            .deadline = get_time() + kResyncRequestTime};
+  const auto check_request = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+    RIDGE_TRY(validate_resync_scope(inode.contents.layout, options.scope));
+    return EmptyReply();
+  };
+  RIDGE_CO_TRY(co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request));
+  PassResult result;
+  if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(request.inode_id)) {
+    result = co_await pass_runner_.run_pass(std::move(*inode), options);
+  }
+  const auto finish_request = [&](RequestContext& context) -> Result<ResyncFileReply> {
+    RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
+    FileEdit edit(state_, context.transaction, inode);
+    edit.get_editor().advance_mirrors(options.scope);
+    if (edit.has_changed_layout()) edit.finish_and_store();
+    if (!result.failure) return ResyncFileReply{result.next_index};
+    // The client would retry the codes of transport errors for a long time.
+    const Error& error = result.failure->error;
+    return Error{result.failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
+                 error.message};
+  };
+  co_return co_await state_.shard.run_read<ResyncFileReply>(identity, request.header, request.inode_id,
+                                                            finish_request);
+}
+
+}  // namespace ridge

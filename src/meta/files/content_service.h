@@ -1,0 +1,50 @@
+#pragma once
+
+#include "meta/files/resync_scheduler.h"
+#include "protocol/file_messages.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// Changes and reads the contents of files: the requests of file_messages.h and collection_messages.h.
+class ContentService {
+ public:
+  ContentService(FileState& state, PassRunner& pass_runner, ResyncScheduler& scheduler)
+      : state_(state), pass_runner_(pass_runner), scheduler_(scheduler) {}
+
+  void add_handlers(RpcService& service);
+
+  struct WriteOptions {
+    const Policy* new_file_policy = nullptr;  // Set for an inode without a layout.
+    bool should_keep_snapshot = false;
+    bool is_closing = false;
+  };
+
+  // These have the contracts of the FileStore methods.
+  Status write_file(Transaction& transaction, Inode& inode, SessionId session_id, FileWrite write,
+                    const WriteOptions& options);
+  Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size, SessionId truncating_session_id);
+
+ private:
+  Status check_backpressure(const Inode& inode, const FileWrite& write);
+  Status check_targets(std::span<const BlobRef> blobs);
+  Task<> refresh_map();
+  Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
+  Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
+  Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
+
+  Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
+  Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);
+  Task<Result<GetGrantStatesReply>> get_grant_states(const Identity& identity, GetGrantStatesRequest request);
+  Task<Result<ChangeContentsReply>> commit_write(const Identity& identity, CommitWriteRequest request);
+  Task<Result<ChangeContentsReply>> punch_hole(const Identity& identity, PunchHoleRequest request);
+  Task<Result<GetLayoutReply>> get_layout(const Identity& identity, GetLayoutRequest request);
+  Task<Result<ResyncFileReply>> resync_file(const Identity& identity, ResyncFileRequest request);
+
+  FileState& state_;
+  PassRunner& pass_runner_;
+  ResyncScheduler& scheduler_;
+  TaskGroup map_refresh_;
+};
+
+}  // namespace ridge

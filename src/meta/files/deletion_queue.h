@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "meta/files/totals.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+struct DroppedBlob {
+  TargetId target_id{};
+  BlobId blob_id{};
+};
+
+// The blobs that lost their last reference, in numbered batches. A log entry appends whole batches.
+class DeletionQueue {
+ public:
+  // Consecutive batches from the front of the queue.
+  struct Page {
+    std::vector<DroppedBlob> blobs;
+    uint64_t end_sequence = 0;
+  };
+
+  explicit DeletionQueue(FileTotals& totals) : totals_(totals) {}
+
+  void push(DroppedBlob blob);
+  uint64_t get_first_sequence() const { return totals_.get().first_deletion_sequence; }
+  uint64_t get_end_sequence() const { return totals_.get().end_deletion_sequence; }
+  Condition::Awaiter wait_for_batch() { return batch_added_.wait(); }
+
+  // Returns a bounded number of batches in [first_sequence, end_sequence).
+  static Page read_page(Transaction& transaction, uint64_t first_sequence, uint64_t end_sequence);
+  // `page` begins at get_first_sequence().
+  void erase_page(Transaction& transaction, const Page& page);
+
+  void flush(Transaction& transaction);
+
+ private:
+  FileTotals& totals_;
+  std::vector<DroppedBlob> unflushed_blobs_;
+  Condition batch_added_;
+};
+
+}  // namespace ridge

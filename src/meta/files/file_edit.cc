@@ -1,0 +1,104 @@
+#include "meta/files/file_edit.h"
+
+#include <cmath>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kInlineErasedChunkCount = 32;
+
+void record_duration(DurationHistogram& histogram, Duration duration) {
+  const double duration_ms = std::max(1.0, 1000 * to_seconds(duration));
+  const auto bucket =
+      static_cast<size_t>(std::ceil(std::log2(duration_ms) * DurationHistogram::kBucketsPerDoubling));
+  if (bucket >= histogram.counts.size()) histogram.counts.resize(bucket + 1);
+  ++histogram.counts[bucket];
+}
+
+}  // namespace
+
+FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
+    : state_(state),
+      transaction_(transaction),
+      inode_(inode),
+      editor_(inode.contents.layout, *this, state.map_tracker.update_map(transaction)),
+      old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts() : count_file(inode.contents)),
+      old_layout_version_(inode.contents.layout.layout_version),
+      old_truncating_session_id_(inode.contents.layout.truncating_session_id) {}
+
+std::optional<Chunk> FileEdit::load_chunk(ChunkIndex index) {
+  return ChunkTable::load_chunk(transaction_, inode_, index);
+}
+
+std::vector<Chunk> FileEdit::scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) {
+  return ChunkTable::scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
+}
+
+void FileEdit::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {
+  state_.chunks.replace_chunk(transaction_, inode_.id, old_chunk, new_chunk);
+  if (new_chunk != nullptr && new_chunk->index == 0) inode_.contents.first_chunk = *new_chunk;
+  if (new_chunk == nullptr && old_chunk->index == 0) inode_.contents.first_chunk.reset();
+}
+
+std::optional<QueueEntry> FileEdit::make_queue_entry(const QueueUpdate& update) {
+  const FileLayout& layout = inode_.contents.layout;
+  const std::optional<QueueClass> queue_class = get_queue_class(layout);
+  if (!queue_class) return std::nullopt;
+  const QueueSection section = update.parked_section.value_or(
+      *queue_class == QueueClass::kExposed ? QueueSection::kExposed : QueueSection::kRedundant);
+  if (!inode_.contents.queue_entry) {
+    const uint64_t timestamp = state_.queue.take_timestamp();
+    return QueueEntry{section, timestamp, timestamp};
+  }
+  QueueEntry entry = *inode_.contents.queue_entry;
+  // While resync is paused, the scheduler has passed the files that had no other work.
+  const bool needs_revisit = state_.is_resync_paused() && has_changed_layout() &&
+                             (layout.chunk_counts.needing_repair > 0 || !layout.sweeps.empty());
+  if (std::exchange(entry.section, section) != section || update.should_move_to_end || needs_revisit) {
+    entry.position = state_.queue.take_timestamp();
+  }
+  entry.pending_since = std::max(entry.pending_since, update.pending_since);
+  return entry;
+}
+
+void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id) {
+  state_.chunks.queue_dropped_blobs();
+  if (new_counts != old_counts_) {
+    FileCounts change = new_counts;
+    add_file_counts(change, old_counts_, -1);
+    state_.totals.add_counts(inode_.id, change);
+  }
+  if (truncating_session_id == old_truncating_session_id_) return;
+  if (old_truncating_session_id_ != SessionId{}) {
+    transaction_.erase(make_key(FileKey::kTruncatedFile, old_truncating_session_id_, inode_.id));
+  }
+  if (truncating_session_id != SessionId{}) {
+    transaction_.put(make_key(FileKey::kTruncatedFile, truncating_session_id, inode_.id), {});
+  }
+}
+
+bool FileEdit::finish(const QueueUpdate& update) {
+  InodeContents& contents = inode_.contents;
+  const std::optional<QueueEntry> old_entry = contents.queue_entry;
+  state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
+  const FileCounts counts = count_file(contents);
+  if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
+    record_duration(state_.statistics.exposure, state_.queue.get_age(old_entry->pending_since));
+  }
+  update_derived_state(counts, contents.layout.truncating_session_id);
+  return has_changed_layout() || contents.queue_entry != old_entry;
+}
+
+void FileEdit::finish_and_store(const QueueUpdate& update) {
+  if (finish(update)) state_.shard.get_inodes().store(transaction_, inode_);
+}
+
+bool FileEdit::erase_file() {
+  const std::vector<Chunk> chunks = scan_chunks(0, kEndChunkIndex, kInlineErasedChunkCount);
+  for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
+  state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
+  update_derived_state({}, SessionId{});
+  return chunks.size() == inode_.contents.layout.chunk_counts.total;
+}
+
+}  // namespace ridge

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "layout/editor.h"
+#include "meta/files/file_state.h"
+
+namespace ridge {
+
+// How FileEdit::finish() places a file that still needs work. By default it becomes runnable, and keeps its
+// position if it was.
+struct QueueUpdate {
+  std::optional<QueueSection> parked_section;
+  uint64_t pending_since = 0;  // Zero keeps the present value.
+  bool should_move_to_end = false;
+};
+
+// One change of one file inside a transaction: the editor's ChunkStore, and everything that follows from the
+// change. If the editor refused, drop it without finish(). It does not store the inode.
+class FileEdit final : public ChunkStore {
+ public:
+  // An inode without mirrors is a new file.
+  FileEdit(FileState& state, Transaction& transaction, Inode& inode);
+
+  LayoutEditor& get_editor() { return editor_; }
+  bool has_changed_layout() const { return inode_.contents.layout.layout_version != old_layout_version_; }
+
+  // Updates the resync queue, the indexes and the counters. Returns true if the inode must be stored.
+  bool finish(const QueueUpdate& update = {});
+  // Stores the inode too.
+  void finish_and_store(const QueueUpdate& update = {});
+  // Ends the edit by removing the file from the queue and the counters, and dropping its first chunks.
+  // Returns false if more chunks remain under their own keys.
+  bool erase_file();
+
+  std::optional<Chunk> load_chunk(ChunkIndex index) override;
+  std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) override;
+  void replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) override;
+
+ private:
+  std::optional<QueueEntry> make_queue_entry(const QueueUpdate& update);
+  void update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id);
+
+  FileState& state_;
+  Transaction& transaction_;
+  Inode& inode_;
+  LayoutEditor editor_;
+  FileCounts old_counts_;
+  uint64_t old_layout_version_;
+  SessionId old_truncating_session_id_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,45 @@
+#pragma once
+
+// The keys of docs/formats/file-metadata.md.
+
+#include <string>
+#include <string_view>
+
+#include "meta/records.h"
+
+namespace ridge {
+
+enum class FileKey : uint8_t {
+  kTargetGroup = 'B',
+  kChunk = 'C',
+  kDeletedFile = 'D',
+  kGrant = 'G',
+  kScanCursor = 'H',
+  kTotals = 'K',
+  kTargetMarks = 'M',
+  kOpenGrant = 'O',
+  kQueueEntry = 'Q',
+  kTruncatedFile = 'S',
+  kChunkWork = 'W',
+  kDeletionBatch = 'X',
+};
+
+// Calls visitor(key, value), until it returns false, for the keys with `prefix` from prefix + `first_suffix`
+// on. It passes each key without the prefix.
+template <typename Visitor>
+void scan_key_suffixes(Transaction& transaction, const std::string& prefix, std::string_view first_suffix,
+                       Visitor&& visitor) {
+  transaction.scan(make_key(prefix, first_suffix), get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view value) {
+                     return visitor(key.substr(prefix.size()), value);
+                   });
+}
+
+// Returns once every earlier transaction of the term is committed.
+inline Task<> wait_for_earlier_commits(Leadership& leadership) {
+  leadership.begin_transaction();
+  leadership.mark_transaction_as_write();
+  co_await leadership.commit_transaction();
+}
+
+}  // namespace ridge

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "meta/files/chunk_table.h"
+#include "meta/files/grant_table.h"
+#include "meta/files/map_tracker.h"
+#include "meta/files/resync_queue.h"
+#include "meta/shard.h"
+
+namespace ridge {
+
+// A file, and those of its chunks that a scan selected. They are normalized.
+struct FileChunks {
+  Inode inode;
+  std::vector<Chunk> chunks;
+};
+
+// The tables of one shard's files, which its request handlers and background tasks share.
+struct FileState {
+  FileState(Shard& owner, Transaction& transaction, const FileOptions& file_options);
+
+  bool is_resync_paused() const { return connection.get_settings().is_resync_paused; }
+  // Returns nullopt if there is no such regular file.
+  std::optional<Inode> find_file(Transaction& transaction, InodeId inode_id);
+  // Returns the chunks with a blob on `target_ids` in the next few groups of the TargetIndex, and advances
+  // `cursor` as TargetIndex::scan_groups() does.
+  std::vector<FileChunks> scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
+                                             std::string& cursor);
+  // Makes blobs that passed GrantTable::check_claim() live. Those that the transaction does not attach are
+  // deleted. Their targets are in the connection's map.
+  void claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs);
+  void flush(Transaction& transaction);
+
+  Shard& shard;
+  Leadership& leadership;
+  ClusterConnection& connection;
+  const FileOptions options;
+  FileTotals totals;
+  GrantTable grants;
+  DeletionQueue deletions;
+  TargetIndex target_index;
+  ChunkTable chunks;
+  MapTracker map_tracker;
+  ResyncQueue queue;
+  ResyncStatistics statistics;
+};
+
+}  // namespace ridge

@@ -1,0 +1,75 @@
+#include "meta/files/file_store.h"
+
+#include "meta/files/admin_service.h"
+#include "meta/files/content_service.h"
+#include "meta/files/file_edit.h"
+#include "meta/files/health_scanner.h"
+#include "meta/files/mirror_service.h"
+#include "meta/files/space_reclaimer.h"
+
+namespace ridge {
+
+// A member uses only those before it, so its tasks are cancelled before anything that they use is destroyed.
+class FileStore::Implementation {
+ public:
+  Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {}
+
+  std::unique_ptr<FileState> state;
+  ChunkResyncer resyncer{*state};
+  PassRunner pass_runner{*state, resyncer};
+  ResyncScheduler scheduler{*state, pass_runner};
+  HealthScanner health_scanner{*state};
+  SpaceReclaimer space_reclaimer{*state};
+  ContentService content_service{*state, pass_runner, scheduler};
+  MirrorService mirror_service{*state, scheduler};
+  AdminService admin_service{*state, resyncer, scheduler};
+
+ private:
+  static std::unique_ptr<FileState> load_state(Shard& shard, const FileOptions& options) {
+    return std::make_unique<FileState>(shard, *BackgroundTransaction(shard.get_leadership()), options);
+  }
+};
+
+FileStore::FileStore(Shard& shard, const FileOptions& options)
+    : implementation_(std::make_unique<Implementation>(shard, options)) {
+  shard.add_flush_hook(std::bind_front(&FileState::flush, implementation_->state.get()));
+  shard.add_session_end_hook(
+      std::bind_front(&SpaceReclaimer::end_session, &implementation_->space_reclaimer));
+}
+
+FileStore::~FileStore() = default;
+
+void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
+  implementation_->content_service.add_handlers(service);
+  implementation_->mirror_service.add_handlers(service, inode_creator);
+  implementation_->admin_service.add_handlers(service);
+}
+
+Status FileStore::create_file(Transaction& transaction, Inode& inode, const Policy& policy,
+                              SessionId session_id, FileWrite* write) {
+  return implementation_->content_service.write_file(transaction, inode, session_id,
+                                                     write != nullptr ? std::move(*write) : FileWrite(),
+                                                     {.new_file_policy = &policy});
+}
+
+Status FileStore::write_file(Transaction& transaction, Inode& inode, SessionId session_id, FileWrite write) {
+  return implementation_->content_service.write_file(transaction, inode, session_id, std::move(write), {});
+}
+
+Status FileStore::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
+                                SessionId truncating_session_id) {
+  return implementation_->content_service.truncate_file(transaction, inode, size, truncating_session_id);
+}
+
+void FileStore::delete_file(Transaction& transaction, Inode& inode) {
+  if (!FileEdit(*implementation_->state, transaction, inode).erase_file()) {
+    implementation_->space_reclaimer.add_deleted_file(transaction, inode.id);
+  }
+}
+
+std::vector<Chunk> FileStore::list_chunks(Transaction& transaction, const Inode& inode, size_t limit) {
+  const size_t page_size = std::min<size_t>(limit, kMaxChunkPageSize);
+  return ChunkTable::read_chunks(transaction, inode, 0, kEndChunkIndex, page_size).chunks;
+}
+
+}  // namespace ridge

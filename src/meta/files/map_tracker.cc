@@ -1,0 +1,133 @@
+#include "meta/files/map_tracker.h"
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+bool has_same_placement(const ClusterMap& left, const ClusterMap& right) {
+  return std::ranges::equal(left.targets, right.targets, [](const TargetInfo& one, const TargetInfo& other) {
+    return one.state == other.state && one.is_draining == other.is_draining;
+  });
+}
+
+}  // namespace
+
+MapTracker::MapTracker(Transaction& transaction, ClusterConnection& connection, const GrantTable& grants)
+    : connection_(connection),
+      grants_(grants),
+      record_(load_record<Record>(transaction, make_key(FileKey::kTargetMarks)).value_or(Record())) {
+  adopt_map(transaction);
+}
+
+void MapTracker::store_record(Transaction& transaction) {
+  transaction.put(make_key(FileKey::kTargetMarks), encode(record_));
+  changed_.notify_all();
+}
+
+bool MapTracker::update_mark(TargetMark& mark, const TargetInfo& target) const {
+  const bool is_failed = target.state == TargetState::kFailed;
+  const bool may_have_lost_blobs =
+      mark.reconcile_sequence != target.reconcile_sequence || (mark.is_failed && !is_failed);
+  const bool changes_flags = mark.is_failed != is_failed || mark.is_draining != target.is_draining;
+  mark.is_failed = is_failed;
+  mark.is_draining = target.is_draining;
+  mark.reconcile_sequence = target.reconcile_sequence;
+  mark.needs_recheck |= changes_flags;
+  mark.needs_verification |= may_have_lost_blobs;
+  if (may_have_lost_blobs) mark.first_safe_grant_id = grants_.get_next_grant_id();
+  return may_have_lost_blobs || changes_flags;
+}
+
+void MapTracker::adopt_map(Transaction& transaction) {
+  const std::shared_ptr<const ClusterMap> old_map = std::exchange(map_, connection_.get_map());
+  if (old_map != nullptr && !has_same_placement(*old_map, *map_)) ++placement_version_;
+  bool is_changed = map_->targets.size() > record_.marks.size();
+  for (size_t index = 0; index < map_->targets.size(); ++index) {
+    const TargetInfo& target = map_->targets[index];
+    if (index < record_.marks.size()) {
+      is_changed |= update_mark(record_.marks[index], target);
+    } else {
+      // The shard has no blob on a target that it has never seen.
+      record_.marks.push_back(
+          {target.state == TargetState::kFailed, target.is_draining, target.reconcile_sequence});
+    }
+  }
+  changed_.notify_all();
+  if (!is_changed) return;
+  record_.map_epoch = get_required_epoch();
+  store_record(transaction);
+}
+
+void MapTracker::note_committed_blob(Transaction& transaction, const BlobRef& blob) {
+  TargetMark& mark = record_.marks.at(to_integer(blob.target_id) - 1);
+  if (get_grant_id(blob.blob_id) < mark.first_safe_grant_id && !std::exchange(mark.has_late_blob, true)) {
+    store_record(transaction);
+  }
+}
+
+bool MapTracker::has_late_blobs() const {
+  return std::ranges::any_of(record_.marks, &TargetMark::has_late_blob);
+}
+
+void MapTracker::schedule_late_passes(Transaction& transaction) {
+  if (!has_late_blobs()) return;
+  for (TargetMark& mark : record_.marks) mark.needs_verification |= std::exchange(mark.has_late_blob, false);
+  store_record(transaction);
+}
+
+void MapTracker::repeat_verification(Transaction& transaction, const TargetSet& target_ids) {
+  bool is_changed = false;
+  for (const TargetId target_id : target_ids) {
+    is_changed |= !std::exchange(record_.marks[to_integer(target_id) - 1].needs_verification, true);
+  }
+  if (is_changed) store_record(transaction);
+}
+
+bool MapTracker::can_verify(size_t target_index) const {
+  return record_.marks[target_index].needs_verification && target_index < map_->targets.size() &&
+         map_->targets[target_index].state == TargetState::kUp;
+}
+
+uint64_t MapTracker::count_unchecked_targets() const {
+  uint64_t count = 0;
+  for (size_t index = 0; index < record_.marks.size(); ++index) {
+    count += record_.marks[index].is_in_pass || record_.marks[index].needs_recheck || can_verify(index);
+  }
+  return count;
+}
+
+bool MapTracker::is_unverified(TargetId target_id) const {
+  const TargetMark& mark = record_.marks.at(to_integer(target_id) - 1);
+  return mark.needs_verification || mark.is_verified_in_pass || mark.has_late_blob;
+}
+
+MapTracker::Pass MapTracker::get_pass() const {
+  Pass pass;
+  for (uint32_t index = 0; index < record_.marks.size(); ++index) {
+    if (record_.marks[index].is_in_pass) pass.target_ids.insert(TargetId{index + 1});
+    if (record_.marks[index].is_verified_in_pass) pass.verified_target_ids.insert(TargetId{index + 1});
+  }
+  return pass;
+}
+
+MapTracker::Pass MapTracker::begin_pass(Transaction& transaction) {
+  update_map(transaction);
+  if (std::ranges::none_of(record_.marks, &TargetMark::is_in_pass) && count_unchecked_targets() > 0) {
+    for (size_t index = 0; index < record_.marks.size(); ++index) {
+      TargetMark& mark = record_.marks[index];
+      mark.is_verified_in_pass = can_verify(index);
+      mark.needs_verification &= !mark.is_verified_in_pass;
+      mark.is_in_pass = std::exchange(mark.needs_recheck, false) || mark.is_verified_in_pass;
+    }
+    store_record(transaction);
+  }
+  return get_pass();
+}
+
+void MapTracker::end_pass(Transaction& transaction) {
+  for (TargetMark& mark : record_.marks) mark.is_in_pass = mark.is_verified_in_pass = false;
+  store_record(transaction);
+}
+
+}  // namespace ridge

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/connection.h"
+#include "meta/files/grant_table.h"
+#include "meta/files/target_index.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// The cluster map from which the shard derives chunk flags, and the targets whose files must be checked again
+// because of its changes. A new map and the work that it causes are adopted in one transaction, so no flag
+// stays out of date, however often targets or leaders change.
+class MapTracker {
+ public:
+  // The targets of one pass over the TargetIndex.
+  struct Pass {
+    TargetSet target_ids;
+    TargetSet verified_target_ids;  // These are also asked for their blobs.
+  };
+
+  MapTracker(Transaction& transaction, ClusterConnection& connection, const GrantTable& grants);
+
+  // Adopts the connection's map, and returns it. It stays valid until the transaction ends.
+  const ClusterMap& update_map(Transaction& transaction) {
+    if (map_ != connection_.get_map()) adopt_map(transaction);
+    return *map_;
+  }
+  // A map of this epoch has every target that the shard references.
+  uint64_t get_required_epoch() const { return std::max(record_.map_epoch, map_->epoch); }
+  // Rises when a target appears or changes its state, which may let parked files proceed.
+  uint64_t get_placement_version() const { return placement_version_; }
+
+  // Notes a new blob. If it may have been stored before its target last lost blobs, then a pass may have come
+  // too early to see it, and another is due.
+  void note_committed_blob(Transaction& transaction, const BlobRef& blob);
+  bool has_late_blobs() const;
+  // Makes the passes for late blobs runnable.
+  void schedule_late_passes(Transaction& transaction);
+  // Repeats the checks of the present pass for these targets.
+  void repeat_verification(Transaction& transaction, const TargetSet& target_ids);
+
+  // Counts the targets that are in the present pass, or ready for the next.
+  uint64_t count_unchecked_targets() const;
+  // True if the target may lack blobs that no chunk marks as missing yet.
+  bool is_unverified(TargetId target_id) const;
+  // Returns the unfinished pass, or else begins one. It is empty if there is no work.
+  Pass begin_pass(Transaction& transaction);
+  Pass get_pass() const;
+  void end_pass(Transaction& transaction);
+  Condition& get_change_condition() { return changed_; }
+
+ private:
+  struct TargetMark {
+    bool is_failed = false;
+    bool is_draining = false;
+    uint64_t reconcile_sequence = 0;
+    GrantId first_safe_grant_id{};  // The first grant opened after `reconcile_sequence` was adopted.
+    bool needs_recheck = false;
+    bool needs_verification = false;
+    bool has_late_blob = false;
+    bool is_in_pass = false;
+    bool is_verified_in_pass = false;
+  };
+
+  struct Record {
+    uint64_t map_epoch = 0;
+    std::vector<TargetMark> marks;  // Parallel to ClusterMap::targets.
+  };
+
+  void adopt_map(Transaction& transaction);
+  bool update_mark(TargetMark& mark, const TargetInfo& target) const;
+  bool can_verify(size_t target_index) const;
+  void store_record(Transaction& transaction);
+
+  ClusterConnection& connection_;
+  const GrantTable& grants_;
+  Record record_;
+  std::shared_ptr<const ClusterMap> map_;
+  uint64_t placement_version_ = 0;
+  Condition changed_;
+};
+
+}  // namespace ridge

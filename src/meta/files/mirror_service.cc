@@ -1,0 +1,289 @@
+#include "meta/files/mirror_service.h"
+
+#include <algorithm>
+
+#include "layout/health.h"
+#include "meta/files/blob_checker.h"
+#include "meta/files/file_edit.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kConfirmationPageSize = 512;
+constexpr Duration kWaitRequestTime = 1s;
+
+// Reads a file's chunks and discards changes, for a dry run.
+class ReadOnlyChunkStore final : public ChunkStore {
+ public:
+  ReadOnlyChunkStore(Transaction& transaction, const Inode& inode) : transaction_(transaction), inode_(inode) {}
+
+  std::optional<Chunk> load_chunk(ChunkIndex index) override {
+    return ChunkTable::load_chunk(transaction_, inode_, index);
+  }
+  std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) override {
+    return ChunkTable::scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
+  }
+  void replace_chunk(const Chunk* /*old_chunk*/, const Chunk* /*new_chunk*/) override {}
+
+ private:
+  Transaction& transaction_;
+  const Inode& inode_;
+};
+
+bool removes_mirror(const MirrorChange& change) {
+  return change.action == MirrorAction::kDelete || change.action == MirrorAction::kSplit;
+}
+
+Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
+  const bool has_stale_other = std::ranges::any_of(layout.mirrors, [&](const Mirror& mirror) {
+    return mirror.id != mirror_id && mirror.source_mirror_id != mirror_id &&
+           get_mirror_state(layout, mirror) == MirrorState::kStale;
+  });
+  if (!has_stale_other && layout.chunk_counts.needing_resync == 0 && layout.sweeps.empty()) return {};
+  return make_error(ErrorCode::kConflict, "mirror {} was kept, because the file is not synchronized", mirror_id);
+}
+
+// A split is only checked.
+Status apply_change(LayoutEditor& editor, const FileLayout& layout, const MirrorChange& change,
+                    std::span<const MirrorId> unconfirmed_mirror_ids) {
+  const auto data_mirror_count =
+      static_cast<uint32_t>(std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind));
+  switch (change.action) {
+    case MirrorAction::kAddDataMirrors:
+      return editor.add_data_mirrors(change.count, change.geometry);
+    case MirrorAction::kExtendToTotal:
+      return editor.add_data_mirrors(change.count - std::min(change.count, data_mirror_count), change.geometry);
+    case MirrorAction::kAddParity:
+      return editor.add_parity_mirror(change.mirror_id, change.geometry);
+    case MirrorAction::kSetFlags:
+      return editor.set_mirror_flags(change.mirror_id, change.flags);
+    case MirrorAction::kDelete:
+      if (change.should_require_synchronized) RIDGE_TRY(check_others_synchronized(layout, change.mirror_id));
+      return editor.delete_mirror(change.mirror_id, unconfirmed_mirror_ids);
+    case MirrorAction::kSplit:
+      return editor.check_mirror_split(change.mirror_id, unconfirmed_mirror_ids);
+    case MirrorAction::kSetSyncMode:
+      if (change.sync_mode > SyncMode::kImmediate) break;
+      editor.set_sync_mode(change.sync_mode);
+      return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "mirror action {} or sync mode {} is unknown",
+                    to_integer(change.action), to_integer(change.sync_mode));
+}
+
+bool has_unreadable_bytes(Transaction& transaction, const Inode& inode, const ClusterMap& map) {
+  const FileLayout& layout = inode.contents.layout;
+  if (layout.chunk_counts.lost > 0) return true;
+  // A chunk that needs no work has all its redundancy, and the snapshot has nothing better for it.
+  for (const ChunkIndex index : ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
+    Chunk chunk = *ChunkTable::load_chunk(transaction, inode, index);
+    normalize_chunk(layout, chunk);
+    const ChunkHealth health = assess_chunk(layout, chunk, map);
+    if (!health.lost_ranges.empty() || !health.unavailable_ranges.empty()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// What the targets said about the blobs of a file's data mirrors. Blobs that were committed since count as
+// confirmed: their targets have just acknowledged them.
+struct MirrorService::Confirmation {
+  struct MirrorBlobs {
+    TargetSet target_ids;
+    bool has_missing_blob = false;
+  };
+
+  absl::btree_map<MirrorId, MirrorBlobs> mirrors;
+  uint64_t restore_count = 0;
+  bool is_complete = false;
+};
+
+void MirrorService::add_handlers(RpcService& service, InodeCreator& inode_creator) {
+  inode_creator_ = &inode_creator;
+  service.add_handler(this, &MirrorService::change_mirrors);
+  service.add_handler(this, &MirrorService::restore_file);
+  service.add_handler(this, &MirrorService::wait_for_file);
+}
+
+Result<Inode> MirrorService::load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id) {
+  RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(transaction, inode_id));
+  RIDGE_TRY(check_owner(caller, inode));
+  return inode;
+}
+
+Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& identity,
+                                                               const ChangeMirrorsRequest& request) {
+  const Caller caller = make_caller(identity, request.header.credentials);
+  Confirmation confirmation{.restore_count = restore_count_};
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
+    std::vector<BlobRef> blobs;
+    std::vector<MirrorId> mirror_ids;  // Parallel to `blobs`.
+    {
+      const BackgroundTransaction transaction(state_.leadership);
+      const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
+      if (!inode) co_return confirmation;
+      const ChunkTable::Page page =
+          ChunkTable::read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
+      next_index = page.end_index;
+      for (const Chunk& chunk : page.chunks) {
+        for (const ChunkCopy& copy : chunk.copies) {
+          if (copy.mirror_id == request.change.mirror_id) continue;
+          for (const Layer& layer : copy.layers) blobs.insert(blobs.end(), layer.units.begin(), layer.units.end());
+          mirror_ids.resize(blobs.size(), copy.mirror_id);
+        }
+      }
+    }
+    const BlobCheck check = co_await check_blobs(state_.connection, blobs);
+    for (size_t index = 0; index < blobs.size(); ++index) {
+      Confirmation::MirrorBlobs& mirror = confirmation.mirrors[mirror_ids[index]];
+      mirror.target_ids.insert(blobs[index].target_id);
+      mirror.has_missing_blob |= blobs[index].is_missing || check.missing_blob_ids.contains(blobs[index].blob_id) ||
+                                 check.unreachable_target_ids.contains(blobs[index].target_id);
+    }
+  }
+  confirmation.is_complete = true;
+  co_return confirmation;
+}
+
+Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(const Confirmation& confirmation) const {
+  // A restore makes retained blobs current, and those were not asked for.
+  if (!confirmation.is_complete || confirmation.restore_count != restore_count_) {
+    return make_error(ErrorCode::kBusy, "the file changed while its blobs were being confirmed");
+  }
+  const auto is_up = [&](TargetId target_id) {
+    const TargetInfo* target = state_.shard.get_map().find_target(target_id);
+    return target != nullptr && target->state == TargetState::kUp;
+  };
+  std::vector<MirrorId> mirror_ids;
+  for (const auto& [mirror_id, mirror] : confirmation.mirrors) {
+    if (mirror.has_missing_blob || !std::ranges::all_of(mirror.target_ids, is_up)) mirror_ids.push_back(mirror_id);
+  }
+  return mirror_ids;
+}
+
+Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
+                                 std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode) {
+  FileEdit edit(state_, transaction, inode);
+  FileEdit new_edit(state_, transaction, new_inode);
+  RIDGE_ASSIGN(new_inode.contents.layout,
+               edit.get_editor().split_mirror(mirror_id, unconfirmed_mirror_ids, new_edit));
+  edit.finish_and_store();
+  new_edit.finish();
+  new_inode.mode = inode.mode;
+  new_inode.user_id = inode.user_id;
+  new_inode.group_id = inode.group_id;
+  new_inode.access_time = inode.access_time;
+  new_inode.modification_time = inode.modification_time;
+  // The blobs may have moved to a group that the present pass has already visited.
+  state_.map_tracker.repeat_verification(transaction, state_.map_tracker.get_pass().verified_target_ids);
+  return {};
+}
+
+Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
+                                                        const ChangeMirrorsRequest& request,
+                                                        const Confirmation& confirmation, Inode* new_inode) {
+  const MirrorChange& change = request.change;
+  RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+  std::vector<MirrorId> unconfirmed_mirror_ids;
+  if (removes_mirror(change)) {
+    RIDGE_ASSIGN(unconfirmed_mirror_ids, list_unconfirmed_mirrors(confirmation));
+  }
+  ChangeMirrorsReply reply{.previous_layout = inode.contents.layout};
+  FileLayout layout = inode.contents.layout;
+  if (new_inode != nullptr) {
+    RIDGE_TRY(split_file(context.transaction, inode, change.mirror_id, unconfirmed_mirror_ids, *new_inode));
+    reply.new_inode_id = new_inode->id;
+  } else if (change.is_dry_run) {
+    ReadOnlyChunkStore store(context.transaction, inode);
+    LayoutEditor editor(layout, store, state_.shard.get_map());
+    RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
+  } else {
+    FileEdit edit(state_, context.transaction, inode);
+    RIDGE_TRY(apply_change(edit.get_editor(), inode.contents.layout, change, unconfirmed_mirror_ids));
+    edit.finish_and_store();
+    layout = inode.contents.layout;
+  }
+  for (uint32_t id = reply.previous_layout.next_mirror_id; id < layout.next_mirror_id; ++id) {
+    reply.added_mirror_ids.push_back(MirrorId{id});
+  }
+  return reply;
+}
+
+Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& identity,
+                                                               ChangeMirrorsRequest request) {
+  const MirrorChange& change = request.change;
+  Confirmation confirmation;
+  if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
+    confirmation = co_await confirm_blobs(identity, request);
+  }
+  if (change.action != MirrorAction::kSplit || change.is_dry_run) {
+    co_return co_await state_.shard.run_mutation<ChangeMirrorsReply>(
+        identity, request.header, request.inode_id,
+        [&](RequestContext& context) { return decide_change(context, request, confirmation, nullptr); });
+  }
+  const auto split_mirror = [&](RequestContext& context, Inode& new_inode) -> Result<std::string> {
+    RIDGE_ASSIGN(const ChangeMirrorsReply reply, decide_change(context, request, confirmation, &new_inode));
+    return encode(reply);
+  };
+  RIDGE_CO_ASSIGN(const std::string reply, co_await inode_creator_->create_named_file(
+                                               identity, request.header, request.inode_id, change.new_link,
+                                               split_mirror));
+  co_return decode<ChangeMirrorsReply>(reply);
+}
+
+Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, InodeId inode_id) {
+  RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, inode_id));
+  FileEdit edit(state_, context.transaction, inode);
+  if (!has_unreadable_bytes(context.transaction, inode, state_.shard.get_map())) {
+    return make_error(ErrorCode::kRefused,
+                      "generation {} is not lost, and a restore would discard it; if its server is gone, run "
+                      "'ridge server fail' first",
+                      inode.contents.layout.data_generation);
+  }
+  RIDGE_TRY(edit.get_editor().restore_retained_snapshot());
+  ++restore_count_;
+  record_content_change(context.caller, context.now, inode);
+  edit.finish_and_store();
+  return EmptyReply();
+}
+
+Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, RestoreFileRequest request) {
+  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
+  co_return co_await state_.shard.run_mutation<EmptyReply>(
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) { return restore_snapshot(context, request.inode_id); });
+}
+
+Task<Result<WaitForFileReply>> MirrorService::wait_for_file(const Identity& identity,
+                                                            WaitForFileRequest request) {
+  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
+  const TimePoint deadline = get_time() + kWaitRequestTime;
+  const uint64_t barrier = request.barrier != 0 ? request.barrier : state_.queue.take_timestamp();
+  bool has_seen_job = false;
+  const auto read_outcome = [&](RequestContext& context) -> Result<WaitForFileReply> {
+    RIDGE_ASSIGN(const Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
+    state_.map_tracker.update_map(context.transaction);
+    const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
+    const bool has_job = scheduler_.has_job(inode.id);
+    WaitForFileReply reply{.barrier = barrier};
+    if (state_.map_tracker.count_unchecked_targets() > 0) return reply;
+    if (inode.contents.layout.chunk_counts.lost > 0) {
+      reply.outcome = WaitOutcome::kLost;
+    } else if (!entry || entry->pending_since > barrier) {
+      reply.outcome = WaitOutcome::kProtected;
+    } else if (entry->section == QueueSection::kUnplaceable && has_seen_job && !has_job) {
+      reply.outcome = WaitOutcome::kUnplaceable;
+    } else if (!has_seen_job) {
+      has_seen_job = scheduler_.expedite_file(inode.id);
+    }
+    return reply;
+  };
+  for (Backoff backoff(4ms, 100ms);; co_await backoff.wait()) {
+    RIDGE_CO_ASSIGN(const WaitForFileReply reply, co_await state_.shard.run_read<WaitForFileReply>(
+                                                      identity, request.header, request.inode_id, read_outcome));
+    if (reply.outcome != WaitOutcome::kPending || get_time() >= deadline) co_return reply;
+  }
+}
+
+}  // namespace ridge

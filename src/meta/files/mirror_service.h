@@ -1,0 +1,40 @@
+#pragma once
+
+#include "meta/files/resync_scheduler.h"
+#include "meta/inode_creator.h"
+#include "protocol/mirror_messages.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// Serves the requests of mirror_messages.h.
+class MirrorService {
+ public:
+  MirrorService(FileState& state, ResyncScheduler& scheduler) : state_(state), scheduler_(scheduler) {}
+
+  void add_handlers(RpcService& service, InodeCreator& inode_creator);
+
+ private:
+  struct Confirmation;
+
+  Task<Confirmation> confirm_blobs(const Identity& identity, const ChangeMirrorsRequest& request);
+  Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation) const;
+  Result<Inode> load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id);
+  // `new_inode` is set for a split that is not a dry run.
+  Result<ChangeMirrorsReply> decide_change(RequestContext& context, const ChangeMirrorsRequest& request,
+                                           const Confirmation& confirmation, Inode* new_inode);
+  Status split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
+                    std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode);
+  Result<EmptyReply> restore_snapshot(RequestContext& context, InodeId inode_id);
+
+  Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
+  Task<Result<EmptyReply>> restore_file(const Identity& identity, RestoreFileRequest request);
+  Task<Result<WaitForFileReply>> wait_for_file(const Identity& identity, WaitForFileRequest request);
+
+  FileState& state_;
+  ResyncScheduler& scheduler_;
+  InodeCreator* inode_creator_ = nullptr;
+  uint64_t restore_count_ = 0;
+};
+
+}  // namespace ridge

@@ -1,0 +1,135 @@
+#include "meta/files/resync_pass.h"
+
+#include "meta/files/file_edit.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kSweepStepChunkCount = 256;
+constexpr size_t kCandidatePageSize = 64;
+constexpr size_t kMaxPassConcurrency = 256;
+// Readers and commits pay for each layer, and folding a chunk without gaps loses nothing to later writes.
+constexpr size_t kMaxSettlingLayerCount = 64;
+
+}  // namespace
+
+bool DeferralRule::should_defer(const FileLayout& layout, const Chunk& chunk,
+                                const FileOptions& options) const {
+  const ChunkCopy& copy = get_current_copy(chunk);
+  if (chunk.flags.needs_repair || copy.layers.empty() || get_patch_load_percent(chunk, options) >= 50) {
+    return false;
+  }
+  const uint64_t length = intersect_range(get_chunk_range(chunk.index), {0, layout.size}).size();
+  if (copy.data_ranges != RangeList{{0, length}}) return !is_file_idle;
+  uint64_t written_bytes = 0;
+  for (const Layer& layer : copy.layers) written_bytes += count_bytes(layer.ranges);
+  const bool is_filled_once = length == kChunkSize && written_bytes == length;
+  return !is_filled_once && chunk.generation > settled_generation &&
+         copy.layers.size() < kMaxSettlingLayerCount;
+}
+
+Task<std::optional<Inode>> PassRunner::finish_sweeps(InodeId inode_id) {
+  while (true) {
+    {
+      const BackgroundTransaction transaction(state_.leadership);
+      std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
+      if (!inode || inode->contents.layout.sweeps.empty()) co_return inode;
+      FileEdit edit(state_, *transaction, *inode);
+      const bool is_finished = edit.get_editor().run_sweeps(kSweepStepChunkCount);
+      edit.finish_and_store();
+      if (is_finished) co_return inode;
+    }
+    co_await yield_now();
+    co_await state_.leadership.wait_for_capacity();
+  }
+}
+
+std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const PassOptions& options,
+                                                    ChunkIndex first_index) {
+  const BackgroundTransaction transaction(state_.leadership);
+  const std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
+  if (!inode) return {};
+  if (options.scope.only_mirror_ids.empty()) {
+    return ChunkTable::list_chunks_with_work(*transaction, *inode, first_index, kCandidatePageSize);
+  }
+  // The flags of a chunk ignore mirrors with nosync.
+  std::vector<ChunkIndex> indexes;
+  for (const Chunk& chunk :
+       ChunkTable::scan_chunks(*transaction, *inode, first_index, kEndChunkIndex, kCandidatePageSize)
+           .chunks) {
+    indexes.push_back(chunk.index);
+  }
+  return indexes;
+}
+
+bool PassRunner::is_selected(const FileLayout& layout, const Chunk& chunk, const PassOptions& options,
+                             PassResult& result) const {
+  if (!options.scope.only_mirror_ids.empty()) return true;
+  if (options.scope.is_repair_only ? !chunk.flags.needs_repair : !chunk.flags.needs_work()) return false;
+  const bool is_deferred =
+      options.deferral_rule && options.deferral_rule->should_defer(layout, chunk, state_.options);
+  result.has_deferred_chunks |= is_deferred;
+  return !is_deferred;
+}
+
+std::optional<ChunkSnapshot> PassRunner::select_chunk(InodeId inode_id, ChunkIndex index,
+                                                      const PassOptions& options, PassResult& result) {
+  std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(inode_id, index);
+  if (snapshot && !is_selected(snapshot->layout, snapshot->chunk, options, result)) snapshot.reset();
+  return snapshot;
+}
+
+Task<> PassRunner::run_chunk(InodeId inode_id, ChunkSnapshot snapshot, const PassOptions& options,
+                             PassResult& result, Semaphore::Permit /*permit*/) {
+  ChunkAssignment task{inode_id, snapshot.chunk.index, options.scope, options.is_pausable};
+  ChunkOutcome outcome = co_await resyncer_.resync_chunk(std::move(task), std::move(snapshot));
+  result.is_file_dequeued = outcome.is_file_dequeued;
+  if (outcome.failure && (!result.failure || outcome.failure->section < result.failure->section)) {
+    result.failure = std::move(outcome.failure);
+  }
+}
+
+Task<> PassRunner::fold_chunk(const Inode& inode, ChunkIndex index) {
+  const MirrorId primary_id = get_primary_mirror(inode.contents.layout).id;
+  co_await resyncer_.resync_chunk({inode.id, index, {.only_mirror_ids = {primary_id}}});
+}
+
+Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {
+  PassResult result;
+  InodeContents& contents = inode.contents;
+  if (contents.first_chunk && contents.layout.chunk_counts.total == 1) {
+    normalize_chunk(contents.layout, *contents.first_chunk);
+    if (is_selected(contents.layout, *contents.first_chunk, options, result)) {
+      co_await run_chunk(inode.id, {std::move(contents.layout), std::move(*contents.first_chunk)}, options,
+                         result, {});
+    }
+    co_return result;
+  }
+
+  const Generation generation = contents.layout.data_generation;
+  TaskGroup tasks;
+  bool is_stopped = false;
+  for (ChunkIndex next_index = options.first_index; !is_stopped;) {
+    const std::vector<ChunkIndex> indexes = list_candidates(inode.id, options, next_index);
+    for (const ChunkIndex index : indexes) {
+      co_await tasks.join(kMaxPassConcurrency - 1);
+      Semaphore::Permit permit = co_await chunk_slots_.acquire();
+      if (get_time() >= options.deadline || (options.is_pausable && state_.is_resync_paused())) {
+        result.next_index = index;
+        break;
+      }
+      std::optional<ChunkSnapshot> snapshot = select_chunk(inode.id, index, options, result);
+      // Newer chunks are left to the next pass, so that the pass over a growing file ends.
+      if (!snapshot || snapshot->chunk.created_generation > generation) continue;
+      tasks.spawn(run_chunk(inode.id, std::move(*snapshot), options, result, std::move(permit)));
+    }
+    is_stopped = result.next_index || indexes.size() < kCandidatePageSize;
+    if (!is_stopped) next_index = indexes.back() + 1;
+    co_await yield_now();
+  }
+  co_await tasks.join();
+  result.is_file_dequeued = false;
+  co_return result;
+}
+
+}  // namespace ridge

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+
+#include "meta/files/totals.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+using SectionCounts = std::array<uint64_t, kQueueSectionCount>;
+
+inline constexpr std::array kRunnableSections = {QueueSection::kExposed, QueueSection::kRedundant};
+inline constexpr std::array kParkedSections = {QueueSection::kRetrying, QueueSection::kUnplaceable,
+                                               QueueSection::kLost};
+
+constexpr bool is_parked(QueueSection section) { return section >= QueueSection::kRetrying; }
+inline bool is_parked(const std::optional<QueueEntry>& entry) { return entry && is_parked(entry->section); }
+
+// The durable list of the files that need background work. Each section is read by a cursor, so a scan never
+// crosses the erased keys behind it, and is not scanned at all while its reader keeps up.
+class ResyncQueue {
+ public:
+  explicit ResyncQueue(FileTotals& totals) : totals_(totals) {}
+
+  // Returns the wall time in microseconds, raised as needed to make the results strictly increasing.
+  uint64_t take_timestamp();
+  Duration get_age(uint64_t timestamp) const;
+
+  // Replaces the file's entry. `new_entry` has the old position and section, or a new timestamp as position.
+  void set_entry(Transaction& transaction, InodeId inode_id, std::optional<QueueEntry>& entry,
+                 std::optional<QueueEntry> new_entry);
+  SectionCounts get_lengths() const;
+  static std::string make_entry_key(const QueueEntry& entry);
+
+  // Returns the next file behind the section's cursor. The file may have left the section since.
+  std::optional<InodeId> pop(Leadership& leadership, QueueSection section);
+  bool has_unread(QueueSection section) const;
+  // Makes the section's present entries unread. A parked section is only read after this call.
+  void rewind(QueueSection section);
+  // Notified when there may be something to pop.
+  Condition& get_work_condition() { return work_added_; }
+
+  // Starts to count the present entries until each leaves the queue or has been synchronized past this
+  // moment. Returns a timestamp that identifies the barrier. The least recently used one is forgotten.
+  uint64_t add_barrier();
+  // Returns null for a barrier that is unknown in this term.
+  const SectionCounts* find_barrier(uint64_t timestamp);
+
+ private:
+  struct Reader {
+    std::deque<InodeId> buffer;
+    uint64_t next_position = 0;
+    uint64_t end_position = 0;  // The stored entries from `next_position` up to here are unread.
+  };
+
+  struct Barrier {
+    SectionCounts counts;
+    TimePoint last_use_time;
+  };
+
+  void fill_buffer(Leadership& leadership, QueueSection section);
+  void count_in_barriers(const QueueEntry& entry, int sign);
+
+  FileTotals& totals_;
+  uint64_t last_timestamp_ = totals_.get().last_queue_timestamp;
+  std::array<Reader, kQueueSectionCount> readers_;
+  absl::btree_map<uint64_t, Barrier> barriers_;
+  Condition work_added_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "meta/files/file_state.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// The part of `ridge fsck` that runs on a shard. Each step checks a range of inodes in one transaction, and
+// the totals follow later changes of the ranges behind it, so the result is exact while files change.
+class ShardChecker {
+ public:
+  explicit ShardChecker(FileState& state) : state_(state) {}
+
+  // One check runs at a time. A new one waits until the caller of the last has its result, or has gone.
+  Task<Result<CheckShardReply>> continue_check(const CheckShardRequest& request);
+
+ private:
+  struct Step;
+
+  template <typename... Arguments>
+  void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments);
+
+  Task<> run_check(bool should_read_blobs);
+  Step check_inode_range(InodeId first_inode_id);
+  void check_file(Transaction& transaction, const Inode& inode, Step& step);
+  void check_chunk_flags(const Inode& inode, const Chunk& chunk);
+  void count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step);
+  void compare_indexes(Transaction& transaction, InodeId first_inode_id, Step& step);
+  Task<> check_stored_blobs(const Step& step, bool should_read_blobs);
+  Task<> check_index_keys(FileKey prefix);
+  Task<> check_totals();
+
+  FileState& state_;
+  CheckShardReply reply_;
+  TargetSet unreachable_target_ids_;
+  TimePoint owner_timeout_;
+  Condition finished_;
+  TaskGroup task_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,171 @@
+#include "meta/files/space_reclaimer.h"
+
+#include <algorithm>
+
+#include "meta/files/file_edit.h"
+#include "protocol/storage_messages.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kReclaimStepChunkCount = 256;
+constexpr size_t kReleaseStepFileCount = 256;
+constexpr int kExpiryChecksPerLifetime = 4;
+
+}  // namespace
+
+SpaceReclaimer::SpaceReclaimer(FileState& state) : state_(state) {
+  tasks_.spawn(close_expired_grants());
+  tasks_.spawn(reclaim_deleted_files());
+  tasks_.spawn(release_truncated_files());
+  tasks_.spawn(delete_dropped_blobs());
+}
+
+Task<> SpaceReclaimer::close_expired_grants() {
+  while (true) {
+    while (state_.grants.get_open_grant_count() == 0) co_await state_.grants.wait_for_opened_grant();
+    co_await sleep_for(state_.options.grant_lifetime / kExpiryChecksPerLifetime);
+    state_.grants.close_expired_grants(*BackgroundTransaction(state_.leadership));
+  }
+}
+
+void SpaceReclaimer::add_deleted_file(Transaction& transaction, InodeId inode_id) {
+  transaction.put(make_key(FileKey::kDeletedFile, inode_id), {});
+  state_.totals.add_counts(inode_id, {.reclaiming_file_count = 1});
+  file_deleted_.notify_all();
+}
+
+bool SpaceReclaimer::reclaim_chunks(InodeId inode_id, ChunkIndex& next_index) {
+  const BackgroundTransaction transaction(state_.leadership);
+  const ChunkTable::Page page = ChunkTable::scan_later_chunks(*transaction, inode_id, next_index,
+                                                              kEndChunkIndex, kReclaimStepChunkCount);
+  for (const Chunk& chunk : page.chunks) state_.chunks.replace_chunk(*transaction, inode_id, &chunk, nullptr);
+  state_.chunks.queue_dropped_blobs();
+  next_index = page.end_index;
+  if (next_index != kEndChunkIndex) return true;
+  transaction->erase(make_key(FileKey::kDeletedFile, inode_id));
+  state_.totals.add_counts(inode_id, {.reclaiming_file_count = UINT64_MAX});
+  return false;
+}
+
+Task<> SpaceReclaimer::reclaim_deleted_files() {
+  for (InodeId cursor{};;) {
+    while (state_.totals.get().counts.reclaiming_file_count == 0) co_await file_deleted_.wait();
+    // It starts again from the first key once it finds none.
+    const std::string first_suffix = make_key(std::exchange(cursor, InodeId{}));
+    scan_key_suffixes(*BackgroundTransaction(state_.leadership), make_key(FileKey::kDeletedFile),
+                      first_suffix, [&](std::string_view key, std::string_view /*value*/) {
+                        cursor = take_key_component<InodeId>(key);
+                        return false;
+                      });
+    ChunkIndex next_index = 0;
+    do {
+      co_await yield_now();
+      co_await state_.leadership.wait_for_capacity();
+    } while (cursor != InodeId{} && reclaim_chunks(cursor, next_index));
+  }
+}
+
+void SpaceReclaimer::end_session(Transaction& transaction, SessionId session_id) {
+  state_.grants.close_session_grants(transaction, session_id);
+  scan_key_suffixes(transaction, make_key(FileKey::kTruncatedFile, session_id), {},
+                    [&](std::string_view /*key*/, std::string_view /*value*/) {
+                      has_ended_session_ = true;
+                      session_ended_.notify_all();
+                      return false;
+                    });
+}
+
+void SpaceReclaimer::release_next_truncated_files(std::string& cursor) {
+  const BackgroundTransaction transaction(state_.leadership);
+  std::vector<std::pair<SessionId, InodeId>> files;
+  scan_key_suffixes(*transaction, make_key(FileKey::kTruncatedFile), std::exchange(cursor, {}),
+                    [&](std::string_view key, std::string_view /*value*/) {
+                      if (files.size() == kReleaseStepFileCount) {
+                        cursor = key;
+                        return false;
+                      }
+                      const auto session_id = take_key_component<SessionId>(key);
+                      files.emplace_back(session_id, take_key_component<InodeId>(key));
+                      return true;
+                    });
+  for (const auto& [session_id, inode_id] : files) {
+    if (state_.shard.is_session_alive(session_id)) continue;
+    std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
+    RIDGE_ASSERT(inode, "session {} truncated inode {}, which does not exist", session_id, inode_id);
+    FileEdit edit(state_, *transaction, *inode);
+    edit.get_editor().set_truncating_session({});
+    edit.finish_and_store();
+  }
+}
+
+Task<> SpaceReclaimer::release_truncated_files() {
+  while (true) {
+    while (!std::exchange(has_ended_session_, false)) co_await session_ended_.wait();
+    std::string cursor;
+    do {
+      co_await yield_now();
+      co_await state_.leadership.wait_for_capacity();
+      release_next_truncated_files(cursor);
+    } while (!cursor.empty());
+  }
+}
+
+Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, std::vector<BlobId> blob_ids,
+                                           TargetSet& failed_target_ids) {
+  const TargetInfo* target = state_.shard.get_map().find_target(target_id);
+  // A failed target that returns compares all of its blobs with their grants.
+  if (target != nullptr && target->state == TargetState::kFailed) co_return;
+  if (target != nullptr && target->state == TargetState::kUp && !silent_target_ids_.contains(target_id)) {
+    if (co_await state_.connection.call_target(target_id, DeleteBlobsRequest{std::move(blob_ids)})) co_return;
+    silent_target_ids_.insert(target_id);
+  }
+  failed_target_ids.insert(target_id);
+}
+
+Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
+  const DeletionQueue::Page page = DeletionQueue::read_page(
+      state_.leadership.begin_transaction(), state_.deletions.get_first_sequence(), end_sequence);
+  // The transactions that dropped the blobs must be committed first.
+  co_await state_.leadership.commit_transaction();
+
+  absl::btree_map<TargetId, std::vector<BlobId>> blob_ids_by_target;
+  for (const DroppedBlob& blob : page.blobs) blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
+  TargetSet failed_target_ids;
+  TaskGroup requests;
+  for (auto& [target_id, blob_ids] : blob_ids_by_target) {
+    requests.spawn(delete_target_blobs(target_id, std::move(blob_ids), failed_target_ids));
+  }
+  co_await requests.join();
+
+  co_await state_.leadership.wait_for_capacity();
+  const BackgroundTransaction transaction(state_.leadership);
+  state_.deletions.erase_page(*transaction, page);
+  std::vector<BlobId> deleted_blob_ids;
+  for (const DroppedBlob& blob : page.blobs) {
+    if (failed_target_ids.contains(blob.target_id)) {
+      state_.deletions.push(blob);
+    } else {
+      deleted_blob_ids.push_back(blob.blob_id);
+    }
+  }
+  std::ranges::sort(deleted_blob_ids);
+  state_.grants.mark_deleted(*transaction, deleted_blob_ids);
+}
+
+Task<> SpaceReclaimer::delete_dropped_blobs() {
+  DeletionQueue& queue = state_.deletions;
+  // The batches before this one have waited for the grace period.
+  uint64_t ready_sequence = queue.get_first_sequence();
+  while (true) {
+    while (queue.get_first_sequence() == queue.get_end_sequence()) co_await queue.wait_for_batch();
+    const uint64_t observed_sequence = queue.get_end_sequence();
+    const TimePoint ready_time = get_time() + state_.options.deletion_grace_period;
+    silent_target_ids_.clear();
+    while (queue.get_first_sequence() < ready_sequence) co_await delete_page(ready_sequence);
+    if (std::exchange(ready_sequence, observed_sequence) != observed_sequence)
+      co_await sleep_until(ready_time);
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "meta/files/file_state.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Returns space in the background, in bounded steps: closes expired grants, drops the chunks of deleted
+// files, releases the snapshots that ended sessions retained, and deletes dropped blobs on their targets.
+class SpaceReclaimer {
+ public:
+  explicit SpaceReclaimer(FileState& state);
+
+  // Takes over the chunks that a deleted file still has under their own keys.
+  void add_deleted_file(Transaction& transaction, InodeId inode_id);
+  void end_session(Transaction& transaction, SessionId session_id);
+
+ private:
+  Task<> close_expired_grants();
+
+  Task<> reclaim_deleted_files();
+  // Returns false once the file has no chunks.
+  bool reclaim_chunks(InodeId inode_id, ChunkIndex& next_index);
+
+  Task<> release_truncated_files();
+  // Advances `cursor`, which is empty at the end.
+  void release_next_truncated_files(std::string& cursor);
+
+  Task<> delete_dropped_blobs();
+  Task<> delete_page(uint64_t end_sequence);
+  Task<> delete_target_blobs(TargetId target_id, std::vector<BlobId> blob_ids, TargetSet& failed_target_ids);
+
+  FileState& state_;
+  Condition file_deleted_;
+  bool has_ended_session_ = true;
+  Condition session_ended_;
+  TargetSet silent_target_ids_;  // They failed a request in the present round of deletions.
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

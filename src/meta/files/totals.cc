@@ -1,0 +1,45 @@
+#include "meta/files/totals.h"
+
+namespace ridge {
+
+FileCounts count_file(const InodeContents& contents) {
+  const FileLayout& layout = contents.layout;
+  const bool is_protected = is_file_protected(layout);
+  const auto is_in = [&](QueueSection section) {
+    return contents.queue_entry && contents.queue_entry->section == section;
+  };
+  const bool needs_repair = layout.chunk_counts.needing_repair > 0 && !is_in(QueueSection::kLost);
+  return {.file_count = 1,
+          .logical_bytes = layout.size,
+          .stale_file_count = has_stale_mirror(layout),
+          .unprotected_file_count = !is_protected,
+          .unprotected_bytes = is_protected ? 0 : layout.size,
+          .degraded_file_count = layout.chunk_counts.degraded > 0,
+          .lost_file_count = layout.chunk_counts.lost > 0,
+          .exposed_queue_length = is_in(QueueSection::kExposed),
+          .redundant_queue_length = is_in(QueueSection::kRedundant),
+          .retrying_file_count = is_in(QueueSection::kRetrying),
+          .unplaceable_file_count = is_in(QueueSection::kUnplaceable),
+          .lost_queue_length = is_in(QueueSection::kLost),
+          .repairing_file_count = needs_repair && !is_in(QueueSection::kUnplaceable),
+          .unplaceable_repair_file_count = needs_repair && is_in(QueueSection::kUnplaceable)};
+}
+
+FileTotals::FileTotals(Transaction& transaction)
+    : record_(load_record<Record>(transaction, make_key(FileKey::kTotals)).value_or(Record())) {}
+
+void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts) {
+  add_file_counts(modify().counts, counts);
+  if (recount_ && inode_id < recount_->end_inode_id) add_file_counts(recount_->counts, counts);
+}
+
+void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transaction) const {
+  if (is_dirty_) leadership.mark_transaction_as_write();
+  transaction.get(make_key(FileKey::kTotals));
+}
+
+void FileTotals::flush(Transaction& transaction) {
+  if (std::exchange(is_dirty_, false)) transaction.put(make_key(FileKey::kTotals), encode(record_));
+}
+
+}  // namespace ridge

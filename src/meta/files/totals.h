@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "meta/files/file_keys.h"
+#include "meta/files/inode_contents.h"
+#include "protocol/shard_admin_messages.h"
+
+namespace ridge {
+
+// Returns what one file adds to FileCounts, apart from its blobs.
+FileCounts count_file(const InodeContents& contents);
+
+// The counters and sequence numbers of a shard's files. They are written once for each log entry.
+class FileTotals {
+ public:
+  struct Record {
+    FileCounts counts;
+    uint64_t last_grant_sequence = 0;
+    uint64_t first_deletion_sequence = 0;
+    uint64_t end_deletion_sequence = 0;
+    uint64_t last_queue_timestamp = 0;
+  };
+
+  // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be
+  // compared with the counters at its end, whatever was written meanwhile.
+  struct Recount {
+    InodeId end_inode_id{};
+    FileCounts counts;
+  };
+
+  explicit FileTotals(Transaction& transaction);
+
+  const Record& get() const { return record_; }
+  // The caller's transaction must write some key.
+  Record& modify() {
+    is_dirty_ = true;
+    return record_;
+  }
+  void add_counts(InodeId inode_id, const FileCounts& counts);
+  // Makes the present transaction wait until the counters are committed.
+  void depend_on_counts(Leadership& leadership, Transaction& transaction) const;
+
+  std::optional<Recount>& get_recount() { return recount_; }
+  void flush(Transaction& transaction);
+
+ private:
+  Record record_;
+  bool is_dirty_ = false;
+  std::optional<Recount> recount_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,147 @@
+#include "meta/files/worker_pool.h"
+
+#include <algorithm>
+
+#include "layout/health.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kAvoidanceTime = 3s;
+constexpr Duration kSlowTaskTime = 3s;
+// A target collects the blobs of failed tasks once their grant closes, so grants are used only briefly.
+constexpr Duration kGrantUseTime = 10s;
+constexpr size_t kSpareGrantCount = 2;
+
+// Keeps a counter raised for its lifetime, which cancellation can end.
+class CountGuard {
+ public:
+  explicit CountGuard(uint64_t& counter) : counter_(++counter) {}
+  CountGuard(const CountGuard&) = delete;
+  ~CountGuard() { --counter_; }
+
+ private:
+  uint64_t& counter_;
+};
+
+uint64_t draw_index(uint64_t size) { return get_runtime().get_random()() % size; }
+
+}  // namespace
+
+WorkerPool::WorkerPool(FileState& state) : state_(state) {}
+
+WorkerPool::Worker* WorkerPool::find_worker(TargetId target_id, bool should_include_avoided) {
+  const TargetInfo* target = state_.shard.get_map().find_target(target_id);
+  if (target == nullptr || target->state != TargetState::kUp) return nullptr;
+  const auto [entry, is_new] = workers_.try_emplace(target->address);
+  if (is_new) entry->second.address = target->address;
+  return should_include_avoided || entry->second.avoided_until <= get_time() ? &entry->second : nullptr;
+}
+
+WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk) {
+  const ClusterMap& map = state_.shard.get_map();
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation || copy.layers.empty()) continue;
+    const BlobList& units =
+        std::ranges::max_element(copy.layers, {}, [](const Layer& layer) { return count_bytes(layer.ranges); })
+            ->units;
+    const uint64_t first_index = draw_index(units.size());
+    for (size_t offset = 0; offset < units.size(); ++offset) {
+      const BlobRef& blob = units[(first_index + offset) % units.size()];
+      if (Worker* worker = blob.is_missing ? nullptr : find_worker(blob.target_id, false)) return worker;
+    }
+  }
+  for (const bool should_include_avoided : {false, true}) {
+    const uint64_t first_index = draw_index(std::max<size_t>(map.targets.size(), 1));
+    for (size_t offset = 0; offset < map.targets.size(); ++offset) {
+      const TargetId target_id = map.targets[(first_index + offset) % map.targets.size()].id;
+      if (Worker* worker = find_worker(target_id, should_include_avoided)) return worker;
+    }
+  }
+  return nullptr;
+}
+
+uint64_t WorkerPool::get_window_bytes() const {
+  const ClusterMap& map = state_.shard.get_map();
+  return std::max(state_.options.min_task_window_bytes,
+                  state_.options.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
+}
+
+Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk) {
+  const FileOptions& options = state_.options;
+  const uint64_t byte_count = count_bytes(get_current_copy(chunk).data_ranges);
+  const auto get_share = [byte_count](uint64_t max_task_count, uint64_t max_bytes) {
+    return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
+  };
+  Slot slot;
+  // The worker may fail while the task waits for it.
+  for (TimePoint avoided_until; slot.worker_ == nullptr || slot.worker_->avoided_until != avoided_until;) {
+    slot.worker_permit_ = {};
+    Worker* worker = slot.worker_ = choose_worker(chunk);
+    if (worker == nullptr) co_return make_error(ErrorCode::kUnreachable, "no storage server is up");
+    avoided_until = worker->avoided_until;
+    if (worker->window.get_used_count() == 0) worker->last_prompt_time = get_time();
+    if (worker->waiting_task_count > options.max_job_count / 8 &&
+        get_time() - worker->last_prompt_time > kSlowTaskTime) {
+      co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} is slow",
+                           format_address(worker->address));
+    }
+    const CountGuard waiting(worker->waiting_task_count);
+    slot.worker_permit_ =
+        co_await worker->window.acquire(get_share(options.max_worker_task_count, options.worker_window_bytes));
+  }
+  slot.pool_permit_ = co_await window_.acquire(get_share(options.max_task_count, get_window_bytes()));
+  co_return slot;
+}
+
+Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const ResyncChunkRequest& request) {
+  Worker& worker = *slot.worker_;
+  const CountGuard running(running_task_count_);
+  const TimePoint start_time = get_time();
+  Result<ResyncChunkReply> reply = co_await state_.connection.get_rpc_client().call(
+      worker.address, kNodeRoute, request, {.timeout = state_.options.task_timeout});
+  const TimePoint now = get_time();
+  if (!reply) {
+    worker.avoided_until = now + kAvoidanceTime;
+    co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
+                         format_address(worker.address), reply.error().message);
+  }
+  if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
+  co_return reply;
+}
+
+std::optional<BlobId> WorkerPool::take_blob_ids(uint32_t count) {
+  for (; !grants_.empty(); grants_.pop_front()) {
+    LeaderGrant& grant = grants_.front();
+    if (grant.used_count == 0) grant.retirement_time = get_time() + kGrantUseTime;
+    if (grant.used_count + count <= kBlobsPerGrant && get_time() < grant.retirement_time &&
+        state_.grants.renew_grant(kLeaderSession, grant.id)) {
+      return make_blob_id(grant.id, std::exchange(grant.used_count, grant.used_count + count));
+    }
+  }
+  return std::nullopt;
+}
+
+Task<BlobId> WorkerPool::allocate_blob_ids(uint32_t count) {
+  RIDGE_ASSERT(count <= kBlobsPerGrant);
+  while (true) {
+    const std::optional<BlobId> blob_id = take_blob_ids(count);
+    if (grants_.size() <= kSpareGrantCount && grant_opener_.size() == 0) grant_opener_.spawn(open_grants());
+    if (blob_id) co_return *blob_id;
+    if (grants_.empty()) co_await grants_opened_.wait();
+  }
+}
+
+Task<> WorkerPool::open_grants() {
+  std::vector<LeaderGrant> grants;
+  Transaction& transaction = state_.leadership.begin_transaction();
+  while (grants.size() < 2 * kSpareGrantCount) {
+    grants.push_back({*state_.grants.open_grant(transaction, kLeaderSession)});
+  }
+  // A later leader would issue the ids of an uncommitted grant again.
+  co_await state_.leadership.commit_transaction();
+  grants_.insert(grants_.end(), grants.begin(), grants.end());
+  grants_opened_.notify_all();
+}
+
+}  // namespace ridge

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "meta/files/file_state.h"
+#include "protocol/resync_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Chooses resync workers, bounds the tasks at each and at all of them, and supplies the tasks' blob ids.
+class WorkerPool {
+  struct Worker;
+
+ public:
+  // The right to send one task to one worker.
+  class Slot {
+    friend class WorkerPool;
+
+    Worker* worker_ = nullptr;
+    Semaphore::Permit worker_permit_;
+    Semaphore::Permit pool_permit_;
+  };
+
+  explicit WorkerPool(FileState& state);
+
+  // Waits for a slot at a worker that holds the chunk's data, or else at any. Fails if no target is up, or if
+  // the worker is slow and so many tasks wait for it that they would keep other workers idle.
+  Task<Result<Slot>> acquire_slot(const Chunk& chunk);
+  // Returns the first of `count` consecutive ids of a committed grant of kLeaderSession.
+  Task<BlobId> allocate_blob_ids(uint32_t count);
+  // A worker that fails a call is avoided for some seconds.
+  Task<Result<ResyncChunkReply>> call_worker(const Slot& slot, const ResyncChunkRequest& request);
+
+  uint64_t get_running_task_count() const { return running_task_count_; }
+
+ private:
+  // A task takes a share of a window's units for its count or its bytes, whichever is greater.
+  static constexpr uint64_t kWindowUnitCount = uint64_t{1} << 24;
+
+  struct Worker {
+    Address address;
+    Semaphore window{kWindowUnitCount};
+    uint64_t waiting_task_count = 0;
+    TimePoint avoided_until;
+    TimePoint last_prompt_time;  // When it was last idle, or last finished a task quickly.
+  };
+
+  struct LeaderGrant {
+    GrantId id{};
+    uint64_t used_count = 0;
+    TimePoint retirement_time;
+  };
+
+  Worker* find_worker(TargetId target_id, bool should_include_avoided);
+  Worker* choose_worker(const Chunk& chunk);
+  uint64_t get_window_bytes() const;
+  std::optional<BlobId> take_blob_ids(uint32_t count);
+  Task<> open_grants();
+
+  FileState& state_;
+  absl::node_hash_map<Address, Worker> workers_;
+  Semaphore window_{kWindowUnitCount};
+  uint64_t running_task_count_ = 0;
+  std::deque<LeaderGrant> grants_;
+  Condition grants_opened_;
+  TaskGroup grant_opener_;
+};
+
+}  // namespace ridge
