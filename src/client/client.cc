@@ -175,10 +175,7 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
                                           PutOptions options) {
   if (options.create_mode == CreateMode::kUnnamed)
     co_return Error{ErrorCode::kInvalidArgument, "a put needs a name"};
-  if (source.size > kMaxFileSize) {
-    co_return make_error(ErrorCode::kTooLarge, "size {} exceeds the maximum file size {}", source.size,
-                         kMaxFileSize);
-  }
+  RIDGE_CO_TRY(check_file_range(0, source.size));
   RIDGE_CO_ASSIGN(const std::optional<Attributes> attributes,
                   co_await implementation_->putter.put_file(credentials, link, source, options));
   if (attributes) co_return *attributes;

@@ -96,7 +96,7 @@ ByteChain ExtentBuffer::get_packed_data() const {
   return data;
 }
 
-void ExtentBuffer::collect_extents(ByteRange range, std::vector<Extent>& output) const {
+void ExtentBuffer::collect_extents(ByteRange range, std::vector<BufferedExtent>& output) const {
   if (range.empty()) return;
   for (auto extent = find_first_overlap(extents_, range.begin);
        extent != extents_.end() && extent->first < range.end; ++extent) {
@@ -109,12 +109,12 @@ uint64_t ExtentBuffer::get_end_offset() const {
   return extents_.empty() ? 0 : get_extent_end(std::prev(extents_.end()));
 }
 
-ByteChain overlay_extents(ByteRange range, ByteChain base, const std::vector<Extent>& extents) {
+ByteChain overlay_extents(ByteRange range, ByteChain base, const std::vector<BufferedExtent>& extents) {
   base.append_zeros(range.size() - base.size());
   if (extents.empty()) return base;
   const Buffer buffer(range.size());
   base.copy_to(buffer.data());
-  for (const Extent& extent : extents) {
+  for (const BufferedExtent& extent : extents) {
     std::ranges::copy(extent.bytes.view(), buffer.data() + (extent.offset - range.begin));
   }
   return buffer.share();

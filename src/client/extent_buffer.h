@@ -11,7 +11,7 @@
 namespace ridge {
 
 // Bytes at an offset.
-struct Extent {
+struct BufferedExtent {
   uint64_t offset = 0;
   Bytes bytes;
 };
@@ -27,7 +27,7 @@ class ExtentBuffer {
   // Returns the bytes of get_ranges(), concatenated.
   ByteChain get_packed_data() const;
   // Appends the parts of the extents that lie in `range` to `output`, in order.
-  void collect_extents(ByteRange range, std::vector<Extent>& output) const;
+  void collect_extents(ByteRange range, std::vector<BufferedExtent>& output) const;
 
   // Returns the offset after the last byte, or zero.
   uint64_t get_end_offset() const;
@@ -50,6 +50,6 @@ class ExtentBuffer {
 
 // Returns the bytes of `range`: those of `base`, which starts at `range.begin` and is padded with zeros, and
 // on top of them each of `extents` in turn.
-ByteChain overlay_extents(ByteRange range, ByteChain base, const std::vector<Extent>& extents);
+ByteChain overlay_extents(ByteRange range, ByteChain base, const std::vector<BufferedExtent>& extents);
 
 }  // namespace ridge

@@ -228,7 +228,8 @@ Task<FileWriter::Overlay> FileWriter::get_overlay(ByteRange range) {
     if (overlap.empty()) return;
     const size_t first_index = overlay.extents.size();
     change.buffer.collect_extents({overlap.begin - base_offset, overlap.end - base_offset}, overlay.extents);
-    for (Extent& extent : std::span(overlay.extents).subspan(first_index)) extent.offset += base_offset;
+    for (BufferedExtent& extent : std::span(overlay.extents).subspan(first_index))
+      extent.offset += base_offset;
   };
   for (const auto& change : queue_) collect_extents(*change);
   for (auto entry = open_chunks_.lower_bound(range.begin / kChunkSize);

@@ -28,8 +28,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // What a read must put on top of the committed contents.
   struct Overlay {
-    std::vector<Extent> extents;  // Oldest first.
-    uint64_t end_offset = 0;      // Of all buffered bytes, also those outside the range.
+    std::vector<BufferedExtent> extents;  // Oldest first.
+    uint64_t end_offset = 0;              // Of all buffered bytes, also those outside the range.
     uint64_t barrier_sequence = 0;
   };
 

@@ -8,13 +8,19 @@ namespace {
 // Bounds the retries of a read that races with this client's own truncations and appends.
 constexpr int kMaxOverlayAttemptCount = 3;
 
+}  // namespace
+
 Status check_file_range(uint64_t offset, uint64_t size) {
   if (offset <= kMaxFileSize && size <= kMaxFileSize - offset) return {};
   return make_error(ErrorCode::kTooLarge, "offset {} plus size {} exceeds the maximum file size {}", offset,
                     size, kMaxFileSize);
 }
 
-}  // namespace
+Status check_append_size(uint64_t size) {
+  if (size <= kMaxAppendSize) return {};
+  return make_error(ErrorCode::kTooLarge, "size {} exceeds the limit of {} for one append", size,
+                    kMaxAppendSize);
+}
 
 OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& credentials,
                          AccessMask access_mask, InodeReply reply)
@@ -119,10 +125,7 @@ Task<Status> OpenFile::write(uint64_t offset, ByteChain data) {
 
 Task<Status> OpenFile::append(ByteChain data) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
-  if (data.size() > kMaxAppendSize) {
-    co_return make_error(ErrorCode::kTooLarge, "size {} exceeds the limit of {} for one append", data.size(),
-                         kMaxAppendSize);
-  }
+  RIDGE_CO_TRY(check_append_size(data.size()));
   const Status status = co_await handle_->writer->append(handle_->caller, std::move(data));
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};

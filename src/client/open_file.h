@@ -9,6 +9,10 @@ namespace ridge {
 
 enum class SeekTarget : uint8_t { kData, kHole };
 
+// These return kTooLarge past kMaxFileSize and kMaxAppendSize.
+Status check_file_range(uint64_t offset, uint64_t size);
+Status check_append_size(uint64_t size);
+
 // A handle of a regular file. It keeps the file alive after its last unlink.
 //
 // Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All

@@ -33,7 +33,7 @@ TEST(ExtentBuffer, MatchesByteArrayModel) {
     EXPECT_GE(buffer.get_memory_bytes(), buffer.get_byte_count());
 
     const ByteRange range{random() % (kSize / 2), kSize / 2 + random() % (kSize / 2)};
-    std::vector<Extent> extents;
+    std::vector<BufferedExtent> extents;
     buffer.collect_extents(range, extents);
     EXPECT_TRUE(overlay_extents(range, {}, extents).to_string() == model.substr(range.begin, range.size()));
     std::erase(model, '\0');
@@ -52,7 +52,7 @@ TEST(ExtentBuffer, MergesSmallSequentialWrites) {
 TEST(ExtentBuffer, CollectedExtentsSurviveOverwrite) {
   ExtentBuffer buffer;
   buffer.write(0, Bytes::copy_from("old"));
-  std::vector<Extent> extents;
+  std::vector<BufferedExtent> extents;
   buffer.collect_extents({0, 3}, extents);
   buffer.write(0, Bytes::copy_from("new"));
   EXPECT_EQ(overlay_extents({0, 3}, {}, extents).to_string(), "old");

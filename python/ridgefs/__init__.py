@@ -1,0 +1,9 @@
+"""Access to a RidgeFS file store without a mount, as the fsspec file system of ``ridge://`` URLs."""
+
+from ridgefs._native import VERSION
+from ridgefs.connection import ConnectError
+from ridgefs.file import RawFile
+from ridgefs.file_system import ReadError, RidgeFileSystem
+
+__version__ = VERSION
+__all__ = ["ConnectError", "RawFile", "ReadError", "RidgeFileSystem"]

@@ -1,0 +1,44 @@
+from typing import Any
+
+from _typeshed import ReadableBuffer, WriteableBuffer
+
+VERSION: str
+PUT: int
+GET: int
+STAT: int
+LIST: int
+MAKE_DIRECTORY: int
+REMOVE: int
+REMOVE_DIRECTORY: int
+RENAME: int
+EXCLUSIVE: int
+CREATE_PARENTS: int
+NO_FOLLOW: int
+RECURSIVE: int
+
+class Attributes:
+    inode: int
+    size: int
+    data_generation: int
+    modification_time_ns: int
+    mode: int
+    user_id: int
+    group_id: int
+
+class File:
+    def read_into(self, buffer: WriteableBuffer, offset: int, /) -> int: ...
+    def read(self, size: int, offset: int, /) -> bytes: ...
+    def write(self, data: ReadableBuffer, offset: int, /) -> int: ...
+    def truncate(self, size: int, /) -> None: ...
+    def get_size(self) -> int: ...
+    def sync(self) -> None: ...
+    def publish(self) -> None: ...
+    def close(self) -> None: ...
+
+class Client:
+    def __init__(self, config_path: bytes, /) -> None: ...
+    def execute_requests(
+        self, requests: tuple[tuple[int, bytes, int, int, int, ReadableBuffer, bytes], ...], /
+    ) -> list[Any]: ...
+    def open(self, path: bytes, flags: int, /) -> File: ...
+    def open_unnamed(self, path: bytes, /) -> File: ...

@@ -1,0 +1,329 @@
+"""The fsspec file system. Its method and parameter names are fsspec's."""
+
+from __future__ import annotations
+
+import datetime
+import errno
+import io
+import os
+import posixpath
+import shutil
+import stat
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+from fsspec import AbstractFileSystem
+from fsspec.utils import stringify_path
+
+from ridgefs import _native, local_transfer
+from ridgefs.connection import Request, decode_name, encode_path, execute_requests, raise_first_error
+from ridgefs.file import RawFile, add_buffer
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+Info = dict[str, Any]
+Path = str | os.PathLike[str]
+
+_MISSING_ERRORS = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
+_MAX_FILE_BYTES = 1 << 60
+_COPY_BUFFER_BYTES = 8 * 1024 * 1024
+
+
+class ReadError(Exception):
+    """`cat` could not read a file that may exist. `__cause__` is the OSError.
+
+    It is not an OSError, because Zarr treats every OSError as an absent chunk and substitutes fill values.
+    """
+
+
+def _make_info(path: str, attributes: _native.Attributes, is_link: bool = False) -> Info:
+    mode = attributes.mode
+    return {
+        "name": path,
+        "size": attributes.size,
+        "type": "file" if stat.S_ISREG(mode) else "directory" if stat.S_ISDIR(mode) else "other",
+        "islink": is_link or stat.S_ISLNK(mode),
+        "mode": mode,
+        "uid": attributes.user_id,
+        "gid": attributes.group_id,
+        "mtime": attributes.modification_time_ns / 1e9,
+        "ino": attributes.inode,
+        "generation": attributes.data_generation,
+    }
+
+
+class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """The store that the client configuration `config` names (default: $RIDGE_CONFIG).
+
+    Nothing is cached, and calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
+    missing parent directories. An instance may be pickled, shared by threads, and used after a fork.
+    """
+
+    protocol = "ridge"
+    root_marker = "/"
+
+    def __init__(self, config: Path | None = None, auto_mkdir: bool = True, **options: Any) -> None:
+        super().__init__(**options)
+        self._config = "" if config is None else os.path.abspath(config)
+        self._create_flags = _native.CREATE_PARENTS if auto_mkdir else 0
+
+    @property
+    def config_path(self) -> str:
+        return self._config or os.environ.get("RIDGE_CONFIG", "")
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        """The forms ridge://a/b, ridge:///a/b, ridge:/a/b and a/b all become /a/b."""
+        if isinstance(path, list):
+            return [cls._strip_protocol(element) for element in path]
+        return "/" + stringify_path(path).removeprefix("ridge:").strip("/")
+
+    def _encode_path(self, path: Path) -> bytes:
+        return encode_path(self._strip_protocol(path))
+
+    def _execute_requests(self, requests: Iterable[Request]) -> list[Any]:
+        return execute_requests(self.config_path, requests)
+
+    def _execute_on_paths(self, operation: int, paths: Iterable[Path], flags: int = 0) -> list[Any]:
+        return self._execute_requests(Request(operation, self._encode_path(path), flags) for path in paths)
+
+    def _execute_on_path(self, operation: int, path: Path, flags: int = 0) -> Any:
+        return raise_first_error(self._execute_on_paths(operation, [path], flags))[0]
+
+    # Names. The inherited exists, isfile, isdir and find would report an unreachable store as empty.
+
+    def info(self, path: Path, **options: Any) -> Info:
+        return _make_info(self._strip_protocol(path), self._execute_on_path(_native.STAT, path))
+
+    def _find_mode(self, path: Path, flags: int = 0) -> int:
+        """Returns st_mode, or zero if `path` does not exist."""
+        try:
+            return int(self._execute_on_path(_native.STAT, path, flags).mode)
+        except _MISSING_ERRORS:
+            return 0
+
+    def exists(self, path: Path, **options: Any) -> bool:
+        return self._find_mode(path) != 0
+
+    def lexists(self, path: Path, **options: Any) -> bool:
+        return self._find_mode(path, _native.NO_FOLLOW) != 0
+
+    def isfile(self, path: Path) -> bool:
+        return stat.S_ISREG(self._find_mode(path))
+
+    def isdir(self, path: Path) -> bool:
+        return stat.S_ISDIR(self._find_mode(path))
+
+    def sizes(self, paths: Iterable[Path]) -> list[int]:
+        return [value.size for value in raise_first_error(self._execute_on_paths(_native.STAT, paths))]
+
+    def modified(self, path: Path) -> datetime.datetime:
+        return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
+
+    def _convert_entries(self, directory: str, entries: list[tuple[bytes, _native.Attributes]]) -> list[Info]:
+        """A symbolic link gets the attributes of its target, if that exists."""
+        prefix = directory.rstrip("/") + "/"
+        infos = [_make_info(prefix + decode_name(name), attributes) for name, attributes in entries]
+        links = [info for info in infos if info["islink"]]
+        targets = self._execute_on_paths(_native.STAT, (link["name"] for link in links)) if links else []
+        for link, target in zip(links, targets):
+            if not isinstance(target, OSError):
+                link.update(_make_info(link["name"], target, is_link=True))
+            elif target.errno == errno.EIO:
+                raise target
+        return infos
+
+    def ls(self, path: Path, detail: bool = False, **options: Any) -> list[Any]:
+        try:
+            entries = self._execute_on_path(_native.LIST, path)
+            infos = self._convert_entries(self._strip_protocol(path), entries)
+        except NotADirectoryError:
+            infos = [self.info(path)]
+        infos.sort(key=lambda info: str(info["name"]))
+        return infos if detail else [info["name"] for info in infos]
+
+    def find(self, path: Path, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False,
+             **options: Any) -> list[str] | dict[str, Info]:
+        """Lists each level of the tree as one batch. It does not descend into symbolic links."""
+        root = self._strip_protocol(path)
+        found: dict[str, Info] = {}
+        directories = [root]
+        depth = 0
+        while directories and (maxdepth is None or depth < max(maxdepth, 1)):
+            infos: list[Info] = []
+            for directory, entries in zip(directories, self._execute_on_paths(_native.LIST, directories)):
+                if not isinstance(entries, OSError):
+                    infos += self._convert_entries(directory, entries)
+                elif not isinstance(entries, _MISSING_ERRORS):
+                    raise entries
+                elif directory == root and self.isfile(root):
+                    infos.append(self.info(root))
+            found.update((info["name"], info) for info in infos if withdirs or info["type"] != "directory")
+            directories = [info["name"] for info in infos
+                           if info["type"] == "directory" and not info["islink"]]
+            depth += 1
+        return dict(sorted(found.items())) if detail else sorted(found)
+
+    def du(self, path: Path, total: bool = True, maxdepth: int | None = None,
+           **options: Any) -> int | dict[str, int]:
+        infos = self.find(path, maxdepth, detail=True)
+        assert isinstance(infos, dict)
+        sizes: dict[str, int] = {name: info["size"] for name, info in infos.items()}
+        return sum(sizes.values()) if total else sizes
+
+    def mkdir(self, path: Path, create_parents: bool = True, **options: Any) -> None:
+        if create_parents:
+            self.makedirs(self._parent(path), exist_ok=True)
+        self._execute_on_path(_native.MAKE_DIRECTORY, path)
+
+    def makedirs(self, path: Path, exist_ok: bool = False) -> None:
+        if exist_ok:
+            self._execute_on_path(_native.MAKE_DIRECTORY, path, _native.CREATE_PARENTS)
+        else:
+            self.mkdir(path)
+
+    def rmdir(self, path: Path) -> None:
+        self._execute_on_path(_native.REMOVE_DIRECTORY, path)
+
+    def rm_file(self, path: Path) -> None:
+        self._execute_on_path(_native.REMOVE, path)
+
+    def _expand_patterns(self, path: Path | list[Path], recursive: bool = False) -> list[str]:
+        paths: list[str] = self.expand_path(path if isinstance(path, list) else [path], recursive=recursive)
+        return paths
+
+    def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
+        if maxdepth is not None:
+            raise NotImplementedError("rm does not support maxdepth")
+        if path == []:
+            return
+        paths = self._expand_patterns(path)
+        if recursive:
+            paths = _drop_descendants(paths)
+        flags = _native.RECURSIVE if recursive else 0
+        raise_first_error(self._execute_on_paths(_native.REMOVE, paths, flags))
+
+    def mv(self, path1: Path | list[Path], path2: Path | list[Path], recursive: bool = False,
+           maxdepth: int | None = None, **options: Any) -> None:
+        """Renames atomically. As with mv(1), an existing directory receives the sources."""
+        if isinstance(path2, list):
+            sources, destinations = self._strip_protocol(path1), self._strip_protocol(path2)
+        else:
+            sources, destination = self._expand_patterns(path1), self._strip_protocol(path2)
+            if sources == [destination]:
+                return
+            is_single = sources == [self._strip_protocol(path1)]
+            is_into = not is_single or os.fspath(path2).endswith("/") or self.isdir(destination)
+            destinations = [posixpath.join(destination, posixpath.basename(source)) if is_into
+                            else destination for source in sources]
+        if len(set(destinations)) != len(sources):
+            raise ValueError(f"{len(sources)} sources need as many distinct destinations, not {destinations}")
+        raise_first_error(self._execute_requests(
+            Request(_native.RENAME, encode_path(source), self._create_flags, new_path=encode_path(new_path))
+            for source, new_path in zip(sources, destinations)))
+
+    # Contents.
+
+    def _open(self, path: Path, mode: str = "rb", block_size: int | None = None, autocommit: bool = True,
+              **options: Any) -> io.IOBase:
+        path = self._strip_protocol(path)
+        try:
+            raw = RawFile(self, str(path), mode, autocommit)
+        except FileNotFoundError:
+            if mode.startswith("r") or not self._create_flags:
+                raise
+            self.makedirs(self._parent(path), exist_ok=True)
+            raw = RawFile(self, str(path), mode, autocommit)
+        return add_buffer(raw, block_size)
+
+    def _read_ranges(self, paths: Sequence[Path], starts: Sequence[int | None],
+                     ends: Sequence[int | None]) -> list[Any]:
+        """Returns the bytes or the OSError of each range. The bounds are those of a slice."""
+        needs_sizes = any(bound is not None and bound < 0 for bound in (*starts, *ends))
+        attributes = self._execute_on_paths(_native.STAT, paths) if needs_sizes else [None] * len(paths)
+        ranges = [range(*slice(start, end).indices(getattr(known, "size", _MAX_FILE_BYTES)))
+                  for start, end, known in zip(starts, ends, attributes, strict=True)]
+        # A size of zero would mean the whole file.
+        values = self._execute_requests(
+            Request(_native.GET, self._encode_path(path), 0, span.start, max(len(span), 1))
+            for path, span in zip(paths, ranges, strict=True))
+        return [known if isinstance(known, OSError) else value if span or isinstance(value, OSError) else b""
+                for known, span, value in zip(attributes, ranges, values)]
+
+    def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
+        data: bytes = raise_first_error(self._read_ranges([path], [start], [end]))[0]
+        return data
+
+    def cat_ranges(self, paths: list[Path], starts: list[int | None] | int | None,
+                   ends: list[int | None] | int | None, max_gap: int | None = None, on_error: str = "raise",
+                   **options: Any) -> list[Any]:
+        values = self._read_ranges(paths, starts if isinstance(starts, list) else [starts] * len(paths),
+                                   ends if isinstance(ends, list) else [ends] * len(paths))
+        return raise_first_error(values) if on_error == "raise" else values
+
+    def cat(self, path: Path | list[Path], recursive: bool = False, on_error: str = "raise",
+            start: int | None = None, end: int | None = None, **options: Any) -> Any:
+        """`on_error` applies only to absent files. Any other failure raises ReadError."""
+        if path == []:
+            return {}
+        try:
+            paths = self._expand_patterns(path, recursive)
+            values = self._read_ranges(paths, [start] * len(paths), [end] * len(paths))
+            raise_first_error([value for value in values if not isinstance(value, _MISSING_ERRORS)])
+        except OSError as error:
+            if isinstance(error, _MISSING_ERRORS):
+                raise
+            raise ReadError(error.strerror) from error
+        if paths == [self._strip_protocol(path)]:
+            return raise_first_error(values)[0]
+        results = {name: value for name, value in zip(paths, values)
+                   if not (recursive and isinstance(value, IsADirectoryError))}
+        if on_error == "raise":
+            raise_first_error(list(results.values()))
+        return {name: value for name, value in results.items()
+                if on_error == "return" or not isinstance(value, OSError)}
+
+    def pipe_file(self, path: Path, value: ReadableBuffer, mode: str = "overwrite", **options: Any) -> None:
+        self.pipe({path: value}, mode=mode)
+
+    def pipe(self, path: Path | Mapping[Path, ReadableBuffer], value: ReadableBuffer | None = None,
+             mode: str = "overwrite", **options: Any) -> None:
+        """Stores each file atomically and durably. With mode "create", an existing file is an error."""
+        if not isinstance(path, Mapping):
+            if value is None:
+                raise TypeError("value is required with a single path")
+            path = {path: value}
+        if self._intrans:
+            for name, data in path.items():
+                self.open(name, "xb" if mode == "create" else "wb").write(data)
+            return
+        flags = self._create_flags | (_native.EXCLUSIVE if mode == "create" else 0)
+        raise_first_error(self._execute_requests(
+            Request(_native.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
+
+    def cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
+        source_info = self.info(path1)
+        if source_info["type"] == "directory":
+            self.makedirs(path2, exist_ok=True)
+            return
+        if self.exists(path2) and self.info(path2)["ino"] == source_info["ino"]:
+            raise shutil.SameFileError(f"{path1} and {path2} are the same file")
+        with self.open(path1, "rb") as source, self.open(path2, "wb") as destination:
+            shutil.copyfileobj(source, destination, _COPY_BUFFER_BYTES)
+
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, **options: Any) -> None:
+        """Copies local files into the store, the small ones in batches."""
+        local_transfer.upload_files(self, lpath, rpath, recursive, options.get("callback"))
+
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, **options: Any) -> None:
+        """Copies files out of the store, the small ones in batches."""
+        local_transfer.download_files(self, rpath, lpath, recursive, options.get("callback"))
+
+
+def _drop_descendants(paths: list[str]) -> list[str]:
+    kept: list[str] = []
+    for path in sorted(paths, key=lambda path: path.split("/")):
+        if not kept or not path.startswith(kept[-1] + "/"):
+            kept.append(path)
+    return kept

@@ -1,0 +1,100 @@
+#include "api/boundary.h"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "config/client_config.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kDefaultUnavailableTimeout = 30s;
+constexpr uint64_t kMaxTimeoutMs = uint64_t{365} * 24 * 3600 * 1000;
+
+thread_local std::string last_error_message;
+
+// spdlog's built-in logger, which has no name, would write into the application's standard output.
+void configure_logging() {
+  if (!spdlog::default_logger()->name().empty()) return;
+  auto logger = std::make_shared<spdlog::logger>("ridge", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_level(spdlog::level::warn);
+  spdlog::set_default_logger(std::move(logger));
+  spdlog::cfg::load_env_levels();
+}
+
+Result<ClientOptions> load_options(const ridge_options& given) {
+  if (std::ranges::any_of(given.reserved, std::identity())) {
+    return Error{ErrorCode::kInvalidArgument, "options.reserved must be zero"};
+  }
+  ClientOptions options{.unavailable_timeout = kDefaultUnavailableTimeout};
+  RIDGE_ASSIGN(options.connection, load_client_config(given.config_path == nullptr ? "" : given.config_path));
+  if (given.write_buffer_bytes != 0) options.write_buffer_bytes = given.write_buffer_bytes;
+  if (given.read_ahead_bytes != 0) options.read_ahead_bytes = given.read_ahead_bytes;
+  if (given.unavailable_timeout_ms != 0) {
+    options.unavailable_timeout =
+        std::chrono::milliseconds(std::min(given.unavailable_timeout_ms, kMaxTimeoutMs));
+  }
+  return options;
+}
+
+}  // namespace
+
+int report_failure(int error_number, std::string_view message) noexcept {
+  try {
+    last_error_message = message;
+  } catch (const std::bad_alloc&) {
+    last_error_message.clear();
+  }
+  return -error_number;
+}
+
+int report_null_argument(std::string_view name) {
+  return report_failure(EINVAL, fmt::format("{} is NULL", name));
+}
+
+std::string parse_path(std::string_view path) {
+  constexpr std::string_view kPrefix = "ridge:";
+  return std::string(path.substr(path.starts_with(kPrefix) ? kPrefix.size() : 0));
+}
+
+ridge_attributes export_attributes(const Attributes& attributes) {
+  return {.inode = to_integer(attributes.inode_id),
+          .size = attributes.size,
+          .data_generation = attributes.data_generation,
+          .modification_time_ns = attributes.modification_time.time_since_epoch().count(),
+          .change_time_ns = attributes.change_time.time_since_epoch().count(),
+          .mode = get_stat_mode(attributes.type, attributes.mode),
+          .user_id = attributes.user_id,
+          .group_id = attributes.group_id,
+          .link_count = attributes.link_count};
+}
+
+}  // namespace ridge
+
+using namespace ridge;
+
+const char* ridge_get_version() { return RIDGE_VERSION; }
+
+const char* ridge_get_error_message() { return last_error_message.c_str(); }
+
+int ridge_connect(const ridge_options* options, ridge_client** client) {
+  return catch_exceptions([&] {
+    if (client == nullptr) return report_null_argument("client");
+    *client = nullptr;
+    static std::once_flag logging_flag;
+    std::call_once(logging_flag, configure_logging);
+    Result<ClientOptions> loaded_options = load_options(options == nullptr ? ridge_options{} : *options);
+    if (!loaded_options) return report_failure(loaded_options.error());
+    auto thread = ClientThread::connect(std::move(*loaded_options));
+    if (!thread) return report_failure(thread.error());
+    *client = new ridge_client{std::move(*thread)};
+    return 0;
+  });
+}
+
+void ridge_disconnect(ridge_client* client) {
+  if (client != nullptr && !client->thread->is_inherited()) delete client;
+}

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <future>
+#include <memory>
+#include <thread>
+
+#include "client/client.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+
+// A Client on an event loop thread of its own. Thread-safe, but never to be destroyed on that thread.
+class ClientThread {
+ public:
+  static Result<std::shared_ptr<ClientThread>> connect(ClientOptions options);
+  // Closes the client.
+  ~ClientThread();
+
+  // Runs the task that `function` returns on the loop thread, and returns its result, which is not void.
+  template <typename Function>
+  auto run_task(Function function) {
+    std::promise<decltype(function().await_resume())> promise;
+    auto future = promise.get_future();
+    runtime_.post([this, &function, promise = std::move(promise)]() mutable {
+      tasks_.spawn(fulfill_promise(function(), std::move(promise)));
+    });
+    return future.get();
+  }
+  // Calls `function` on the loop thread, in the order of posting.
+  void post(absl::AnyInvocable<void()> function) { runtime_.post(std::move(function)); }
+
+  // True in a child of fork(), where the loop thread does not exist and the object must be left untouched.
+  bool is_inherited() const;
+  const Credentials& get_credentials() const { return credentials_; }
+  uint32_t apply_umask(uint32_t mode) const { return mode & 07777 & ~umask_; }
+  uint64_t get_write_buffer_bytes() const { return write_buffer_bytes_; }
+  // For the loop thread only.
+  Client& get_client() { return *client_; }
+
+ private:
+  explicit ClientThread(uint64_t write_buffer_bytes);
+
+  // The task is destroyed before the caller continues, because it may refer to the caller's locals.
+  template <typename T>
+  static Task<> fulfill_promise(Task<T> task, std::promise<T> promise) {
+    T result = co_await Task<T>(std::move(task));
+    promise.set_value(std::move(result));
+  }
+  Task<Status> open_client(ClientOptions options);
+  Task<> serve_calls();
+
+  const pid_t process_id_;
+  const Credentials credentials_;
+  const uint32_t umask_;
+  const uint64_t write_buffer_bytes_;
+  RealRuntime runtime_;
+  std::unique_ptr<Client> client_;
+  Event stop_requested_;
+  TaskGroup tasks_;
+  std::thread thread_;
+};
+
+}  // namespace ridge

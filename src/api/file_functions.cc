@@ -1,0 +1,174 @@
+// The functions of ridge.h on open files. Bytes are copied on the caller's thread, not on the loop thread.
+
+#include <unistd.h>
+
+#include "api/boundary.h"
+
+using namespace ridge;
+
+struct ridge_file {
+  const std::shared_ptr<ClientThread> thread;
+  const bool is_appending = false;
+  std::optional<OpenFile> handle;  // For the loop thread only.
+};
+
+namespace {
+
+// A larger read is split, so that the library never holds a second copy of a huge buffer.
+constexpr size_t kMaxReadPieceSize = 64 * kMiB;
+constexpr int kSupportedOpenFlags =
+    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC | O_LARGEFILE;
+
+Task<Result<OpenFile>> open_unnamed_file(ClientThread& thread, std::string path, uint32_t mode) {
+  Client& client = thread.get_client();
+  const Result<Link> link = co_await client.resolve_link(thread.get_credentials(), path);
+  if (!link) co_return add_context(link.error(), path);
+  co_return co_await client.create_unnamed_file(thread.get_credentials(), *link, {.mode = mode});
+}
+
+Task<Status> store_handle(ridge_file& file, Task<Result<OpenFile>> open) {
+  RIDGE_CO_ASSIGN(file.handle, co_await open);
+  co_return {};
+}
+
+// `open` takes the path and returns a Task<Result<OpenFile>>.
+template <typename Open>
+int create_file(ridge_client* client, const char* path, bool is_appending, ridge_file** file, Open open) {
+  return call_with_object(client, [&] {
+    if (path == nullptr || file == nullptr) return report_null_argument("path or file");
+    *file = nullptr;
+    auto new_file = std::make_unique<ridge_file>(client->thread, is_appending);
+    const Status status =
+        client->thread->run_task([&] { return store_handle(*new_file, open(parse_path(path))); });
+    if (status) *file = new_file.release();
+    return report_status(status);
+  });
+}
+
+// Runs a method of OpenFile on the loop thread.
+template <typename Method, typename... Arguments>
+auto call_method(ridge_file& file, Method method, Arguments... arguments) {
+  return file.thread->run_task([&] { return std::invoke(method, *file.handle, std::move(arguments)...); });
+}
+
+Task<Result<Attributes>> fetch_attributes(ridge_file& file) {
+  Client& client = file.thread->get_client();
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode(file.thread->get_credentials(),
+                                                                              file.handle->get_inode_id()));
+  client.apply_buffered_writes(reply.attributes);
+  co_return reply.attributes;
+}
+
+Task<Status> close_handle(ridge_file& file) {
+  const Status status = co_await file.handle->close();
+  file.handle.reset();
+  co_return status;
+}
+
+}  // namespace
+
+int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode, ridge_file** file) {
+  if ((flags & ~kSupportedOpenFlags) != 0) {
+    return report_failure(EINVAL,
+                          fmt::format("open flags {:#o} are not supported", flags & ~kSupportedOpenFlags));
+  }
+  return create_file(client, path, (flags & O_APPEND) != 0, file, [&](std::string parsed_path) {
+    ClientThread& thread = *client->thread;
+    return thread.get_client().open_file(thread.get_credentials(), std::move(parsed_path), flags,
+                                         thread.apply_umask(mode));
+  });
+}
+
+int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {
+  return create_file(client, path, false, file, [&](std::string parsed_path) {
+    return open_unnamed_file(*client->thread, std::move(parsed_path), client->thread->apply_umask(mode));
+  });
+}
+
+int ridge_publish(ridge_file* file) {
+  return call_with_object(file, [&] {
+    const Result<Attributes> attributes = call_method(*file, &OpenFile::publish);
+    return attributes ? 0 : report_failure(attributes.error());
+  });
+}
+
+int64_t ridge_read(ridge_file* file, void* buffer, size_t size, uint64_t offset) {
+  return call_with_object(file, [&]() -> int64_t {
+    if (buffer == nullptr && size > 0) return report_null_argument("buffer");
+    size_t position = 0;
+    while (position < size) {
+      const size_t piece_size = std::min(size - position, kMaxReadPieceSize);
+      const Result<ByteChain> piece = call_method(*file, &OpenFile::read, offset + position, piece_size);
+      if (!piece) return report_failure(piece.error());
+      piece->copy_to(static_cast<char*>(buffer) + position);
+      position += piece->size();
+      if (piece->size() < piece_size) break;
+    }
+    return static_cast<int64_t>(position);
+  });
+}
+
+int ridge_write(ridge_file* file, const void* data, size_t size, uint64_t offset) {
+  return call_with_object(file, [&] {
+    if (data == nullptr && size > 0) return report_null_argument("data");
+    const std::string_view bytes(static_cast<const char*>(data), size);
+    if (file->is_appending) {
+      if (const Status status = check_append_size(size); !status) return report_status(status);
+      return report_status(call_method(*file, &OpenFile::append, Bytes::copy_from(bytes)));
+    }
+    if (const Status status = check_file_range(offset, size); !status) return report_status(status);
+    for (size_t position = 0; position < size;) {
+      const Bytes piece =
+          Bytes::copy_from(bytes.substr(position, kChunkSize - (offset + position) % kChunkSize));
+      const Status status = call_method(*file, &OpenFile::write, offset + position, piece);
+      if (!status) return report_status(status);
+      position += piece.size();
+    }
+    return 0;
+  });
+}
+
+int ridge_truncate(ridge_file* file, uint64_t size) {
+  return call_with_object(file, [&] { return report_status(call_method(*file, &OpenFile::truncate, size)); });
+}
+
+int ridge_punch_hole(ridge_file* file, uint64_t offset, uint64_t size) {
+  const ByteRange range{offset, offset + std::min(size, UINT64_MAX - offset)};
+  return call_with_object(file,
+                          [&] { return report_status(call_method(*file, &OpenFile::punch_hole, range)); });
+}
+
+int64_t ridge_seek(ridge_file* file, uint64_t offset, int whence) {
+  return call_with_object(file, [&]() -> int64_t {
+    if (whence != SEEK_DATA && whence != SEEK_HOLE) {
+      return report_failure(EINVAL, fmt::format("whence is {}, but must be SEEK_DATA or SEEK_HOLE", whence));
+    }
+    const auto position = call_method(*file, &OpenFile::seek, offset,
+                                      whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
+    if (!position) return report_failure(position.error());
+    if (!*position) return report_failure(ENXIO, fmt::format("the file has no data from offset {}", offset));
+    return static_cast<int64_t>(**position);
+  });
+}
+
+int ridge_get_attributes(ridge_file* file, ridge_attributes* attributes) {
+  return call_with_object(file, [&] {
+    if (attributes == nullptr) return report_null_argument("attributes");
+    const Result<Attributes> fetched = file->thread->run_task([file] { return fetch_attributes(*file); });
+    if (!fetched) return report_failure(fetched.error());
+    *attributes = export_attributes(*fetched);
+    return 0;
+  });
+}
+
+int ridge_sync(ridge_file* file) {
+  return call_with_object(file, [&] { return report_status(call_method(*file, &OpenFile::sync)); });
+}
+
+int ridge_close(ridge_file* file) {
+  return call_with_object(file, [&] {
+    const Status status = file->thread->run_task([file] { return close_handle(*file); });
+    delete file;
+    return report_status(status);
+  });
+}

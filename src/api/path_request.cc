@@ -1,0 +1,230 @@
+#include "api/path_request.h"
+
+#include "api/boundary.h"
+#include "client/namespace/path_resolution.h"
+#include "client/namespace/tree_walk.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kListPageSize = 4096;
+
+// Returns nullopt for an unknown operation.
+std::optional<uint32_t> get_allowed_flags(uint32_t operation) {
+  switch (operation) {
+    case RIDGE_PUT:
+    case RIDGE_RENAME:
+      return RIDGE_EXCLUSIVE | RIDGE_CREATE_PARENTS;
+    case RIDGE_STAT:
+      return RIDGE_NO_FOLLOW;
+    case RIDGE_MAKE_DIRECTORY:
+      return RIDGE_CREATE_PARENTS;
+    case RIDGE_REMOVE:
+      return RIDGE_RECURSIVE;
+    case RIDGE_GET:
+    case RIDGE_LIST:
+    case RIDGE_REMOVE_DIRECTORY:
+      return 0;
+    default:
+      return std::nullopt;
+  }
+}
+
+Status validate_request(const ridge_request& request) {
+  constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+  const std::optional<uint32_t> allowed_flags = get_allowed_flags(request.operation);
+  if (!allowed_flags) return make_error(kCode, "unknown operation {}", request.operation);
+  if ((request.flags & ~*allowed_flags) != 0) {
+    return make_error(kCode, "flags {:#x} do not apply to operation {}", request.flags, request.operation);
+  }
+  if (std::ranges::any_of(request.reserved, std::identity())) return Error{kCode, "reserved must be zero"};
+  if (request.path == nullptr || *request.path == '\0') return Error{kCode, "path is NULL or empty"};
+  if (request.operation == RIDGE_RENAME && request.new_path == nullptr)
+    return Error{kCode, "new_path is NULL"};
+  if (request.operation == RIDGE_PUT && request.data == nullptr && request.size > 0) {
+    return make_error(kCode, "data is NULL, but size is {}", request.size);
+  }
+  return {};
+}
+
+Task<Status> create_parents(ClientThread& thread, const std::string& path) {
+  RIDGE_CO_TRY(co_await make_directories(thread.get_client().get_namespace(), thread.get_credentials(),
+                                         "/" + path.substr(0, path.rfind('/') + 1),
+                                         thread.apply_umask(0777)));
+  co_return {};
+}
+
+}  // namespace
+
+PathRequest::PathRequest(const ridge_request& request) noexcept
+    : ridge_result{.error_message = "", .user_data = request.user_data}, request_(request) {
+  try {
+    status_ = import_arguments(request);
+  } catch (const std::bad_alloc&) {
+    error_number = ENOMEM;
+    error_message = "out of memory";
+  }
+}
+
+Status PathRequest::import_arguments(const ridge_request& request) {
+  std::shared_ptr<const void> owner;
+  if (request.release_data != nullptr) owner.reset(request.release_context, request.release_data);
+  if (request.path != nullptr) path_ = parse_path(request.path);
+  RIDGE_TRY(validate_request(request));
+  if (request.operation == RIDGE_RENAME) new_path_ = parse_path(request.new_path);
+  if (request.operation != RIDGE_PUT || request.size == 0) return {};
+  const std::string_view data(static_cast<const char*>(request.data), request.size);
+  input_ = request.release_data != nullptr ? Bytes(std::move(owner), data) : Bytes::copy_from(data);
+  return {};
+}
+
+Task<> PathRequest::execute(ClientThread& thread) {
+  if (error_number != 0) co_return;
+  if (status_) status_ = co_await run_operation(thread);
+  input_ = {};
+  if (status_) co_return;
+  const Error error = status_.error();
+  error_text_ = error.message.starts_with(path_) ? error.message : add_context(error, path_).message;
+  error_number = get_error_number(error.code);
+  error_message = error_text_.c_str();
+}
+
+std::string_view PathRequest::get_joined_output() {
+  if (output_.empty()) return "";
+  std::call_once(join_flag_, [this] { joined_output_ = output_.flatten(); });
+  return joined_output_.view();
+}
+
+Task<Status> PathRequest::run_operation(ClientThread& thread) {
+  switch (request_.operation) {
+    case RIDGE_PUT:
+      return put_file(thread);
+    case RIDGE_GET:
+      return get_file(thread);
+    case RIDGE_STAT:
+      return get_attributes(thread);
+    case RIDGE_LIST:
+      return list_directory(thread);
+    case RIDGE_MAKE_DIRECTORY:
+      return make_directory(thread);
+    case RIDGE_RENAME:
+      return rename_entry(thread);
+    default:
+      return remove_entry(thread);
+  }
+}
+
+Task<Status> PathRequest::put_file(ClientThread& thread) {
+  const PutOptions options{
+      .create_mode = has_flag(RIDGE_EXCLUSIVE) ? CreateMode::kExclusive : CreateMode::kOpenExisting,
+      .mode = thread.apply_umask(request_.mode == 0 ? 0666 : request_.mode)};
+  Client& client = thread.get_client();
+  Result<Attributes> stored = co_await client.put_file(thread.get_credentials(), path_, input_, options);
+  if (stored.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
+    RIDGE_CO_TRY(co_await create_parents(thread, path_));
+    stored = co_await client.put_file(thread.get_credentials(), path_, input_, options);
+  }
+  RIDGE_CO_TRY(stored);
+  attributes = export_attributes(*stored);
+  co_return {};
+}
+
+Task<Status> PathRequest::get_file(ClientThread& thread) {
+  const uint64_t offset = std::min(request_.offset, kMaxFileSize);
+  const uint64_t size = request_.size == 0 ? kMaxFileSize : std::min(request_.size, kMaxFileSize);
+  RIDGE_CO_ASSIGN(FileContents contents, co_await thread.get_client().get_file(
+                                             thread.get_credentials(), path_, {offset, offset + size}));
+  attributes = export_attributes(contents.attributes);
+  output_ = std::move(contents.data);
+  data_size = output_.size();
+  co_return {};
+}
+
+Task<Status> PathRequest::get_attributes(ClientThread& thread) {
+  Client& client = thread.get_client();
+  const SymlinkMode mode = has_flag(RIDGE_NO_FOLLOW) ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+  RIDGE_CO_ASSIGN(InodeReply reply,
+                  co_await resolve_path(client.get_namespace(), thread.get_credentials(), path_, mode));
+  client.apply_buffered_writes(reply.attributes);
+  attributes = export_attributes(reply.attributes);
+  co_return {};
+}
+
+Task<Status> PathRequest::list_directory(ClientThread& thread) {
+  Client& client = thread.get_client();
+  const Credentials& credentials = thread.get_credentials();
+  RIDGE_CO_ASSIGN(const InodeReply directory,
+                  co_await resolve_path(client.get_namespace(), credentials, path_));
+  if (directory.attributes.type != FileType::kDirectory)
+    co_return Error{ErrorCode::kNotDirectory, "not a directory"};
+
+  const uint64_t entry_limit = request_.size == 0 ? UINT64_MAX : request_.size;
+  DirectoryCursor cursor = request_.offset;
+  while (cursor < kEndCursor && entries_.size() < entry_limit) {
+    const auto page_size =
+        static_cast<uint32_t>(std::min<uint64_t>(kListPageSize, entry_limit - entries_.size()));
+    RIDGE_CO_ASSIGN(DirectoryPage page,
+                    co_await client.get_namespace().read_directory(credentials, directory.attributes.inode_id,
+                                                                   cursor, true, page_size));
+    for (DirectoryEntry& entry : page.entries) {
+      client.apply_buffered_writes(*entry.attributes);
+      entries_.push_back({.attributes = export_attributes(*entry.attributes)});
+      entry_names_.push_back(std::move(entry.name));
+    }
+    cursor = page.next_cursor;
+  }
+  for (size_t index = 0; index < entries_.size(); ++index) entries_[index].name = entry_names_[index].c_str();
+  entries = entries_.data();
+  entry_count = entries_.size();
+  next_offset = cursor < kEndCursor ? cursor : 0;
+  co_return {};
+}
+
+Task<Status> PathRequest::make_directory(ClientThread& thread) {
+  Client& client = thread.get_client();
+  const Credentials& credentials = thread.get_credentials();
+  const uint32_t mode = thread.apply_umask(request_.mode == 0 ? 0777 : request_.mode);
+  if (has_flag(RIDGE_CREATE_PARENTS)) {
+    RIDGE_CO_ASSIGN(const Attributes created,
+                    co_await make_directories(client.get_namespace(), credentials, path_, mode));
+    attributes = export_attributes(created);
+    co_return {};
+  }
+  RIDGE_CO_ASSIGN(const Link link, co_await client.resolve_link(credentials, path_));
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().make_directory(
+                                              credentials, link.directory_id, link.name, mode));
+  attributes = export_attributes(reply.attributes);
+  co_return {};
+}
+
+Task<Status> PathRequest::remove_entry(ClientThread& thread) {
+  NamespaceClient& names = thread.get_client().get_namespace();
+  const Credentials& credentials = thread.get_credentials();
+  RIDGE_CO_ASSIGN(const Link link, co_await thread.get_client().resolve_link(credentials, path_));
+  if (request_.operation == RIDGE_REMOVE_DIRECTORY) {
+    co_return co_await names.remove_directory(credentials, link.directory_id, link.name);
+  }
+  if (!has_flag(RIDGE_RECURSIVE)) co_return co_await names.unlink(credentials, link.directory_id, link.name);
+  Status first_failure;
+  co_await remove_tree(names, credentials, link, path_, [&](const std::string& path, const Status& status) {
+    if (!status && first_failure) first_failure = add_context(status.error(), path);
+  });
+  co_return first_failure;
+}
+
+Task<Status> PathRequest::rename_entry(ClientThread& thread) {
+  Client& client = thread.get_client();
+  const Credentials& credentials = thread.get_credentials();
+  RIDGE_CO_ASSIGN(const Link source, co_await client.resolve_link(credentials, path_));
+  Result<Link> destination = co_await client.resolve_link(credentials, new_path_);
+  if (destination.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
+    RIDGE_CO_TRY(co_await create_parents(thread, new_path_));
+    destination = co_await client.resolve_link(credentials, new_path_);
+  }
+  RIDGE_CO_TRY(destination);
+  co_return co_await client.get_namespace().rename(
+      credentials, source, *destination,
+      has_flag(RIDGE_EXCLUSIVE) ? RenameMode::kNoReplace : RenameMode::kReplace);
+}
+
+}  // namespace ridge

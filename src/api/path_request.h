@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "api/client_thread.h"
+#include "ridge/ridge.h"
+
+namespace ridge {
+
+// A ridge_request that owns its arguments, and then its result. The caller receives its base.
+class PathRequest : public ridge_result {
+ public:
+  // Runs on the caller's thread, and takes over the duty to call `request.release_data`. An invalid request
+  // fails when it is executed.
+  explicit PathRequest(const ridge_request& request) noexcept;
+  PathRequest(const PathRequest&) = delete;
+
+  // Runs on the loop thread, and fills the ridge_result.
+  Task<> execute(ClientThread& thread);
+
+  uint64_t get_input_bytes() const { return input_.size(); }
+  const ByteChain& get_output() const { return output_; }
+  // Thread-safe. The result's data is never null.
+  std::string_view get_joined_output();
+
+ private:
+  Status import_arguments(const ridge_request& request);
+  Task<Status> run_operation(ClientThread& thread);
+  Task<Status> put_file(ClientThread& thread);
+  Task<Status> get_file(ClientThread& thread);
+  Task<Status> get_attributes(ClientThread& thread);
+  Task<Status> list_directory(ClientThread& thread);
+  Task<Status> make_directory(ClientThread& thread);
+  Task<Status> remove_entry(ClientThread& thread);
+  Task<Status> rename_entry(ClientThread& thread);
+  bool has_flag(uint32_t flag) const { return (request_.flags & flag) != 0; }
+
+  ridge_request request_;  // Its pointers are not used.
+  std::string path_;
+  std::string new_path_;
+  ByteChain input_;
+  Status status_;
+  std::string error_text_;
+  ByteChain output_;
+  std::once_flag join_flag_;
+  Bytes joined_output_;
+  std::vector<std::string> entry_names_;
+  std::vector<ridge_entry> entries_;
+};
+
+}  // namespace ridge
