@@ -50,7 +50,7 @@ void BlobIndex::release_location(const BlobLocation& location) {
   SegmentInfo& segment = segments_.at(location.segment_id);
   --segment.blob_count;
   segment.needed_bytes -= get_stored_size(location.blob_size);
-  segment.is_compactable = true;
+  segment.is_compaction_output = false;
   segment.last_deletion_time = get_time();
   needed_bytes_ -= get_stored_size(location.blob_size);
   live_bytes_ -= location.blob_size;

@@ -38,8 +38,8 @@ struct SegmentInfo {
   uint64_t stored_bytes = 0;  // Includes the footer entries that an open segment will need.
   uint64_t needed_bytes = 0;  // The sum of get_stored_size() over its live blobs.
   uint32_t blob_count = 0;
-  // False while all of it is the unchanged output of compaction, which a second pass would not improve.
-  bool is_compactable = false;
+  // True while it holds only blobs that compaction moved here, and has lost none of them.
+  bool is_compaction_output = true;
   TimePoint last_deletion_time = TimePoint::min();
   TimePoint retry_time = TimePoint::min();  // After a failed compaction.
 

@@ -18,6 +18,8 @@ constexpr Duration kLoadWindow = 5s;
 constexpr uint64_t kBusyByteCount = 1 * kMiB;
 constexpr double kMaxStoredToLiveRatio = 1.09;
 constexpr double kMinGarbageFraction = 0.02;
+// Two consecutive batches of one rewrite hold at least 256 KiB, and less than 8 KiB of padding.
+constexpr double kMaxRewritePaddingFraction = 0.04;
 constexpr double kBusyGarbageFraction = 0.5;
 constexpr double kUrgentGarbageFraction = 0.8;
 constexpr uint64_t kMaxAppendSize = 2 * kMiB;
@@ -27,17 +29,24 @@ double compute_fraction(uint64_t part, uint64_t total) {
   return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(total, 1));
 }
 
-// An empty segment sorts above all others.
 double get_garbage_fraction(const SegmentInfo& segment) {
   return segment.blob_count == 0 ? 1 : compute_fraction(segment.get_garbage_bytes(), segment.stored_bytes);
 }
 
-// Whether rewriting the segment would ever free space.
+// Whether rewriting the segment would free space. It is false for the result of one rewrite, so that
+// compaction ends.
 bool has_reclaimable_space(const SegmentInfo& segment) {
   if (segment.state == SegmentState::kPinned) return false;
-  return segment.blob_count == 0 ||
-         (segment.is_compactable && segment.get_garbage_bytes() >= kDiskBlockSize &&
-          get_garbage_fraction(segment) >= kMinGarbageFraction);
+  if (segment.blob_count == 0) return true;
+  const bool is_open = segment.state == SegmentState::kOpen;
+  const uint64_t garbage_bytes = segment.get_garbage_bytes();
+  if (segment.is_compaction_output) {
+    // The last batch and the footer each end with padding. Merging many small segments leaves more.
+    const uint64_t excess_bytes = subtract_saturating(garbage_bytes, (is_open ? 1 : 2) * kDiskBlockSize);
+    return compute_fraction(excess_bytes, segment.stored_bytes) > kMaxRewritePaddingFraction;
+  }
+  return get_garbage_fraction(segment) >= kMinGarbageFraction &&
+         (!is_open || garbage_bytes >= kDiskBlockSize);
 }
 
 }  // namespace

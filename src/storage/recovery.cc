@@ -164,7 +164,7 @@ Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, Segme
 }
 
 void add_segment(BlobIndex& index, SegmentId segment_id, const RecoveredSegment& segment) {
-  index.get_segment(segment_id) = {.state = segment.state, .is_compactable = true};
+  index.get_segment(segment_id) = {.state = segment.state, .is_compaction_output = false};
   index.set_segment_size(segment_id, segment.size);
   for (const FooterEntry& entry : segment.entries)
     index.insert_blob({entry.blob_id, {segment_id, entry.offset, entry.blob_size, false, entry.checksum}});

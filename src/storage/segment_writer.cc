@@ -184,7 +184,7 @@ void SegmentWriter::publish_batch(const Batch& batch) {
       if (!is_obsolete)
         index_.insert_blob({header.blob_id, {segment_->id, offset, header.blob_size, false, checksum}});
       if (!source) new_byte_count_ += header.blob_size;
-      if (!source || is_obsolete) index_.get_segment(segment_->id).is_compactable = true;
+      if (!source || is_obsolete) index_.get_segment(segment_->id).is_compaction_output = false;
       offset += get_record_size(header.blob_size);
     }
   }

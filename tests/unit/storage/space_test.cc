@@ -56,6 +56,15 @@ SIMULATION_TEST_F(Space, PaddingOfSmallBatchesIsCompacted) {
   co_await expect_compact_store(blobs);
 }
 
+SIMULATION_TEST_F(Space, SmallSegmentsOfManyRestartsAreMerged) {
+  const std::vector<TestBlob> blobs = make_test_blobs(30, 5000);
+  for (const TestBlob& blob : blobs) {
+    CO_ASSERT_OK(co_await open_store());
+    CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
+  }
+  co_await expect_compact_store(blobs);
+}
+
 SIMULATION_TEST_F(Space, CompactionEndsAlthoughOverheadRemains) {
   options.capacity_bytes = kMinCapacity;
   CO_ASSERT_OK(co_await open_store());
