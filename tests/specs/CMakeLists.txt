@@ -1,0 +1,24 @@
+# Adds a test that searches specs/MODEL.pml. The remaining arguments are macro definitions.
+function(add_model_test name model expected_result)
+  list(TRANSFORM ARGN PREPEND -D)
+  add_test(NAME spec_${model}_${name}
+           COMMAND ${PROJECT_SOURCE_DIR}/specs/check ${PROJECT_SOURCE_DIR}/specs/${model}.pml
+                   ${expected_result} ${ARGN})
+  set_tests_properties(spec_${model}_${name} PROPERTIES ENVIRONMENT CC=${CMAKE_C_COMPILER} LABELS specs)
+endfunction()
+
+add_model_test(three_nodes restart holds)
+add_model_test(two_restarts restart holds MAX_RESTARTS=2 MAX_LOG=1)
+add_model_test(five_nodes restart holds NODE_COUNT=5 MAX_LOG=1 MAX_TERM=3 CANDIDATES=4)
+foreach(bug NO_RECOVERY MAJORITY_HANDSHAKE STALE_MATCH NO_ADMISSION_ENTRY NO_FENCE NO_VOTE_FLOOR)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} restart fails BUG_${bug})
+endforeach()
+
+add_model_test(two_writers layout holds WORKER_COUNT=1)
+add_model_test(two_workers layout holds WRITER_COUNT=1)
+foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES NO_REPAIR_CHECKSUM
+            NO_UNIT_SET_CHECK PARITY_OUTLIVES_LAYER RESYNC_LABELS_CURRENT SPLIT_FROM_CACHE SPLIT_UNCONFIRMED)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} layout fails BUG_${bug})
+endforeach()
