@@ -62,6 +62,7 @@ bool BlobIndex::set_damaged(const IndexedBlob& blob, bool is_damaged) {
   BlobLocation& location = blobs_.at(blob.blob_id);
   if (location.is_damaged == is_damaged) return false;
   location.is_damaged = is_damaged;
+  segments_.at(location.segment_id).has_damage = true;
   ++damage_sequence_;
   return true;
 }

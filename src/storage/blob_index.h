@@ -40,6 +40,7 @@ struct SegmentInfo {
   uint32_t blob_count = 0;
   // True while it holds only blobs that compaction moved here, and has lost none of them.
   bool is_compaction_output = true;
+  bool has_damage = false;  // A read of it has failed.
   TimePoint last_deletion_time = TimePoint::min();
   TimePoint retry_time = TimePoint::min();  // After a failed compaction.
 

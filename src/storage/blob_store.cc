@@ -183,32 +183,41 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
 
 void BlobStore::delete_blob(BlobId blob_id) {
   // A put in progress keeps its reservation.
-  if (!engine_.index.find_blob(blob_id)) return;
+  if (active_put_ids_.contains(blob_id) && !engine_.index.find_blob(blob_id)) return;
   engine_.index.erase_blob(blob_id);
   backlog_.remove_blob(blob_id);
 }
 
-Task<CheckBlobsReply> BlobStore::check_blobs(CheckBlobsRequest request) {
+Task<Result<CheckBlobsReply>> BlobStore::check_blobs(CheckBlobsRequest request) {
+  if (request.should_read) {
+    Status status;
+    TaskGroup reads;
+    for (const BlobId blob_id : request.blob_ids) {
+      co_await reads.join(kMaxConcurrentCheckCount - 1);
+      if (engine_.index.find_blob(blob_id)) reads.spawn(verify_blob(blob_id, status));
+    }
+    co_await reads.join();
+    RIDGE_CO_TRY(status);
+  }
   CheckBlobsReply reply;
-  TaskGroup reads;
   size_t checked_count = 0;
   for (const BlobId blob_id : request.blob_ids) {
     if (++checked_count % kCheckStepSize == 0) co_await yield_now();
-    const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id);
-    if (location && request.should_read) {
-      co_await reads.join(kMaxConcurrentCheckCount - 1);
-      reads.spawn(verify_blob(blob_id, reply.missing_blob_ids));
-    } else if (!location || location->is_damaged) {
-      reply.missing_blob_ids.push_back(blob_id);
-    }
+    if (!is_intact(blob_id)) reply.missing_blob_ids.push_back(blob_id);
   }
-  co_await reads.join();
-  std::ranges::sort(reply.missing_blob_ids);
   co_return reply;
 }
 
-Task<> BlobStore::verify_blob(BlobId blob_id, std::vector<BlobId>& missing_blob_ids) {
-  if (!co_await engine_.reader.read_blob(blob_id, DiskClass::kScrub)) missing_blob_ids.push_back(blob_id);
+// The reader records damage in the index. `status` takes any other failure, which says nothing about the
+// blob.
+Task<> BlobStore::verify_blob(BlobId blob_id, Status& status) {
+  const Result<Record> record = co_await engine_.reader.read_blob(blob_id, DiskClass::kScrub);
+  if (record.has_error_code(ErrorCode::kIo) && is_intact(blob_id)) status = record.error();
+}
+
+bool BlobStore::is_intact(BlobId blob_id) const {
+  const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id);
+  return location && !location->is_damaged;
 }
 
 ListBlobsReply BlobStore::list_blobs(const ListBlobsRequest& request) const {

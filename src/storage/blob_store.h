@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
-#include <span>
 
 #include "protocol/storage_messages.h"
 #include "storage/compactor.h"
@@ -27,7 +26,7 @@ class BlobStore {
   Task<Status> put_blob(PutBlobRequest request);
   Task<Result<ReadBlobReply>> read_blob(ReadBlobRequest request);
   void delete_blob(BlobId blob_id);
-  Task<CheckBlobsReply> check_blobs(CheckBlobsRequest request);
+  Task<Result<CheckBlobsReply>> check_blobs(CheckBlobsRequest request);
   ListBlobsReply list_blobs(const ListBlobsRequest& request) const;
 
   TargetStatus get_status();
@@ -40,7 +39,8 @@ class BlobStore {
   Task<Result<bool>> find_duplicate(const RecordHeader& header, DiskClass disk_class);
   Task<Status> wait_for_space(uint64_t byte_count, IoClass io_class);
   Task<Status> write_blob(Record record, IoClass io_class, uint64_t redundancy_bytes);
-  Task<> verify_blob(BlobId blob_id, std::vector<BlobId>& missing_blob_ids);
+  Task<> verify_blob(BlobId blob_id, Status& status);
+  bool is_intact(BlobId blob_id) const;
 
   TargetOptions options_;
   Engine engine_;

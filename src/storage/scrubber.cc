@@ -85,12 +85,9 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
     const std::vector<Result<Record>> records = co_await engine_.reader.read_group(blobs, DiskClass::kScrub);
     if (pass_count != begun_pass_count_) co_return;
     for (const IndexedBlob& blob : blobs) state_.scrubbed_bytes += blob.location.blob_size;
-    const auto damaged_count = std::ranges::count_if(records, [](const Result<Record>& record) {
+    state_.damaged_blob_count += std::ranges::count_if(records, [](const Result<Record>& record) {
       return !record && !record.has_error_code(ErrorCode::kNotFound);
     });
-    state_.damaged_blob_count += damaged_count;
-    // New blobs stay out of a file that is damaged or missing.
-    if (damaged_count > 0) engine_.writer.request_seal(segment_id);
     const uint64_t cost =
         DiskScheduler::kReadCost + blobs.back().location.get_end_offset() - blobs.front().location.offset;
     co_await sleep_until(start_time + Duration(Duration(1s).count() * cost / bytes_per_second_));

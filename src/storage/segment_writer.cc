@@ -45,8 +45,7 @@ void SegmentWriter::request_seal(SegmentId segment_id) {
 Task<> SegmentWriter::run_batches() {
   while (true) {
     co_await wait_for_work();
-    if (should_seal_ || (segment_ && !fits_in_segment({}, *queue_.front(), budget_.get_segment_size_limit())))
-      co_await close_segment();
+    if (should_seal_ || (segment_ && !can_take_append(*queue_.front()))) co_await close_segment();
     if (queue_.empty()) continue;
 
     Status status;
@@ -85,6 +84,12 @@ Task<Status> SegmentWriter::create_segment() {
   segment_ = {segment_id, std::move(file)};
   index_.set_segment_size(segment_id, 0);
   co_return {};
+}
+
+// New blobs stay out of a file that is damaged or was removed.
+bool SegmentWriter::can_take_append(const Append& append) const {
+  return !index_.get_segment(segment_->id).has_damage &&
+         fits_in_segment({}, append, budget_.get_segment_size_limit());
 }
 
 bool SegmentWriter::fits_in_segment(const Batch& batch, const Append& append, uint64_t size_limit) const {

@@ -60,6 +60,7 @@ class SegmentWriter {
   Task<> run_batches();
   Task<> wait_for_work();
   Task<Status> create_segment();
+  bool can_take_append(const Append& append) const;
   bool fits_in_segment(const Batch& batch, const Append& append, uint64_t size_limit) const;
   Batch take_batch();
   Bytes encode_batch(Batch& batch) const;

@@ -74,7 +74,7 @@ class TargetService {
   }
 
   Task<Result<CheckBlobsReply>> check_blobs(const Identity& /*caller*/, CheckBlobsRequest request) {
-    co_return co_await store_.check_blobs(std::move(request));
+    return store_.check_blobs(std::move(request));
   }
 
   Task<Result<ListBlobsReply>> list_blobs(const Identity& /*caller*/, ListBlobsRequest request) {

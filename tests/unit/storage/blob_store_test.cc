@@ -89,7 +89,7 @@ SIMULATION_TEST_F(Requests, ListsChecksAndDeletes) {
   store->delete_blob(blobs[1].get_id());
   store->delete_blob(blobs[1].get_id());
   EXPECT_ERROR(co_await verify_blob(blobs[1]), ErrorCode::kNotFound);
-  EXPECT_THAT((co_await store->check_blobs({{blobs[0].get_id(), blobs[1].get_id()}})).missing_blob_ids,
+  EXPECT_THAT((co_await store->check_blobs({{blobs[0].get_id(), blobs[1].get_id()}}))->missing_blob_ids,
               ElementsAre(blobs[1].get_id()));
   EXPECT_EQ(store->list_blobs({}).blobs.size(), 3);
   const ListBlobsReply page = store->list_blobs({blobs[1].get_id(), 1});
@@ -108,13 +108,13 @@ SIMULATION_TEST_F(Requests, CorruptionIsReportedAndARetriedPutRepairsIt) {
   ReadBlobRequest intact_range = blob.make_read();
   intact_range.length = 1000;
   EXPECT_OK(co_await store->read_blob(intact_range));
-  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}})).missing_blob_ids, IsEmpty());
+  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}}))->missing_blob_ids, IsEmpty());
 
   EXPECT_ERROR(co_await verify_blob(blob), ErrorCode::kCorrupt);
   EXPECT_ERROR(co_await verify_blob(blob), ErrorCode::kCorrupt);
   EXPECT_OK(co_await store->read_blob(intact_range));
   EXPECT_EQ(store->get_status().damage_sequence, 1);
-  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}})).missing_blob_ids, ElementsAre(blob.get_id()));
+  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}}))->missing_blob_ids, ElementsAre(blob.get_id()));
 
   CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
   EXPECT_EQ(store->get_status().damage_sequence, 2);
@@ -126,12 +126,12 @@ SIMULATION_TEST_F(Requests, BlobIsMissingOnlyWhileItsReadsFail) {
   const TestBlob blob{1, 1000};
   CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
   get_disk().set_conditions({.read_error_probability = 1});
-  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}, true})).missing_blob_ids,
+  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}, true}))->missing_blob_ids,
               ElementsAre(blob.get_id()));
   EXPECT_ERROR(co_await verify_blob(blob), ErrorCode::kIo);
   get_disk().set_conditions({});
   EXPECT_OK(co_await verify_blob(blob));
-  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}})).missing_blob_ids, IsEmpty());
+  EXPECT_THAT((co_await store->check_blobs({{blob.get_id()}}))->missing_blob_ids, IsEmpty());
   EXPECT_EQ(store->get_status().damage_sequence, 2);
 }
 

@@ -36,7 +36,7 @@ SIMULATION_TEST_F(Scrub, FindsBitRotAndAMissingFileAtALimitedRate) {
   EXPECT_EQ(status.scrubbed_bytes, status.live_bytes);
   EXPECT_EQ(status.damaged_blob_count, 1 + removed_blob_count);
   EXPECT_EQ(status.damage_sequence, 1 + removed_blob_count);
-  EXPECT_THAT((co_await store->check_blobs({{blobs[49].get_id(), blobs[50].get_id()}})).missing_blob_ids,
+  EXPECT_THAT((co_await store->check_blobs({{blobs[49].get_id(), blobs[50].get_id()}}))->missing_blob_ids,
               ElementsAre(blobs[50].get_id()));
 
   // The removed file was the open segment.
