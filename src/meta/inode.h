@@ -38,8 +38,11 @@ struct Inode {
   uint32_t xattr_total_size = 0;
   uint32_t xattr_list_size = 0;
   bool is_linkable = false;  // It was created without a name, and has not had one yet.
+  InodeId former_directory_id{};  // Where a file without a name was created or last had one.
 };
 
+// Returns the directory of the first name, or `former_directory_id`. The root is its own parent.
+InodeId get_parent_id(const Inode& inode);
 Attributes get_attributes(const Inode& inode);
 
 }  // namespace ridge

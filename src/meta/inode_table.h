@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "meta/inode.h"
@@ -31,10 +32,26 @@ class InodeTable {
   // Call it after changing a record from load_directory(), in a transaction that writes some key.
   void mark_directory_changed(InodeId directory_id) { changed_directory_ids_.insert(directory_id); }
 
+  // A read of a cached directory must depend on its key until the version that it was cached at is known to be
+  // committed. Otherwise it could reveal an uncommitted chmod or mkdir. Counts and times are exempt.
+  uint64_t get_version() const { return version_; }
+  void mark_committed(uint64_t version) { committed_version_ = std::max(committed_version_, version); }
+
+  // Call it between transactions.
+  void trim_cache();
   void flush_deferred_writes(Transaction& transaction);
 
  private:
-  absl::node_hash_map<InodeId, Inode> directories_;
+  struct CachedDirectory {
+    Inode inode;
+    uint64_t version = 0;
+  };
+
+  Inode* find_cached_directory(Transaction& transaction, InodeId directory_id);
+
+  uint64_t version_ = 0;
+  uint64_t committed_version_ = 0;
+  absl::node_hash_map<InodeId, CachedDirectory> directories_;
   absl::btree_set<InodeId> changed_directory_ids_;
 };
 

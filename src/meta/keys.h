@@ -13,10 +13,10 @@ enum class KeyPrefix : uint8_t {
   kInode = 'i',
   kReplyJournal = 'j',
   kFileLock = 'l',
+  kMinimumIssueTime = 'm',
   kOrphan = 'o',
   kPreparedTransaction = 'p',
   kSession = 's',
-  kSessionLock = 't',
   kXattr = 'x',
 };
 

@@ -11,6 +11,7 @@ namespace ridge {
 struct Caller {
   Credentials credentials;
   bool is_user_key = false;  // Otherwise the key may assert any uid.
+  uint64_t key_id = 0;
 };
 
 Caller make_caller(const Identity& identity, const Credentials& asserted_credentials);
@@ -21,12 +22,21 @@ bool is_group_member(const Caller& caller, uint32_t group_id);
 
 // Checks the mode bits. Returns kPermissionDenied.
 Status check_access(const Caller& caller, const Inode& inode, AccessMask access);
+Status check_access(const Caller& caller, const Attributes& attributes, AccessMask access);
 // For reading or writing the contents of a file that the caller has opened, possibly before its mode changed.
 // A key that may assert any uid passes, and so does the file's owner.
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access);
 // Returns kNotPermitted unless the caller owns the inode or is privileged.
 Status check_owner(const Caller& caller, const Inode& inode);
 
+// True if the directory is sticky, so that the caller may only remove or replace its own entries.
+bool is_removal_restricted(const Caller& caller, const Inode& directory);
+
+// Sets the owner and mode of a new inode, whose type is set, with the rules of set-group-id directories.
+void set_initial_ownership(const Caller& caller, const Attributes& directory, uint32_t mode, Inode& inode);
+// Checks the rules of chmod(2), chown(2), truncate(2) and utimensat(2), and applies all of `change` but the
+// size. After an error `inode` is unchanged.
+Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now, Inode& inode);
 // Sets the modification and change times, and clears the set-id bits as a write by `caller` does.
 void record_content_change(const Caller& caller, WallTime now, Inode& inode);
 

@@ -34,7 +34,7 @@ template <typename Reply>
 using RequestBody = absl::FunctionRef<Result<Reply>(RequestContext&)>;
 
 // In the methods below, `subject_id` is the inode that the request names by number, or InodeId{}. A user key
-// gets kPermissionDenied if it neither has that inode open nor may search the directories above it.
+// gets kPermissionDenied if it may not search the directories above it.
 // All arguments must outlive the task, so call them as `co_return co_await shard.run_mutation<Reply>(...)`.
 class Shard {
  public:
@@ -62,6 +62,12 @@ class Shard {
   Task<Result<Reply>> run_read(const Identity& identity, const RequestHeader& header, InodeId subject_id,
                                RequestBody<Reply> body);
 
+  // run_mutation() for a body that encodes its reply itself.
+  Task<Result<std::string>> run_encoded_mutation(const Identity& identity, const RequestHeader& header,
+                                                 InodeId subject_id, RequestBody<std::string> body);
+  // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
+  Task<Status> check_reachability(const Caller& caller, InodeId inode_id);
+
   // True if run_mutation() would not run its body. A request that prepares asynchronously skips the
   // preparation then. Either way it ends in run_mutation(), whose body also returns the preparation's error.
   bool has_stored_result(const RequestHeader& header);
@@ -86,6 +92,10 @@ class Shard {
   Task<std::optional<Result<std::string>>> run_encoded(const Identity& identity, const RequestHeader& header,
                                                        InodeId subject_id, bool is_mutation,
                                                        RequestBody<std::string> body);
+
+  // The transaction of run_encoded(). Sets `is_replay` if it returns a stored result or a refusal.
+  Result<std::string> execute_mutation(RequestContext& context, const RequestHeader& header,
+                                       RequestBody<std::string> body, bool& is_replay);
 
   ShardId id_;
   Leadership& leadership_;

@@ -19,8 +19,7 @@ class ShardHost {
   ~ShardHost();
 
   // The LeaderServiceFactory of shards 1 to N. The service registers itself at get_route(shard id). Shard 1
-  // creates the root directory. Its policy follows the failure domains in the map until it is first changed
-  // or given an entry.
+  // creates the root directory. Its policy is the default in the cluster's settings.
   std::unique_ptr<LeaderService> create_service(Leadership& leadership);
 
  private:

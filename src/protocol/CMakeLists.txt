@@ -1,2 +1,3 @@
-add_library(ridge_protocol INTERFACE)
-target_link_libraries(ridge_protocol INTERFACE ridge_layout ridge_rpc)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+ridge_add_library(protocol ridge_layout ridge_rpc PkgConfig::xxhash)

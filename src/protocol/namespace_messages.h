@@ -18,7 +18,7 @@
 namespace ridge {
 
 // What to do with a regular file besides returning its attributes. Other types only get the access check,
-// and a directory with kWriteAccess is kIsDirectory.
+// and a directory with kWriteAccess and `should_keep_open` is kIsDirectory.
 struct OpenOptions {
   AccessMask access = 0;  // Checked against the mode. If it is not zero, the reply has the layout.
   // Keeps the file's contents after its last unlink, for as long as the session reports it as open.
@@ -252,8 +252,8 @@ struct CheckNamespaceReply {
   std::string next_cursor;  // Empty after the last page.
 };
 
-// Checks one page of a shard's inodes and entries against each other and against the other shards. It is
-// exact while the namespace changes. Safe to retry.
+// Checks one page of a shard's inodes and entries against each other and against the other shards. A
+// mismatch is read again before it is reported, so the namespace may change meanwhile. Safe to retry.
 struct CheckNamespaceRequest {
   static constexpr MethodId kMethod = 430;
   static constexpr Role kMinimumRole = Role::kAdmin;

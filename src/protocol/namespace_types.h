@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,7 +21,7 @@ inline constexpr size_t kMaxFollowedSymlinkCount = 40;
 inline constexpr size_t kMaxXattrValueSize = 64 * kKiB;
 inline constexpr size_t kMaxXattrTotalSize = 1 * kMiB;  // Names and values of one inode.
 inline constexpr size_t kMaxXattrListSize = 64 * kKiB;  // Names of one inode, each with a terminator.
-inline constexpr size_t kMaxFileLockCount = 16384;      // Locked ranges of one file.
+inline constexpr size_t kMaxFileLockCount = 4096;      // Locked ranges of one file.
 inline constexpr uint32_t kMaxDirectoryPageSize = 4096;
 
 enum class FileType : uint8_t {
@@ -63,6 +64,11 @@ uint32_t get_stat_mode(FileType type, uint32_t mode);
 // Returns nullopt if `stat_mode` has no known type bits.
 std::optional<FileType> get_file_type(uint32_t stat_mode);
 
+// Returns kNameTooLong, or kInvalidArgument if `name` is empty, "." or "..", or contains '/' or NUL.
+Status validate_name(std::string_view name);
+// Returns `name` in quotes with control characters escaped, for messages.
+std::string quote_name(std::string_view name);
+
 struct TimeChange {
   std::optional<WallTime> time;  // Empty means the shard's present time.
 };
@@ -77,6 +83,7 @@ struct AttributeChange {
   std::optional<TimeChange> modification_time;
   std::optional<Policy> policy;      // Directories. Files and directories that are created later inherit it.
   bool is_open_for_writing = false;  // ftruncate(2): write permission was checked when the file was opened.
+  bool is_extension_only = false;    // fallocate(2): `size` is ignored unless it is above the present size.
 };
 
 // One name of an inode.

@@ -7,7 +7,6 @@
 
 #include <string_view>
 
-#include "cluster/connection.h"
 #include "protocol/namespace_types.h"
 
 namespace ridge {
@@ -26,7 +25,7 @@ DirectoryCursor get_partition_begin(uint32_t partition_index, uint32_t partition
 // Remembers which directories are partitioned. Forgetting one costs a redirect, never a wrong answer.
 class DirectoryRouter {
  public:
-  explicit DirectoryRouter(ClusterConnection& connection) : connection_(connection) {}
+  explicit DirectoryRouter(uint32_t shard_count) : shard_count_(shard_count) {}
 
   ShardId get_shard(InodeId directory_id, DirectoryCursor position) const;
   ShardId get_shard(InodeId directory_id, std::string_view name) const;
@@ -34,7 +33,7 @@ class DirectoryRouter {
   void mark_partitioned(InodeId directory_id);
 
  private:
-  ClusterConnection& connection_;
+  uint32_t shard_count_;
   absl::flat_hash_set<InodeId> partitioned_directories_;
 };
 

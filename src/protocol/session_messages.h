@@ -2,12 +2,14 @@
 
 // The header of a client's requests to a shard, and the requests that maintain its session.
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
 #include "rpc/message.h"
+#include "runtime/runtime.h"
 
 namespace ridge {
 
@@ -40,6 +42,11 @@ struct RequestHeader {
   // whose stored result it has discarded without an acknowledgement.
   uint64_t issue_time_s = 0;
 };
+
+// Returns the present value for RequestHeader::issue_time_s.
+inline uint64_t get_wall_time_s() {
+  return static_cast<uint64_t>(std::max(Duration{}, get_runtime().get_wall_time().time_since_epoch()) / 1s);
+}
 
 // True for errors that changed nothing, and after which the same request may still be executed.
 constexpr bool is_transient_error(ErrorCode code) {

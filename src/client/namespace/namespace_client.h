@@ -20,7 +20,7 @@ namespace ridge {
 // release_file() drops. The other arguments of a call are owned by its task.
 class NamespaceClient {
  public:
-  explicit NamespaceClient(ShardCaller& caller) : caller_(caller), router_(caller.get_connection()) {}
+  explicit NamespaceClient(ShardCaller& caller) : caller_(caller), router_(caller.get_connection().get_map()->get_shard_count()) {}
 
   // One round trip for a file that was created in its directory, and two for a directory.
   Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
@@ -82,9 +82,12 @@ class NamespaceClient {
 
  private:
   template <typename Request>
-  Task<Result<typename Request::Reply>> mutate_name(Request request);
+  Task<Result<typename Request::Reply>> mutate_name(Request& request);
+  Task<Status> remove(RemoveRequest request);
+  Task<Result<InodeReply>> open_remote_file(const CreateRequest& request, const Attributes& entry);
   Task<Result<DirectoryPage>> read_directory_page(ReadDirectoryRequest request);
-  Task<Status> fill_attributes(const Credentials& credentials, DirectoryPage& page);
+  Task<Status> fill_attributes(const Credentials& credentials, InodeId directory_id, DirectoryPage& page);
+  Task<Status> check_shard(ShardId shard_id, CheckNamespaceReply& totals);
   void prepare_open(ShardId shard_id, const OpenOptions& open);
   void finish_open(const Result<InodeReply>& reply, const OpenOptions& open);
 

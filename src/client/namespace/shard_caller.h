@@ -24,6 +24,12 @@ class ShardCaller {
   // kUnreachable or kSessionExpired the request may or may not have taken effect.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_mutation(ShardId shard_id, Request request) {
+    co_return co_await send_mutation(shard_id, request);
+  }
+
+  // The same for a request that the caller keeps.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request) {
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     const PendingMutation pending(session);

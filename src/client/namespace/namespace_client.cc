@@ -1,0 +1,291 @@
+#include "client/namespace/namespace_client.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace ridge {
+
+void NamespaceClient::prepare_open(ShardId shard_id, const OpenOptions& open) {
+  if (open.should_keep_open) caller_.join_shard(shard_id);
+}
+
+void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOptions& open) {
+  if (open.should_keep_open && reply && !reply->is_remote && reply->attributes.type == FileType::kRegular) {
+    caller_.add_open_reference(reply->attributes.inode_id);
+  }
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& request) {
+  while (true) {
+    auto reply = co_await caller_.send_mutation(get_name_shard(request.directory_id, request.name), request);
+    if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
+    router_.mark_partitioned(request.directory_id);
+  }
+}
+
+Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
+                                                       std::string name, OpenOptions open) {
+  RIDGE_CO_TRY(validate_name(name));
+  const LookupRequest request{{std::move(credentials), caller_.get_session_id()}, directory_id, std::move(name), open};
+  while (true) {
+    const ShardId shard_id = get_name_shard(directory_id, request.name);
+    prepare_open(shard_id, open);
+    Result<InodeReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
+    finish_open(reply, open);
+    if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
+    router_.mark_partitioned(directory_id);
+  }
+}
+
+Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeId directory_id, std::string name,
+                                                 OpenOptions open) {
+  // Inode ids are never reused, so the same missing inode twice is a dangling name, not a race.
+  for (InodeId missing_id{};;) {
+    Result<InodeReply> reply = co_await lookup_entry(credentials, directory_id, name, open);
+    if (!reply || !reply->is_remote) co_return reply;
+    const InodeId inode_id = reply->attributes.inode_id;
+    reply = co_await get_inode(credentials, inode_id, open);
+    if (!reply.has_error_code(ErrorCode::kStaleHandle) || std::exchange(missing_id, inode_id) == inode_id) {
+      co_return reply;
+    }
+  }
+}
+
+Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, InodeId inode_id,
+                                                    OpenOptions open) {
+  prepare_open(get_shard_id(inode_id), open);
+  Result<InodeReply> reply =
+      co_await caller_.call_read(get_shard_id(inode_id), GetInodeRequest{{std::move(credentials)}, inode_id, open});
+  finish_open(reply, open);
+  co_return reply;
+}
+
+Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials, InodeId inode_id,
+                                                         AttributeChange change, OpenOptions open) {
+  SetAttributesRequest request{{std::move(credentials)}, inode_id, change, open};
+  Result<InodeReply> reply = co_await caller_.send_mutation(get_shard_id(inode_id), request);
+  finish_open(reply, open);
+  co_return reply;
+}
+
+Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
+  RIDGE_CO_TRY(validate_name(request.name));
+  for (InodeId missing_id{};;) {
+    const ShardId shard_id = get_name_shard(request.directory_id, request.name);
+    Result<InodeReply> reply = co_await caller_.send_mutation(shard_id, request);
+    if (reply.has_error_code(ErrorCode::kWrongShard)) {
+      router_.mark_partitioned(request.directory_id);
+      if (!request.contents || request.contents->chunks.empty()) continue;
+      co_return Error{ErrorCode::kGrantClosed, reply.error().message};
+    }
+    finish_open(reply, request.open);
+    if (!reply || !reply->is_remote) co_return reply;
+    const InodeId inode_id = reply->attributes.inode_id;
+    reply = co_await open_remote_file(request, reply->attributes);
+    if (!reply.has_error_code(ErrorCode::kStaleHandle) || std::exchange(missing_id, inode_id) == inode_id) {
+      co_return reply;
+    }
+  }
+}
+
+Task<Result<InodeReply>> NamespaceClient::open_remote_file(const CreateRequest& request, const Attributes& entry) {
+  if (request.should_truncate && !request.contents && entry.type == FileType::kRegular) {
+    return set_attributes(request.header.credentials, entry.inode_id, {.size = 0}, request.open);
+  }
+  return get_inode(request.header.credentials, entry.inode_id, request.open);
+}
+
+Task<Result<InodeReply>> NamespaceClient::make_directory(Credentials credentials, InodeId directory_id,
+                                                         std::string name, uint32_t mode) {
+  return create({.header = {std::move(credentials)},
+                 .directory_id = directory_id,
+                 .name = std::move(name),
+                 .type = FileType::kDirectory,
+                 .mode = mode});
+}
+
+Task<Result<InodeReply>> NamespaceClient::make_symlink(Credentials credentials, InodeId directory_id,
+                                                       std::string name, std::string target) {
+  return create({.header = {std::move(credentials)},
+                 .directory_id = directory_id,
+                 .name = std::move(name),
+                 .type = FileType::kSymlink,
+                 .symlink_target = std::move(target)});
+}
+
+Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId inode_id, InodeId directory_id,
+                                               std::string name, bool should_replace) {
+  LinkRequest request{{std::move(credentials)}, directory_id, std::move(name), inode_id, should_replace};
+  co_return co_await mutate_name(request);
+}
+
+Task<Status> NamespaceClient::remove(RemoveRequest request) {
+  RIDGE_CO_TRY(co_await mutate_name(request));
+  co_return {};
+}
+
+Task<Status> NamespaceClient::unlink(Credentials credentials, InodeId directory_id, std::string name) {
+  return remove({{std::move(credentials)}, directory_id, std::move(name), false});
+}
+
+Task<Status> NamespaceClient::remove_directory(Credentials credentials, InodeId directory_id, std::string name) {
+  return remove({{std::move(credentials)}, directory_id, std::move(name), true});
+}
+
+Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link destination, RenameMode mode) {
+  RenameRequest request{{std::move(credentials)}, source.directory_id,         std::move(source.name),
+                        destination.directory_id, std::move(destination.name), mode};
+  RIDGE_CO_TRY(co_await mutate_name(request));
+  co_return {};
+}
+
+Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {
+  while (true) {
+    Result<DirectoryPage> page =
+        co_await caller_.call_read(router_.get_shard(request.directory_id, request.cursor), request);
+    if (!page.has_error_code(ErrorCode::kWrongShard)) co_return page;
+    router_.mark_partitioned(request.directory_id);
+  }
+}
+
+Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, InodeId directory_id, DirectoryPage& page) {
+  std::vector<Task<Result<InodeReply>>> calls;
+  for (const DirectoryEntry& entry : page.entries) {
+    if (!entry.attributes) calls.push_back(get_inode(credentials, entry.inode_id));
+  }
+  const std::vector<Result<InodeReply>> replies = co_await when_all(std::move(calls));
+  auto next_reply = replies.begin();
+  for (DirectoryEntry& entry : page.entries) {
+    if (entry.attributes) continue;
+    Result<InodeReply> reply = *next_reply++;
+    if (reply.has_error_code(ErrorCode::kStaleHandle)) {
+      // The name may have been replaced, and then it has existed all along.
+      reply = co_await lookup(credentials, directory_id, entry.name);
+      if (reply.has_error_code(ErrorCode::kNotFound)) continue;
+    }
+    RIDGE_CO_TRY(reply);
+    entry.attributes = reply->attributes;
+    entry.inode_id = reply->attributes.inode_id;
+    entry.type = reply->attributes.type;
+  }
+  std::erase_if(page.entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
+  co_return {};
+}
+
+Task<Result<DirectoryPage>> NamespaceClient::read_directory(Credentials credentials, InodeId directory_id,
+                                                            DirectoryCursor cursor, bool should_include_attributes,
+                                                            uint32_t entry_limit) {
+  DirectoryPage page{.next_cursor = std::min(cursor, kEndCursor)};
+  while (page.entries.empty() && page.next_cursor < kEndCursor) {
+    RIDGE_CO_ASSIGN(page, co_await read_directory_page({{credentials},
+                                                        directory_id,
+                                                        page.next_cursor,
+                                                        std::clamp(entry_limit, 1U, kMaxDirectoryPageSize),
+                                                        should_include_attributes}));
+    if (should_include_attributes) RIDGE_CO_TRY(co_await fill_attributes(credentials, directory_id, page));
+  }
+  co_return page;
+}
+
+Task<Result<std::string>> NamespaceClient::get_path(InodeId inode_id) {
+  std::vector<std::string> names;
+  absl::flat_hash_set<InodeId> visited_ids;
+  for (InodeId current_id = inode_id; current_id != kRootInode;) {
+    if (!visited_ids.insert(current_id).second) {
+      co_return make_error(ErrorCode::kConflict, "a directory above inode {} was moved meanwhile", inode_id);
+    }
+    RIDGE_CO_ASSIGN(GetLinksReply reply,
+                    co_await caller_.call_read(get_shard_id(current_id), GetLinksRequest{.inode_id = current_id}));
+    if (reply.links.empty()) co_return make_error(ErrorCode::kNotFound, "inode {} has no name", current_id);
+    names.push_back(std::move(reply.links.front().name));
+    current_id = reply.links.front().directory_id;
+  }
+  std::string path;
+  for (auto name = names.rbegin(); name != names.rend(); ++name) path.append("/").append(*name);
+  co_return path.empty() ? "/" : path;
+}
+
+Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, InodeId inode_id, std::string name) {
+  RIDGE_CO_ASSIGN(GetXattrReply reply,
+                  co_await caller_.call_read(get_shard_id(inode_id),
+                                             GetXattrRequest{{std::move(credentials)}, inode_id, std::move(name)}));
+  co_return std::move(reply.value);
+}
+
+Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials credentials, InodeId inode_id) {
+  RIDGE_CO_ASSIGN(ListXattrsReply reply,
+                  co_await caller_.call_read(get_shard_id(inode_id),
+                                             ListXattrsRequest{{std::move(credentials)}, inode_id}));
+  co_return std::move(reply.names);
+}
+
+Task<Status> NamespaceClient::set_xattr(Credentials credentials, InodeId inode_id, std::string name,
+                                        std::optional<std::string> value, XattrCondition condition) {
+  SetXattrRequest request{{std::move(credentials)}, inode_id, std::move(name), std::move(value), condition};
+  RIDGE_CO_TRY(co_await caller_.send_mutation(get_shard_id(inode_id), request));
+  co_return {};
+}
+
+Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id, FileLock lock,
+                                       bool should_wait) {
+  const ShardId shard_id = get_shard_id(inode_id);
+  const std::tuple owner(inode_id, lock.kind, lock.owner_id);
+  SetLockRequest request{{std::move(credentials)}, inode_id, lock};
+  if (lock.mode == LockMode::kUnlocked) {
+    if (!lock_owners_.contains(owner)) co_return {};
+    // Before the call, so that a lock that is taken during it stays recorded.
+    if (lock.begin_offset == 0 && lock.end_offset == UINT64_MAX) lock_owners_.erase(owner);
+    const Result<EmptyReply> reply = co_await caller_.send_mutation(shard_id, request);
+    if (!reply) lock_owners_.insert(owner);
+    RIDGE_CO_TRY(reply);
+    co_return {};
+  }
+  while (true) {
+    lock_owners_.insert(owner);
+    const Result<EmptyReply> reply = co_await caller_.send_mutation(shard_id, request);
+    if (reply) {
+      lock_owners_.insert(owner);
+      co_return {};
+    }
+    if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
+    const TestLockRequest wait_request{{request.header.credentials}, inode_id, lock, true};
+    for (TestLockReply test{lock}; test.conflict;) {
+      RIDGE_CO_ASSIGN(test, co_await caller_.call_read(shard_id, wait_request));
+    }
+  }
+}
+
+Task<Result<std::optional<FileLock>>> NamespaceClient::test_lock(Credentials credentials, InodeId inode_id,
+                                                                 FileLock lock) {
+  RIDGE_CO_ASSIGN(const TestLockReply reply,
+                  co_await caller_.call_read(get_shard_id(inode_id),
+                                             TestLockRequest{{std::move(credentials)}, inode_id, lock}));
+  co_return reply.conflict;
+}
+
+Task<Status> NamespaceClient::check_shard(ShardId shard_id, CheckNamespaceReply& totals) {
+  CheckNamespaceRequest request;
+  do {
+    RIDGE_CO_ASSIGN(CheckNamespaceReply page, co_await caller_.get_connection().call_shard(shard_id, request));
+    totals.inode_count += page.inode_count;
+    totals.entry_count += page.entry_count;
+    totals.violations.insert(totals.violations.end(), page.violations.begin(), page.violations.end());
+    request.cursor = std::move(page.next_cursor);
+  } while (!request.cursor.empty());
+  co_return {};
+}
+
+Task<Result<CheckNamespaceReply>> NamespaceClient::check_namespace() {
+  CheckNamespaceReply totals;
+  std::vector<Task<Status>> checks;
+  for (uint32_t shard = 1; shard <= caller_.get_connection().get_map()->get_shard_count(); ++shard) {
+    checks.push_back(check_shard(ShardId{shard}, totals));
+  }
+  for (const Status& status : co_await when_all(std::move(checks))) RIDGE_CO_TRY(status);
+  std::ranges::sort(totals.violations);
+  co_return totals;
+}
+
+}  // namespace ridge

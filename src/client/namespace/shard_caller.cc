@@ -1,0 +1,115 @@
+#include "client/namespace/shard_caller.h"
+
+#include <array>
+#include <bit>
+
+#include "cluster/map_changes.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kCloseTimeout = 3s;
+
+SessionId generate_session_id() {
+  std::array<char, sizeof(SessionId)> bytes{};
+  get_runtime().fill_secure_random(bytes);
+  return SessionId{std::bit_cast<uint64_t>(bytes) | 1};
+}
+
+}  // namespace
+
+ShardCaller::PendingMutation::PendingMutation(ShardSession& session)
+    : session_(session), sequence_(session.acknowledged_sequence + session.is_finished.size() + 1) {
+  session_.is_finished.push_back(false);
+}
+
+ShardCaller::PendingMutation::~PendingMutation() {
+  session_.is_finished[sequence_ - session_.acknowledged_sequence - 1] = true;
+  if (!session_.is_finished.front()) return;
+  for (; !session_.is_finished.empty() && session_.is_finished.front(); session_.is_finished.pop_front()) {
+    ++session_.acknowledged_sequence;
+  }
+  session_.window_advanced.notify_all();
+}
+
+ShardCaller::ShardCaller(ClusterConnection& connection)
+    : connection_(connection), session_id_(generate_session_id()) {}
+
+ShardCaller::ShardSession& ShardCaller::get_shard_session(ShardId shard_id) {
+  std::unique_ptr<ShardSession>& session = shard_sessions_[shard_id];
+  if (session == nullptr) {
+    session = std::make_unique<ShardSession>();
+    if (tasks_.size() == 0) tasks_.spawn(send_keep_alives());
+  }
+  return *session;
+}
+
+void ShardCaller::fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const {
+  header.session_id = session_id_;
+  header.sequence = sequence;
+  header.acknowledged_sequence = session.acknowledged_sequence;
+  header.issue_time_s = std::max(get_wall_time_s(), session.minimum_issue_time_s);
+}
+
+Task<> ShardCaller::update_minimum_issue_time(ShardId shard_id) {
+  const Result<GetMinimumIssueTimeReply> reply =
+      co_await connection_.call_shard(shard_id, GetMinimumIssueTimeRequest{});
+  if (reply) get_shard_session(shard_id).minimum_issue_time_s = reply->issue_time_s;
+}
+
+void ShardCaller::add_open_reference(InodeId inode_id) {
+  join_shard(get_shard_id(inode_id));
+  ++open_reference_counts_[inode_id];
+}
+
+void ShardCaller::remove_open_reference(InodeId inode_id) {
+  const auto count = open_reference_counts_.find(inode_id);
+  RIDGE_ASSERT(count != open_reference_counts_.end(), "inode {} is not open", inode_id);
+  if (--count->second == 0) open_reference_counts_.erase(count);
+}
+
+// A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the thread.
+Task<> ShardCaller::send_keep_alives() {
+  TaskGroup calls;
+  while (true) {
+    co_await sleep_for(kKeepAliveInterval);
+    const ClusterMap& map = *connection_.get_map();
+    absl::btree_map<std::pair<std::string, uint16_t>, std::vector<InodeId>> open_ids_by_address;
+    for (const auto& [shard_id, session] : shard_sessions_) {
+      if (to_integer(shard_id) >= map.shards.size()) continue;
+      const auto first_open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
+      for (const Address& address : get_replica_addresses(map, shard_id)) {
+        std::vector<InodeId>& open_ids = open_ids_by_address[{address.host, address.port}];
+        for (auto open = first_open; open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id;
+             ++open) {
+          open_ids.push_back(open->first);
+        }
+      }
+    }
+    for (auto& [address, open_ids] : open_ids_by_address) {
+      calls.spawn(send_keep_alive({address.first, address.second}, {session_id_, std::move(open_ids)}));
+    }
+  }
+}
+
+// A failure needs no handling: the session outlasts many intervals.
+Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
+  std::ignore = co_await connection_.get_rpc_client().call(
+      address, kSessionRoute, request, {.timeout = 2 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
+}
+
+Task<> ShardCaller::close() {
+  tasks_.cancel_all();
+  TaskGroup calls;
+  for (const auto& [shard_id, session] : shard_sessions_) calls.spawn(close_shard_session(shard_id));
+  co_await calls.join();
+}
+
+// A session that is not closed expires.
+Task<> ShardCaller::close_shard_session(ShardId shard_id) {
+  CloseSessionRequest request;
+  fill_header(*shard_sessions_.at(shard_id), 0, request.header);
+  co_await with_timeout(kCloseTimeout, connection_.call_shard(shard_id, request));
+}
+
+}  // namespace ridge

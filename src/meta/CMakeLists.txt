@@ -1,0 +1,1 @@
+ridge_add_library(meta ridge_cluster ridge_protocol absl::node_hash_map absl::function_ref)

@@ -1,0 +1,36 @@
+#include "meta/inode.h"
+
+namespace ridge {
+
+InodeId get_parent_id(const Inode& inode) {
+  if (inode.id == kRootInode) return kRootInode;
+  return inode.links.empty() ? inode.former_directory_id : inode.links.front().directory_id;
+}
+
+Attributes get_attributes(const Inode& inode) {
+  Attributes attributes{
+      .inode_id = inode.id,
+      .type = inode.type,
+      .mode = inode.mode,
+      .user_id = inode.user_id,
+      .group_id = inode.group_id,
+      .link_count = static_cast<uint32_t>(inode.links.size()),
+      .size = inode.type == FileType::kSymlink ? inode.symlink_target.size() : inode.contents.layout.size,
+      .access_time = inode.access_time,
+      .modification_time = inode.modification_time,
+      .change_time = inode.change_time,
+      .stored_chunk_count = inode.contents.layout.chunk_counts.total,
+      .data_generation = inode.contents.layout.data_generation,
+      .device_number = inode.device_number,
+  };
+  if (const std::optional<DirectoryState>& directory = inode.directory) {
+    attributes.link_count =
+        directory->partition_count > 0 ? 1 : static_cast<uint32_t>(2 + directory->subdirectory_count);
+    attributes.parent_id = get_parent_id(inode);
+    attributes.policy = directory->policy;
+    attributes.partition_count = directory->partition_count;
+  }
+  return attributes;
+}
+
+}  // namespace ridge

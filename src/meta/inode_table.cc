@@ -1,0 +1,85 @@
+#include "meta/inode_table.h"
+
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxCachedDirectoryCount = 16384;
+
+std::string make_inode_key(InodeId inode_id) { return make_key(KeyPrefix::kInode, inode_id); }
+
+Result<Inode> read_inode(Transaction& transaction, InodeId inode_id) {
+  std::optional<Inode> inode = load_record<Inode>(transaction, make_inode_key(inode_id));
+  if (!inode) return make_error(ErrorCode::kStaleHandle, "inode {} no longer exists", inode_id);
+  return std::move(*inode);
+}
+
+}  // namespace
+
+Inode* InodeTable::find_cached_directory(Transaction& transaction, InodeId directory_id) {
+  const auto cached = directories_.find(directory_id);
+  if (cached == directories_.end()) return nullptr;
+  if (cached->second.version > committed_version_) transaction.get(make_inode_key(directory_id));
+  return &cached->second.inode;
+}
+
+Result<Inode> InodeTable::load(Transaction& transaction, InodeId inode_id) {
+  if (const Inode* directory = find_cached_directory(transaction, inode_id)) return *directory;
+  return read_inode(transaction, inode_id);
+}
+
+Result<Inode> InodeTable::load_file(Transaction& transaction, InodeId inode_id) {
+  Result<Inode> inode = load(transaction, inode_id);
+  if (!inode || inode->type == FileType::kRegular) return inode;
+  if (inode->directory) return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode_id);
+  return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode_id);
+}
+
+Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId directory_id) {
+  if (Inode* directory = find_cached_directory(transaction, directory_id)) return directory;
+  RIDGE_ASSIGN(Inode inode, read_inode(transaction, directory_id));
+  if (!inode.directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory_id);
+  return &(directories_[directory_id] = {std::move(inode), ++version_}).inode;
+}
+
+void InodeTable::store(Transaction& transaction, const Inode& inode) {
+  transaction.put(make_inode_key(inode.id), encode(inode));
+  if (!inode.directory) return;
+  changed_directory_ids_.erase(inode.id);
+  if (const auto cached = directories_.find(inode.id); cached != directories_.end()) {
+    cached->second = {inode, ++version_};
+  }
+}
+
+void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
+  transaction.erase(make_inode_key(inode_id));
+  if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
+}
+
+std::vector<Inode> InodeTable::scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit) {
+  std::vector<Inode> inodes;
+  if (limit == 0) return inodes;
+  transaction.scan(make_inode_key(first_id), make_inode_key(end_id),
+                   [&](std::string_view /*key*/, std::string_view value) {
+                     Inode& inode = inodes.emplace_back(decode_record<Inode>(value));
+                     if (changed_directory_ids_.contains(inode.id)) inode = directories_.at(inode.id).inode;
+                     return inodes.size() < limit;
+                   });
+  return inodes;
+}
+
+void InodeTable::trim_cache() {
+  if (directories_.size() <= kMaxCachedDirectoryCount + changed_directory_ids_.size()) return;
+  absl::erase_if(directories_,
+                 [this](const auto& cached) { return !changed_directory_ids_.contains(cached.first); });
+}
+
+void InodeTable::flush_deferred_writes(Transaction& transaction) {
+  for (const InodeId directory_id : changed_directory_ids_) {
+    transaction.put(make_inode_key(directory_id), encode(directories_.at(directory_id).inode));
+  }
+  changed_directory_ids_.clear();
+}
+
+}  // namespace ridge

@@ -1,0 +1,42 @@
+#include "meta/intent_locks.h"
+
+namespace ridge {
+
+Error IntentLocks::request_wait() {
+  has_wait_request_ = true;
+  return {ErrorCode::kBusy, "the inode or name is locked by an undecided cross-shard transaction"};
+}
+
+Status IntentLocks::check_inode(InodeId inode_id) {
+  if (inode_ids_.contains(inode_id)) return request_wait();
+  return {};
+}
+
+Status IntentLocks::check_entry(const std::string& key) {
+  if (entry_keys_.contains(key)) return request_wait();
+  return {};
+}
+
+Status IntentLocks::check_entry_range(const std::string& begin_key, const std::string& end_key) {
+  const auto first = entry_keys_.lower_bound(begin_key);
+  if (first != entry_keys_.end() && *first < end_key) return request_wait();
+  return {};
+}
+
+void IntentLocks::set_inode_lock(InodeId inode_id, bool is_locked) {
+  if (is_locked) {
+    inode_ids_.insert(inode_id);
+  } else if (inode_ids_.erase(inode_id) > 0) {
+    released_.notify_all();
+  }
+}
+
+void IntentLocks::set_entry_lock(const std::string& key, bool is_locked) {
+  if (is_locked) {
+    entry_keys_.insert(key);
+  } else if (entry_keys_.erase(key) > 0) {
+    released_.notify_all();
+  }
+}
+
+}  // namespace ridge

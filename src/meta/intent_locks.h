@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// The inodes and directory entries that a prepared cross-shard transaction is going to change. Namespace
+// requests neither read nor change them until it is decided, which makes the transaction look atomic.
+//
+// A failed check returns kBusy and leaves a wait request: Shard then runs the request's body again once a lock
+// has been released. Code that must not wait takes the request back.
+class IntentLocks {
+ public:
+  Status check_inode(InodeId inode_id);
+  Status check_entry(const std::string& key);
+  // Checks the entries with a key in [begin_key, end_key), also those that do not exist yet.
+  Status check_entry_range(const std::string& begin_key, const std::string& end_key);
+  bool take_wait_request() { return std::exchange(has_wait_request_, false); }
+
+  // Locks are not counted.
+  void set_inode_lock(InodeId inode_id, bool is_locked);
+  void set_entry_lock(const std::string& key, bool is_locked);
+
+  Condition::Awaiter wait_for_release(TimePoint deadline) { return released_.wait_until(deadline); }
+
+ private:
+  Error request_wait();
+
+  absl::flat_hash_set<InodeId> inode_ids_;
+  absl::btree_set<std::string> entry_keys_;
+  bool has_wait_request_ = false;
+  Condition released_;
+};
+
+}  // namespace ridge

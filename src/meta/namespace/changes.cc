@@ -1,0 +1,181 @@
+#include "meta/namespace/changes.h"
+
+#include <algorithm>
+
+#include "meta/intent_locks.h"
+#include "meta/namespace/entries.h"
+#include "meta/namespace/operations.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+// Shard 0 has no inodes, so no inode has this id.
+constexpr InodeId kDirectoryMoveLockId{1};
+
+Error make_conflict_error(InodeId inode_id) {
+  return make_error(ErrorCode::kConflict, "inode {} changed while the operation was planned", inode_id);
+}
+
+Status check_change(Namespace& space, RequestContext& context, const EntryChange& change) {
+  const Result<NameSlot> slot = find_name(space, context, change.link.directory_id, change.link.name);
+  if (slot.has_error_code(ErrorCode::kWrongShard) || slot.has_error_code(ErrorCode::kNotFound) ||
+      (slot && slot->entry.inode_id != change.expected_id)) {
+    return make_conflict_error(change.link.directory_id);
+  }
+  RIDGE_TRY(slot);
+  return check_access(context.caller, *slot->directory, kWriteAccess);
+}
+
+void apply_change(Namespace& space, RequestContext& context, const EntryChange& change) {
+  NameSlot slot{.directory = expect_value(
+                    space.shard.get_inodes().load_directory(context.transaction, change.link.directory_id)),
+                .key = make_entry_key(change.link)};
+  if (change.expected_id != InodeId{})
+    slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value();
+  write_name(space, context, std::move(slot), change.new_entry);
+}
+
+Status check_new_hard_link(const Inode& inode) {
+  if (inode.links.empty() && !inode.is_linkable) {
+    return make_error(ErrorCode::kNotFound, "inode {} has been unlinked", inode.id);
+  }
+  if (inode.links.size() >= kMaxLinkCount) {
+    return make_error(ErrorCode::kTooManyLinks, "inode {} has the most hard links allowed, {}", inode.id,
+                      kMaxLinkCount);
+  }
+  return {};
+}
+
+Status check_change(Namespace& space, RequestContext& context, const LinkChange& change) {
+  const Result<Inode> inode = load_unlocked_inode(space.shard, context.transaction, change.inode_id);
+  if (inode.has_error_code(ErrorCode::kStaleHandle)) {
+    // The EntryChange of `removed_link` detects a stale plan. Otherwise the name dangles, and may go.
+    if (change.removed_link) return {};
+    return make_error(ErrorCode::kNotFound, "inode {} no longer exists", change.inode_id);
+  }
+  RIDGE_TRY(inode);
+  if (!change.removed_link) return check_new_hard_link(*inode);
+  if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
+  const bool changes_parent = inode->directory && change.added_link &&
+                              change.added_link->directory_id != change.removed_link->directory_id;
+  return changes_parent ? check_access(context.caller, *inode, kWriteAccess) : Status{};
+}
+
+void apply_change(Namespace& space, RequestContext& context, const LinkChange& change) {
+  Result<Inode> inode = space.shard.get_inodes().load(context.transaction, change.inode_id);
+  if (!inode) return;
+  auto& links = inode->links;
+  const bool was_unnamed = links.empty();
+  if (change.removed_link)
+    links.erase(std::remove(links.begin(), links.end(), *change.removed_link), links.end());
+  if (change.added_link) links.push_back(*change.added_link);
+  inode->change_time = context.now;
+  if (links.empty()) {
+    inode->former_directory_id = change.removed_link->directory_id;
+    space.lifetime.release_unlinked(context.transaction, *inode);
+    return;
+  }
+  if (was_unnamed) space.lifetime.adopt_orphan(context.transaction, *inode);
+  space.shard.get_inodes().store(context.transaction, *inode);
+}
+
+Status check_change(Namespace& space, RequestContext& context, const DirectoryCreation& creation) {
+  const Result<Inode> existing = load_unlocked_inode(space.shard, context.transaction, creation.inode.id);
+  if (existing) return make_conflict_error(creation.inode.id);
+  return existing.has_error_code(ErrorCode::kStaleHandle) ? Status{} : existing.error();
+}
+
+void apply_change(Namespace& space, RequestContext& context, const DirectoryCreation& creation) {
+  space.shard.get_inodes().store(context.transaction, creation.inode);
+  for (const auto& [name, entry] : creation.entries) {
+    context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
+  }
+}
+
+Result<Inode*> load_planned_directory(Namespace& space, RequestContext& context, InodeId directory_id) {
+  Result<Inode*> directory = load_partition(space.shard, context.transaction, directory_id);
+  if (directory.has_error_code(ErrorCode::kNotFound)) return make_conflict_error(directory_id);
+  return directory;
+}
+
+Status check_change(Namespace& space, RequestContext& context, const DirectoryRemoval& removal) {
+  RIDGE_ASSIGN(const Inode* directory, load_planned_directory(space, context, removal.directory_id));
+  if (directory->directory->partition_count != removal.expected_partition_count) {
+    return make_conflict_error(directory->id);
+  }
+  if (removal.requires_ownership) RIDGE_TRY(check_owner(context.caller, *directory));
+  RIDGE_TRY(check_entries_unlocked(space.shard, directory->id));
+  if (directory->directory->entry_count == 0) return {};
+  // The count is in the leader's memory, and may include entries that are not committed yet.
+  space.shard.get_leadership().mark_transaction_as_write();
+  return make_error(ErrorCode::kNotEmpty, "the directory is not empty");
+}
+
+void apply_change(Namespace& space, RequestContext& context, const DirectoryRemoval& removal) {
+  Inode directory = expect_value(space.shard.get_inodes().load(context.transaction, removal.directory_id));
+  space.lifetime.release_unlinked(context.transaction, directory);
+}
+
+Status check_change(Namespace& space, RequestContext& context, const DirectoryUpdate& update) {
+  RIDGE_TRY(load_planned_directory(space, context, update.directory_id));
+  return {};
+}
+
+void apply_change(Namespace& space, RequestContext& context, const DirectoryUpdate& update) {
+  Inode directory = expect_value(space.shard.get_inodes().load(context.transaction, update.directory_id));
+  directory.mode = update.mode;
+  directory.user_id = update.user_id;
+  directory.group_id = update.group_id;
+  directory.directory->policy = update.policy;
+  space.shard.get_inodes().store(context.transaction, directory);
+}
+
+template <typename Visitor>
+void visit_changes(const ShardChanges& changes, Visitor visitor) {
+  std::ranges::for_each(changes.entry_changes, visitor);
+  std::ranges::for_each(changes.link_changes, visitor);
+  std::ranges::for_each(changes.directory_creations, visitor);
+  std::ranges::for_each(changes.directory_removals, visitor);
+  std::ranges::for_each(changes.directory_updates, visitor);
+}
+
+}  // namespace
+
+Error refuse_to_wait(Shard& shard, Error error) {
+  if (shard.get_intent_locks().take_wait_request()) error.code = ErrorCode::kConflict;
+  return error;
+}
+
+Status check_changes(Namespace& space, RequestContext& context, const ShardChanges& changes) {
+  Status status;
+  if (changes.locks_directory_moves)
+    status = space.shard.get_intent_locks().check_inode(kDirectoryMoveLockId);
+  visit_changes(changes, [&](const auto& change) {
+    if (status) status = check_change(space, context, change);
+  });
+  return status ? status : refuse_to_wait(space.shard, status.error());
+}
+
+void apply_changes(Namespace& space, RequestContext& context, const ShardChanges& changes) {
+  visit_changes(changes, [&](const auto& change) { apply_change(space, context, change); });
+}
+
+void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked) {
+  IntentLocks& locks = shard.get_intent_locks();
+  for (const EntryChange& change : changes.entry_changes) {
+    locks.set_entry_lock(make_entry_key(change.link), is_locked);
+  }
+  for (const LinkChange& change : changes.link_changes) locks.set_inode_lock(change.inode_id, is_locked);
+  for (const auto& creation : changes.directory_creations) locks.set_inode_lock(creation.inode.id, is_locked);
+  for (const auto& removal : changes.directory_removals)
+    locks.set_inode_lock(removal.directory_id, is_locked);
+  for (const auto& update : changes.directory_updates) locks.set_inode_lock(update.directory_id, is_locked);
+  if (changes.locks_directory_moves) locks.set_inode_lock(kDirectoryMoveLockId, is_locked);
+}
+
+DirectoryUpdate get_shared_attributes(const Inode& directory) {
+  return {directory.id, directory.mode, directory.user_id, directory.group_id, directory.directory->policy};
+}
+
+}  // namespace ridge

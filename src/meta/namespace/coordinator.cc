@@ -1,0 +1,186 @@
+#include "meta/namespace/coordinator.h"
+
+#include <algorithm>
+
+#include "meta/namespace/changes.h"
+#include "meta/namespace/entries.h"
+#include "meta/namespace/namespace.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+// After this time the request goes back to its sender as kBusy.
+constexpr Duration kMaxConflictRetryDuration = 5s;
+// Bounds how long the shards that did prepare hold their locks for one that is unavailable.
+constexpr Duration kPrepareTimeout = 10s;
+
+std::string make_decision_key(const TransactionId& id) {
+  return make_key(KeyPrefix::kCommitDecision, id.term, id.sequence);
+}
+
+// The errors of a shard that did not answer. The operation has changed nothing, and its sender may retry.
+bool is_unanswered(const Status& status) {
+  return status.has_error_code(ErrorCode::kTimeout) || status.has_error_code(ErrorCode::kUnreachable);
+}
+
+Status check_observed_entry(Namespace& space, RequestContext& context, const EntryChange& observed) {
+  const Result<NameSlot> slot = find_name(space, context, observed.link.directory_id, observed.link.name);
+  if (!slot) return refuse_to_wait(space.shard, slot.error());
+  if (slot->entry.inode_id == observed.expected_id) return {};
+  return make_error(ErrorCode::kConflict, "{} changed while the operation was planned",
+                    quote_name(observed.link.name));
+}
+
+}  // namespace
+
+Coordinator::Coordinator(Namespace& space) : space_(space) {
+  std::vector<Attempt> decisions;
+  {
+    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    scan_prefix(*transaction, make_key(KeyPrefix::kCommitDecision), [&](std::string_view, std::string_view value) {
+      decisions.push_back(decode_record<Attempt>(value));
+    });
+  }
+  for (Attempt& decision : decisions) tasks_.spawn(deliver_decision(std::move(decision)));
+}
+
+TransactionId Coordinator::start_transaction() {
+  const TransactionId id{space_.shard.get_id(), space_.shard.get_leadership().get_term(), ++last_sequence_};
+  undecided_ids_.insert(id);
+  return id;
+}
+
+Task<Result<std::string>> Coordinator::run(const Identity& identity, const RequestHeader& header,
+                                           InodeId subject_id, Planner planner, RequestBody<std::string> decide) {
+  const TimePoint deadline = get_time() + kMaxConflictRetryDuration;
+  for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
+    Plan plan{.caller = make_caller(identity, header.credentials)};
+    Attempt attempt;
+    Status preparation = Error{ErrorCode::kBusy, {}};
+    if (!space_.shard.has_stored_result(header)) {
+      preparation = co_await planner(plan);
+      if (preparation) preparation = co_await prepare(attempt, plan, kPrepareTimeout);
+    }
+    bool has_conflict = false;
+    const auto run_decision = [&](RequestContext& context) {
+      Result<std::string> result = decide_attempt(context, attempt, plan, preparation, decide);
+      has_conflict = result.has_error_code(ErrorCode::kConflict);
+      if (has_conflict || is_unanswered(preparation)) return Result<std::string>(Error{ErrorCode::kBusy, result.error().message});
+      return result;
+    };
+    Result<std::string> result =
+        co_await space_.shard.run_encoded_mutation(identity, header, subject_id, run_decision);
+    finish(std::move(attempt));
+    if (plan.directory_move_lock_id) finish({*plan.directory_move_lock_id, {{get_shard_id(kRootInode)}}});
+    if (!has_conflict || get_time() >= deadline) co_return result;
+  }
+}
+
+Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
+                                                const Status& preparation, RequestBody<std::string> decide) {
+  const auto own_changes = plan.changes.find(space_.shard.get_id());
+  const bool has_own_changes = own_changes != plan.changes.end();
+  // An EntryChange makes the same check.
+  if (plan.observed_entry && (!preparation || !has_own_changes)) {
+    RIDGE_TRY(check_observed_entry(space_, context, *plan.observed_entry));
+  }
+  RIDGE_TRY(preparation);
+  if (has_own_changes) RIDGE_TRY(check_changes(space_, context, own_changes->second));
+  Result<std::string> reply = decide(context);
+  if (!reply) return refuse_to_wait(space_.shard, reply.error());
+  if (has_own_changes) apply_changes(space_, context, own_changes->second);
+  record_decision(context.transaction, attempt);
+  return reply;
+}
+
+Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
+  plan.directory_move_lock_id = start_transaction();
+  uint64_t token = 0;
+  Status status;
+  co_await prepare_shard(get_shard_id(kRootInode),
+                         {*plan.directory_move_lock_id, plan.caller, {.locks_directory_moves = true}},
+                         kPrepareTimeout, token, status);
+  co_return status;
+}
+
+Task<Status> Coordinator::prepare(Attempt& attempt, Plan& plan, Duration timeout) {
+  for (const auto& [shard_id, changes] : plan.changes) {
+    if (shard_id != space_.shard.get_id()) attempt.participants.push_back({shard_id});
+  }
+  if (attempt.participants.empty()) co_return {};
+  attempt.id = start_transaction();
+  Status status;
+  TaskGroup preparations;
+  for (auto& [shard_id, token] : attempt.participants) {
+    preparations.spawn(prepare_shard(shard_id, {attempt.id, plan.caller, std::move(plan.changes[shard_id])},
+                                     timeout, token, status));
+  }
+  co_await preparations.join();
+  co_return status;
+}
+
+Task<> Coordinator::prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
+                                  Status& status) {
+  const std::optional<Result<PrepareReply>> reply =
+      co_await with_timeout(timeout, space_.shard.get_connection().call_shard(shard_id, request));
+  if (reply && *reply) {
+    token = (*reply)->token;
+  } else if (!status.has_error_code(ErrorCode::kConflict)) {
+    // A conflict takes precedence, because the other errors may come from a stale plan.
+    status = reply ? reply->error()
+                   : make_error(ErrorCode::kTimeout, "metadata shard {} did not prepare within {} s", shard_id,
+                                to_seconds(timeout));
+  }
+}
+
+void Coordinator::record_decision(Transaction& transaction, Attempt& attempt) {
+  attempt.is_committed = true;
+  if (!attempt.participants.empty()) transaction.put(make_decision_key(attempt.id), encode(attempt));
+}
+
+void Coordinator::finish(Attempt attempt) {
+  if (attempt.participants.empty()) return;
+  undecided_ids_.erase(attempt.id);
+  if (attempt.is_committed) {
+    tasks_.spawn(deliver_decision(std::move(attempt)));
+    return;
+  }
+  for (const PreparedShard& participant : attempt.participants) {
+    tasks_.spawn(abort_shard(attempt.id, participant.shard_id));
+  }
+}
+
+Task<> Coordinator::deliver_decision(Attempt attempt) {
+  TaskGroup deliveries;
+  for (const PreparedShard& participant : attempt.participants) {
+    deliveries.spawn(commit_shard(attempt.id, participant));
+  }
+  co_await deliveries.join();
+  const BackgroundTransaction transaction(space_.shard.get_leadership());
+  transaction->erase(make_decision_key(attempt.id));
+}
+
+Task<> Coordinator::commit_shard(TransactionId transaction_id, PreparedShard participant) {
+  const FinishRequest request{transaction_id, participant.token};
+  while (!co_await space_.shard.get_connection().call_shard(participant.shard_id, request)) co_await sleep_for(1s);
+}
+
+// A participant that misses it asks for the outcome.
+Task<> Coordinator::abort_shard(TransactionId transaction_id, ShardId shard_id) {
+  co_await with_timeout(kPrepareTimeout,
+                        space_.shard.get_connection().call_shard(shard_id, FinishRequest{transaction_id}));
+}
+
+Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& identity,
+                                                              GetOutcomeRequest request) {
+  co_return co_await space_.shard.run_read<GetOutcomeReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
+    const auto decision = load_record<Attempt>(context.transaction, make_decision_key(request.transaction_id));
+    if (!decision) return GetOutcomeReply{.is_decided = !undecided_ids_.contains(request.transaction_id)};
+    const auto participant =
+        std::ranges::find(decision->participants, request.participant_id, &PreparedShard::shard_id);
+    return GetOutcomeReply{true, participant == decision->participants.end() ? 0 : participant->token};
+  });
+}
+
+}  // namespace ridge

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "meta/namespace/peer_messages.h"
+#include "meta/shard.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+struct Namespace;
+
+// One attempt at an operation: what it read, and the changes that it makes on each shard.
+struct Plan {
+  Caller caller;
+  absl::btree_map<ShardId, ShardChanges> changes;
+  // The request's own name, which is on this shard, as the planner saw it. Only `link` and `expected_id` count.
+  // Even an error is returned only if the name has not changed since.
+  std::optional<EntryChange> observed_entry;
+  std::optional<TransactionId> directory_move_lock_id;
+};
+
+// Runs operations that may span shards, by two-phase commit with presumed abort.
+//
+// The other shards prepare first. This shard then checks and applies its own changes, and stores the decision
+// and the client's result, in one transaction. So it holds no locks and writes nothing before the decision, and
+// a transaction of an earlier term that has no decision is aborted. Without other shards it is one transaction.
+class Coordinator {
+ public:
+  // Fills the plan. kConflict starts another attempt, and any other error is the operation's result.
+  using Planner = absl::FunctionRef<Task<Status>(Plan&)>;
+
+  struct PreparedShard {
+    ShardId shard_id{};
+    uint64_t token = 0;  // Zero if the shard did not confirm.
+  };
+  // The state of a transaction between prepare() and finish().
+  struct Attempt {
+    TransactionId id;
+    std::vector<PreparedShard> participants;
+    bool is_committed = false;
+  };
+
+  // Resumes the delivery of the decisions of earlier terms.
+  explicit Coordinator(Namespace& space);
+
+  // Like Shard::run_encoded_mutation(). `decide` runs in the deciding transaction, after the checks and before
+  // this shard's changes are applied. It may write, or refuse with an error; kConflict starts another attempt.
+  Task<Result<std::string>> run(const Identity& identity, const RequestHeader& header, InodeId subject_id,
+                                Planner planner, RequestBody<std::string> decide);
+  // For a planner. No other directory changes its parent until the attempt ends.
+  Task<Status> lock_directory_moves(Plan& plan);
+
+  // The steps of run(). After prepare(), whatever its result, call finish(): at once to abort, or once the
+  // transaction that called record_decision() is committed.
+  Task<Status> prepare(Attempt& attempt, Plan& plan, Duration timeout);
+  void record_decision(Transaction& transaction, Attempt& attempt);
+  void finish(Attempt attempt);
+
+  Task<Result<GetOutcomeReply>> handle_get_outcome(const Identity& identity, GetOutcomeRequest request);
+
+ private:
+  TransactionId start_transaction();
+  Result<std::string> decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
+                                     const Status& preparation, RequestBody<std::string> decide);
+  Task<> prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
+                       Status& status);
+  Task<> deliver_decision(Attempt attempt);
+  Task<> commit_shard(TransactionId transaction_id, PreparedShard participant);
+  Task<> abort_shard(TransactionId transaction_id, ShardId shard_id);
+
+  Namespace& space_;
+  uint64_t last_sequence_ = 0;
+  absl::btree_set<TransactionId> undecided_ids_;
+  TaskGroup tasks_;
+};
+
+// Adapts Coordinator::run() to a body that returns its reply as a struct.
+template <typename Reply>
+Task<Result<Reply>> run_planned(Coordinator& coordinator, const Identity& identity, const RequestHeader& header,
+                                InodeId subject_id, Coordinator::Planner planner, RequestBody<Reply> decide) {
+  const auto encode_reply = [&](RequestContext& context) -> Result<std::string> {
+    RIDGE_ASSIGN(const Reply reply, decide(context));
+    return encode(reply);
+  };
+  RIDGE_CO_ASSIGN(const std::string reply,
+                  co_await coordinator.run(identity, header, subject_id, planner, encode_reply));
+  co_return decode<Reply>(reply);
+}
+
+}  // namespace ridge

@@ -1,0 +1,206 @@
+#include "meta/namespace/entries.h"
+#include "meta/namespace/operations.h"
+#include "meta/namespace/planning.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+Status validate_request(const Namespace& space, const CreateRequest& request) {
+  const bool is_regular = request.type == FileType::kRegular;
+  const bool is_mode_valid = request.create_mode == CreateMode::kExclusive ||
+                             (request.create_mode == CreateMode::kReplace && request.type != FileType::kDirectory) ||
+                             (request.create_mode <= CreateMode::kUnnamed && is_regular);
+  if (request.type > FileType::kBlockDevice || !is_mode_valid || (request.contents && !is_regular)) {
+    return make_error(ErrorCode::kInvalidArgument, "file type {} does not allow create_mode {} or contents",
+                      request.type, request.create_mode);
+  }
+  if (request.symlink_target.size() > kMaxPathLength) {
+    return make_error(ErrorCode::kNameTooLong, "a symbolic link's target of {} bytes is longer than the limit of {}",
+                      request.symlink_target.size(), kMaxPathLength);
+  }
+  if (request.symlink_target.empty() == (request.type == FileType::kSymlink) ||
+      request.symlink_target.find('\0') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a symbolic link, and nothing else, has a target, which is not empty and has no NUL");
+  }
+  if (!request.policy) return {};
+  return validate_policy(*request.policy, count_usable_domains(space.shard.get_map()));
+}
+
+Inode make_inode(InodeId inode_id, FileType type, WallTime now) {
+  return {.id = inode_id, .type = type, .access_time = now, .modification_time = now, .change_time = now};
+}
+
+// Returns the new inode without its contents.
+Inode make_requested_inode(const Caller& caller, const CreateRequest& request, const Attributes& directory,
+                           InodeId inode_id, WallTime now) {
+  Inode inode = make_inode(inode_id, request.type, now);
+  set_initial_ownership(caller, directory, request.mode, inode);
+  inode.modification_time = request.modification_time.value_or(now);
+  inode.symlink_target = request.symlink_target;
+  inode.device_number = request.device_number;
+  if (request.type == FileType::kDirectory) {
+    inode.directory = DirectoryState{.policy = request.policy.value_or(*directory.policy)};
+  }
+  if (request.create_mode == CreateMode::kUnnamed) {
+    inode.is_linkable = true;
+    inode.former_directory_id = request.directory_id;
+  } else {
+    inode.links.push_back({request.directory_id, request.name});
+  }
+  return inode;
+}
+
+// Stores an inode of this shard. The caller writes its name.
+Result<InodeReply> store_new_inode(Namespace& space, RequestContext& context, CreateRequest& request,
+                                   const Attributes& directory, InodeId inode_id) {
+  if (request.type >= FileType::kCharacterDevice && !is_privileged(context.caller)) {
+    return make_error(ErrorCode::kNotPermitted, "only root may create the device {}", quote_name(request.name));
+  }
+  Inode inode = make_requested_inode(context.caller, request, directory, inode_id, context.now);
+  if (inode.type == FileType::kRegular) {
+    if (request.open.should_keep_open) RIDGE_TRY(space.lifetime.register_session(context));
+    RIDGE_TRY(space.files.create_file(context.transaction, inode, request.policy.value_or(*directory.policy),
+                                      context.session_id, request.contents ? &*request.contents : nullptr));
+  }
+  InodeReply reply = open_inode(space, context, inode, request.open);
+  reply.is_created = true;
+  reply.is_written = request.contents.has_value();
+  if (inode.links.empty()) {
+    space.lifetime.release_unlinked(context.transaction, inode);
+  } else {
+    space.shard.get_inodes().store(context.transaction, inode);
+  }
+  return reply;
+}
+
+Result<InodeReply> open_existing(Namespace& space, RequestContext& context, CreateRequest& request,
+                                 EntryRecord entry) {
+  if (entry.is_directory()) return make_is_directory_error(request.name);
+  if (get_shard_id(entry.inode_id) != space.shard.get_id()) return make_remote_reply(entry);
+  RIDGE_ASSIGN(Inode inode, load_unlocked_inode(space.shard, context.transaction, entry.inode_id));
+  RIDGE_TRY(check_open(space, context, inode, request.open));
+  const bool should_change = inode.type == FileType::kRegular && (request.contents || request.should_truncate);
+  if (should_change) {
+    RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
+    if (request.contents) {
+      request.contents->should_truncate = true;
+      RIDGE_TRY(space.files.write_file(context.transaction, inode, context.session_id, std::move(*request.contents)));
+    } else {
+      RIDGE_TRY(space.files.truncate_file(context.transaction, inode, 0,
+                                          request.open.access != 0 ? context.session_id : SessionId{}));
+    }
+    record_content_change(context.caller, context.now, inode);
+    inode.modification_time = request.modification_time.value_or(context.now);
+    space.shard.get_inodes().store(context.transaction, inode);
+  }
+  InodeReply reply = open_inode(space, context, inode, request.open);
+  reply.is_written = should_change && request.contents.has_value();
+  return reply;
+}
+
+// The path of nearly every create: one read of the name, and one write each of the name and the inode.
+Result<InodeReply> create_on_this_shard(Namespace& space, RequestContext& context, CreateRequest& request,
+                                        bool& needs_plan) {
+  RIDGE_TRY(validate_request(space, request));
+  RIDGE_ASSIGN(NameSlot slot, find_name(space, context, request.directory_id, request.name));
+  const bool is_named = request.create_mode != CreateMode::kUnnamed;
+  if (slot.entry.exists() && is_named) {
+    if (request.create_mode == CreateMode::kExclusive) return make_exists_error(request.name);
+    if (request.create_mode == CreateMode::kOpenExisting) return open_existing(space, context, request, slot.entry);
+    needs_plan = true;
+    return Error{ErrorCode::kBusy, {}};
+  }
+  RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
+  const InodeId inode_id = space.allocator.allocate_id(context.transaction, context.session_id);
+  Result<InodeReply> reply = store_new_inode(space, context, request, get_attributes(*slot.directory), inode_id);
+  if (reply && is_named) write_name(space, context, std::move(slot), {inode_id, request.type});
+  return reply;
+}
+
+struct PlannedInode {
+  InodeId inode_id{};
+  Attributes parent;
+  Attributes attributes;  // Of a new directory.
+};
+
+InodeId allocate_planned_id(Namespace& space, SessionId session_id) {
+  return space.allocator.allocate_id(*BackgroundTransaction(space.shard.get_leadership()), session_id);
+}
+
+// For a directory, which may be on another shard, and for an inode that replaces another.
+Task<Status> plan_create(Namespace& space, Plan& plan, const CreateRequest& request, PlannedInode& planned) {
+  RIDGE_CO_TRY(validate_request(space, request));
+  const Link link{request.directory_id, request.name};
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(space, plan, link));
+  if (inspection.entry.exists() && request.create_mode == CreateMode::kExclusive) {
+    co_return make_exists_error(request.name);
+  }
+  if (inspection.entry.is_directory()) co_return make_is_directory_error(request.name);
+  RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
+  planned.parent = inspection.directory;
+  if (request.type == FileType::kDirectory) {
+    RIDGE_CO_ASSIGN(planned.inode_id, co_await space.allocator.allocate_directory_id());
+    Inode directory = make_requested_inode(plan.caller, request, planned.parent, planned.inode_id,
+                                           get_runtime().get_wall_time());
+    planned.attributes = get_attributes(directory);
+    plan.changes[get_shard_id(planned.inode_id)].directory_creations.push_back({std::move(directory)});
+  } else {
+    planned.inode_id = allocate_planned_id(space, request.header.session_id);
+  }
+  plan_entry_change(space, plan, link, inspection, {planned.inode_id, request.type});
+  co_return co_await plan_unlinking(space, plan, link, inspection);
+}
+
+Task<Result<InodeReply>> create_by_plan(Namespace& space, const Identity& identity, CreateRequest& request) {
+  PlannedInode planned;
+  const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
+    if (request.type == FileType::kDirectory) return InodeReply{.attributes = planned.attributes, .is_created = true};
+    CreateRequest copy = request;  // Its contents are consumed, and a conflict starts another attempt.
+    return store_new_inode(space, context, copy, planned.parent, planned.inode_id);
+  };
+  co_return co_await run_planned<InodeReply>(
+      space.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_create(space, plan, request, planned); }, decide);
+}
+
+Task<Status> plan_named_file(Namespace& space, Plan& plan, const Link& link, SessionId session_id,
+                             InodeId& inode_id) {
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(space, plan.caller, link));
+  if (inspection.entry.exists()) co_return make_exists_error(link.name);
+  inode_id = allocate_planned_id(space, session_id);
+  plan_entry_change(space, plan, link, inspection, {inode_id, FileType::kRegular});
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request) {
+  request.open.chunk_limit = 0;  // The reply is stored.
+  if (request.type != FileType::kDirectory) {
+    bool needs_plan = false;
+    Result<InodeReply> reply = co_await space.shard.run_mutation<InodeReply>(
+        identity, request.header, request.directory_id,
+        [&](RequestContext& context) { return create_on_this_shard(space, context, request, needs_plan); });
+    if (!needs_plan) co_return reply;
+  }
+  co_return co_await create_by_plan(space, identity, request);
+}
+
+Task<Result<std::string>> Namespace::create_named_file(const Identity& identity, const RequestHeader& header,
+                                                       InodeId subject_id, const Link& link, Body body) {
+  InodeId inode_id{};
+  const auto decide = [&](RequestContext& context) {
+    Inode inode = make_inode(inode_id, FileType::kRegular, context.now);
+    inode.links.push_back(link);
+    Result<std::string> reply = body(context, inode);
+    if (reply) shard.get_inodes().store(context.transaction, inode);
+    return reply;
+  };
+  co_return co_await coordinator.run(
+      identity, header, subject_id,
+      [&](Plan& plan) { return plan_named_file(*this, plan, link, header.session_id, inode_id); }, decide);
+}
+
+}  // namespace ridge

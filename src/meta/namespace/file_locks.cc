@@ -1,0 +1,133 @@
+#include "meta/namespace/file_locks.h"
+
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kMaxLockWait = 5s;
+
+struct LockRecord {
+  std::vector<HeldLock> locks;
+};
+
+std::string make_lock_key(InodeId inode_id) { return make_key(KeyPrefix::kFileLock, inode_id); }
+
+std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id) {
+  return load_record<LockRecord>(transaction, make_lock_key(inode_id)).value_or(LockRecord{}).locks;
+}
+
+Status validate_lock(const FileLock& lock) {
+  if (lock.kind <= LockKind::kFlock && lock.mode <= LockMode::kExclusive && lock.begin_offset < lock.end_offset) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid lock of kind {} and mode {} on the range [{}, {})",
+                    lock.kind, lock.mode, lock.begin_offset, lock.end_offset);
+}
+
+// The caller must be able to have the file open in a way that allows the lock.
+Status check_lock_access(const Caller& caller, const Inode& inode, const FileLock& lock) {
+  if (lock.kind == LockKind::kPosix) {
+    return check_content_access(caller, inode, lock.mode == LockMode::kShared ? kReadAccess : kWriteAccess);
+  }
+  if (check_content_access(caller, inode, kWriteAccess)) return {};
+  return check_content_access(caller, inode, kReadAccess);
+}
+
+}  // namespace
+
+FileLocks::FileLocks(Shard& shard) : shard_(shard) {
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  scan_prefix(*transaction, make_key(KeyPrefix::kFileLock), [&](std::string_view key, std::string_view value) {
+    const auto inode_id = take_key_component<InodeId>(key);
+    for (const HeldLock& held : decode_record<LockRecord>(value).locks) holders_.emplace(held.session_id, inode_id);
+    change_conditions_[inode_id] = std::make_shared<Condition>();
+  });
+  shard_.add_session_end_hook(std::bind_front(&FileLocks::end_session, this));
+}
+
+void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
+                              std::vector<HeldLock> new_locks) {
+  if (new_locks == old_locks) return;
+  for (const HeldLock& held : old_locks) holders_.erase({held.session_id, inode_id});
+  for (const HeldLock& held : new_locks) holders_.emplace(held.session_id, inode_id);
+  std::shared_ptr<Condition>& condition = change_conditions_[inode_id];
+  if (condition == nullptr) condition = std::make_shared<Condition>();
+  condition->notify_all();
+  if (new_locks.empty()) {
+    change_conditions_.erase(inode_id);
+    transaction.erase(make_lock_key(inode_id));
+  } else {
+    transaction.put(make_lock_key(inode_id), encode(LockRecord{std::move(new_locks)}));
+  }
+}
+
+Result<EmptyReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
+  RIDGE_TRY(validate_lock(request.lock));
+  if (request.lock.mode != LockMode::kUnlocked) {
+    RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
+    RIDGE_TRY(check_lock_access(context.caller, inode, request.lock));
+  }
+  const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
+  std::vector<HeldLock> new_locks = old_locks;
+  HeldLock change{context.session_id, request.lock};
+  const std::optional<FileLock> conflict = find_lock_conflict(old_locks, change);
+  if (!conflict) {
+    apply_lock(new_locks, change);
+  } else if (change.lock.kind == LockKind::kFlock) {
+    // flock(2) drops the old lock before it converts, or two holders that both upgrade would deadlock.
+    change.lock.mode = LockMode::kUnlocked;
+    apply_lock(new_locks, change);
+  }
+  if (new_locks.size() > kMaxFileLockCount) {
+    return make_error(ErrorCode::kTooLarge, "inode {} has the most locked ranges allowed, {}", request.inode_id,
+                      kMaxFileLockCount);
+  }
+  replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
+  if (!conflict) return EmptyReply{};
+  return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner", request.inode_id,
+                    conflict->process_id);
+}
+
+Task<Result<EmptyReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
+  // Releasing a lock needs no permission.
+  const InodeId subject_id = request.lock.mode == LockMode::kUnlocked ? InodeId{} : request.inode_id;
+  co_return co_await shard_.run_mutation<EmptyReply>(
+      identity, request.header, subject_id, [&](RequestContext& context) { return set_lock(context, request); });
+}
+
+Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity, TestLockRequest request) {
+  RIDGE_CO_TRY(validate_lock(request.lock));
+  const auto test_lock = [&](Transaction& transaction) {
+    return TestLockReply{
+        find_lock_conflict(load_locks(transaction, request.inode_id), {request.header.session_id, request.lock})};
+  };
+  const TimePoint deadline = get_time() + kMaxLockWait;
+  while (request.should_wait && test_lock(*BackgroundTransaction(shard_.get_leadership())).conflict) {
+    const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
+    if (!co_await condition->wait_until(deadline)) break;
+  }
+  co_return co_await shard_.run_read<TestLockReply>(
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) { return test_lock(context.transaction); });
+}
+
+void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
+  if (change_conditions_.contains(inode_id)) {
+    replace_locks(transaction, inode_id, load_locks(transaction, inode_id), {});
+  }
+}
+
+void FileLocks::end_session(Transaction& transaction, SessionId session_id) {
+  while (true) {
+    const auto holder = holders_.lower_bound({session_id, InodeId{}});
+    if (holder == holders_.end() || holder->first != session_id) return;
+    const InodeId inode_id = holder->second;
+    const std::vector<HeldLock> old_locks = load_locks(transaction, inode_id);
+    std::vector<HeldLock> new_locks = old_locks;
+    std::erase_if(new_locks, [&](const HeldLock& held) { return held.session_id == session_id; });
+    replace_locks(transaction, inode_id, old_locks, std::move(new_locks));
+  }
+}
+
+}  // namespace ridge

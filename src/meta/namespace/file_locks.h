@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "meta/namespace/lock_list.h"
+#include "meta/shard.h"
+#include "protocol/namespace_messages.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// The advisory locks on one shard's inodes. They are stored, so they survive failover, and end with their
+// session. Waiters are not queued: they are woken by every change and try again.
+class FileLocks {
+ public:
+  explicit FileLocks(Shard& shard);
+
+  Task<Result<EmptyReply>> handle_set_lock(const Identity& identity, SetLockRequest request);
+  Task<Result<TestLockReply>> handle_test_lock(const Identity& identity, TestLockRequest request);
+
+  // The inode is being erased.
+  void erase_locks(Transaction& transaction, InodeId inode_id);
+
+ private:
+  Result<EmptyReply> set_lock(RequestContext& context, const SetLockRequest& request);
+  void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
+                     std::vector<HeldLock> new_locks);
+  void end_session(Transaction& transaction, SessionId session_id);
+
+  Shard& shard_;
+  absl::btree_set<std::pair<SessionId, InodeId>> holders_;
+  // For each inode that has locks. Waiters share the condition, which outlives the entry.
+  absl::flat_hash_map<InodeId, std::shared_ptr<Condition>> change_conditions_;
+};
+
+}  // namespace ridge

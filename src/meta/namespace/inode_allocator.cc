@@ -1,0 +1,82 @@
+#include "meta/namespace/inode_allocator.h"
+
+#include "meta/records.h"
+#include "meta/session_table.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+struct ShardHeader {
+  uint32_t format_version = kFormatVersion;
+  uint64_t next_run_sequence = kInodeRunLength;  // The first run is reserved, for the root directory.
+};
+
+bool is_run_exhausted(InodeId next_id) { return to_integer(next_id) % kInodeRunLength == 0; }
+
+InodeId take_id(InodeId& next_id) { return std::exchange(next_id, InodeId{to_integer(next_id) + 1}); }
+
+Inode make_root_directory(const Policy& policy) {
+  const WallTime now = get_runtime().get_wall_time();
+  // Like /tmp, so that every user can start work, and cannot remove that of others.
+  return {.id = kRootInode,
+          .type = FileType::kDirectory,
+          .mode = 01777,
+          .access_time = now,
+          .modification_time = now,
+          .change_time = now,
+          .directory = DirectoryState{.policy = policy}};
+}
+
+}  // namespace
+
+InodeAllocator::InodeAllocator(Shard& shard) : shard_(shard), directory_count_(get_runtime().get_random()() >> 1) {
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  const std::string key = make_key(KeyPrefix::kShardHeader);
+  std::optional<ShardHeader> header = load_record<ShardHeader>(*transaction, key);
+  if (!header) {
+    transaction->put(key, encode(header.emplace()));
+    if (shard_.get_id() == get_shard_id(kRootInode)) {
+      shard_.get_inodes().store(*transaction,
+                                make_root_directory(shard_.get_connection().get_settings().default_policy));
+    }
+  }
+  RIDGE_ASSERT(header->format_version == kFormatVersion,
+               "shard {} has format version {}, and this program reads version {}; upgrade it", shard_.get_id(),
+               header->format_version, kFormatVersion);
+  next_run_sequence_ = header->next_run_sequence;
+}
+
+InodeId InodeAllocator::allocate_run(Transaction& transaction) {
+  const InodeId first_id = make_inode_id(shard_.get_id(), next_run_sequence_);
+  next_run_sequence_ += kInodeRunLength;
+  transaction.put(make_key(KeyPrefix::kShardHeader), encode(ShardHeader{.next_run_sequence = next_run_sequence_}));
+  return first_id;
+}
+
+InodeId InodeAllocator::allocate_id(Transaction& transaction, SessionId session_id) {
+  SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
+  InodeId& next_id = session != nullptr ? session->next_inode_id : next_sessionless_id_;
+  if (is_run_exhausted(next_id)) next_id = allocate_run(transaction);
+  return take_id(next_id);
+}
+
+Task<Result<InodeId>> InodeAllocator::allocate_directory_id() {
+  const auto shard_id = static_cast<ShardId>(directory_count_++ % shard_.get_map().get_shard_count() + 1);
+  if (is_run_exhausted(next_directory_ids_[shard_id])) {
+    RIDGE_CO_ASSIGN(const AllocateInodeRunReply run,
+                    co_await shard_.get_connection().call_shard(shard_id, AllocateInodeRunRequest{}));
+    if (is_run_exhausted(next_directory_ids_[shard_id])) next_directory_ids_[shard_id] = run.first_inode_id;
+  }
+  co_return take_id(next_directory_ids_[shard_id]);
+}
+
+Task<Result<AllocateInodeRunReply>> InodeAllocator::handle_allocate_run(const Identity& identity,
+                                                                        AllocateInodeRunRequest /*request*/) {
+  co_return co_await shard_.run_read<AllocateInodeRunReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
+    return AllocateInodeRunReply{allocate_run(context.transaction)};
+  });
+}
+
+}  // namespace ridge

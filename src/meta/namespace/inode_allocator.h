@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "meta/namespace/peer_messages.h"
+#include "meta/shard.h"
+
+namespace ridge {
+
+// Hands out inode ids in runs. Only the start of the next run is stored, so a new term skips the unused ids.
+// An id may be revealed once the transaction that took it, or a later one, is committed.
+class InodeAllocator {
+ public:
+  // Formats the shard in its first term, and then creates the root directory if this is its shard.
+  explicit InodeAllocator(Shard& shard);
+
+  // Takes an id of this shard from the run of the session, or of the shard if the session is not active.
+  InodeId allocate_id(Transaction& transaction, SessionId session_id);
+  // Takes an id for a directory. Successive calls rotate over all shards.
+  Task<Result<InodeId>> allocate_directory_id();
+
+  Task<Result<AllocateInodeRunReply>> handle_allocate_run(const Identity& identity, AllocateInodeRunRequest);
+
+ private:
+  InodeId allocate_run(Transaction& transaction);
+
+  Shard& shard_;
+  uint64_t next_run_sequence_ = 0;
+  InodeId next_sessionless_id_{};
+  uint64_t directory_count_;  // From a random start.
+  absl::btree_map<ShardId, InodeId> next_directory_ids_;
+};
+
+}  // namespace ridge

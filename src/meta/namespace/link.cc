@@ -1,0 +1,54 @@
+#include "meta/namespace/entries.h"
+#include "meta/namespace/operations.h"
+#include "meta/namespace/planning.h"
+
+namespace ridge {
+namespace {
+
+// Linux's fs.protected_hardlinks rule: a link must not pin a file that its creator could not change.
+Status check_link_target(const Caller& caller, const Attributes& target) {
+  if (target.type == FileType::kDirectory) {
+    return make_error(ErrorCode::kNotPermitted, "directory inode {} cannot have a hard link", target.inode_id);
+  }
+  if (is_privileged(caller) || caller.credentials.user_id == target.user_id ||
+      (target.type == FileType::kRegular && check_access(caller, target, kReadAccess | kWriteAccess))) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotPermitted, "uid {} neither owns inode {} nor may read and write it",
+                    caller.credentials.user_id, target.inode_id);
+}
+
+// Sets `target` to the attributes that the inode will have.
+Task<Status> plan_link(Namespace& space, Plan& plan, const LinkRequest& request, Attributes& target) {
+  const Link link{request.directory_id, request.name};
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(space, plan, link));
+  const Result<Attributes> attributes = co_await inspect_inode(space, request.target_id);
+  if (attributes.has_error_code(ErrorCode::kStaleHandle)) {
+    co_return Error{ErrorCode::kNotFound, attributes.error().message};
+  }
+  RIDGE_CO_ASSIGN(target, attributes);
+  RIDGE_CO_TRY(co_await space.shard.check_reachability(plan.caller, request.target_id));
+  if (inspection.entry.exists() && !request.should_replace) co_return make_exists_error(link.name);
+  RIDGE_CO_TRY(check_link_target(plan.caller, target));
+  if (inspection.entry.is_directory()) co_return make_is_directory_error(link.name);
+  if (inspection.entry.inode_id == target.inode_id) co_return {};
+
+  ++target.link_count;
+  target.change_time = get_runtime().get_wall_time();
+  plan_entry_change(space, plan, link, inspection, {target.inode_id, target.type});
+  plan.changes[get_shard_id(target.inode_id)].link_changes.push_back(
+      {.inode_id = target.inode_id, .added_link = link});
+  co_return co_await plan_unlinking(space, plan, link, inspection);
+}
+
+}  // namespace
+
+Task<Result<InodeReply>> handle_link(Namespace& space, const Identity& identity, LinkRequest request) {
+  Attributes target;
+  co_return co_await run_planned<InodeReply>(
+      space.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_link(space, plan, request, target); },
+      [&](RequestContext&) { return InodeReply{.attributes = target}; });
+}
+
+}  // namespace ridge

@@ -1,0 +1,53 @@
+#include "meta/namespace/namespace.h"
+
+#include "meta/namespace/operations.h"
+#include "meta/namespace/planning.h"
+
+namespace ridge {
+namespace {
+
+template <typename Request>
+void add_operation(RpcService& service, Namespace& space,
+                   Task<Result<typename Request::Reply>> (*handler)(Namespace&, const Identity&, Request)) {
+  service.add_handler<Request>(std::bind_front(handler, std::ref(space)));
+}
+
+}  // namespace
+
+Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
+    : shard(owning_shard),
+      files(file_store),
+      shard_count(shard.get_map().get_shard_count()),
+      router(shard_count),
+      allocator(shard),
+      file_locks(shard),
+      lifetime(*this),
+      coordinator(*this),
+      partitioner(*this),
+      participant(*this) {}
+
+void Namespace::add_handlers(RpcService& service) {
+  add_operation(service, *this, handle_lookup);
+  add_operation(service, *this, handle_get_inode);
+  add_operation(service, *this, handle_get_links);
+  add_operation(service, *this, handle_set_attributes);
+  add_operation(service, *this, handle_create);
+  add_operation(service, *this, handle_remove);
+  add_operation(service, *this, handle_link);
+  add_operation(service, *this, handle_rename);
+  add_operation(service, *this, handle_read_directory);
+  add_operation(service, *this, handle_get_xattr);
+  add_operation(service, *this, handle_list_xattrs);
+  add_operation(service, *this, handle_set_xattr);
+  add_operation(service, *this, handle_check_namespace);
+  add_operation(service, *this, handle_inspect_entry);
+  service.add_handler(&file_locks, &FileLocks::handle_set_lock);
+  service.add_handler(&file_locks, &FileLocks::handle_test_lock);
+  service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);
+  service.add_handler(&coordinator, &Coordinator::handle_get_outcome);
+  service.add_handler(&participant, &Participant::handle_prepare);
+  service.add_handler(&participant, &Participant::handle_finish);
+  service.add_handler(&partitioner, &Partitioner::handle_touch);
+}
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "meta/files/file_store.h"
+#include "meta/inode_creator.h"
+#include "meta/namespace/coordinator.h"
+#include "meta/namespace/file_locks.h"
+#include "meta/namespace/inode_allocator.h"
+#include "meta/namespace/inode_lifetime.h"
+#include "meta/namespace/participant.h"
+#include "meta/namespace/partitioner.h"
+#include "protocol/partitioning.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// The parts of one shard's namespace, for one term. The request handlers in operations.h work on it.
+struct Namespace final : InodeCreator {
+  // The arguments outlive it. Construct it outside any transaction.
+  Namespace(Shard& owning_shard, FileStore& file_store);
+
+  void add_handlers(RpcService& service);
+
+  Task<Result<std::string>> create_named_file(const Identity& identity, const RequestHeader& header,
+                                              InodeId subject_id, const Link& link, Body body) override;
+
+  Shard& shard;
+  FileStore& files;
+  const uint32_t shard_count;
+  DirectoryRouter router;
+  InodeAllocator allocator;
+  FileLocks file_locks;
+  InodeLifetime lifetime;
+  Coordinator coordinator;
+  Partitioner partitioner;
+  Participant participant;
+};
+
+}  // namespace ridge

@@ -1,0 +1,105 @@
+#include "meta/namespace/participant.h"
+
+#include "meta/namespace/changes.h"
+#include "meta/namespace/namespace.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kQueryInterval = 500ms;
+
+std::string make_prepared_key(const TransactionId& id) {
+  return make_key(KeyPrefix::kPreparedTransaction, id.coordinator_id, id.term, id.sequence);
+}
+
+}  // namespace
+
+Participant::Participant(Namespace& space) : space_(space) {
+  {
+    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    scan_prefix(*transaction, make_key(KeyPrefix::kPreparedTransaction),
+                [&](std::string_view, std::string_view value) {
+                  insert_prepared(decode_record<PreparedRecord>(value), get_time());
+                });
+  }
+  tasks_.spawn(resolve_transactions());
+}
+
+void Participant::insert_prepared(PreparedRecord record, TimePoint first_query_time) {
+  set_intent_locks(space_.shard, record.changes, true);
+  const TransactionId transaction_id = record.transaction_id;
+  prepared_[transaction_id] = {std::move(record), first_query_time};
+  prepared_added_.notify_all();
+}
+
+Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity, PrepareRequest request) {
+  const auto prepare = [&](RequestContext& server_context) -> Result<PrepareReply> {
+    if (const auto found = prepared_.find(request.transaction_id); found != prepared_.end()) {
+      space_.shard.get_leadership().mark_transaction_as_write();
+      return PrepareReply{found->second.record.token};
+    }
+    RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
+    RIDGE_TRY(check_changes(space_, context, request.changes));
+    const uint64_t token = get_runtime().get_random()() | 1;
+    PreparedRecord record{request.transaction_id, token, std::move(request.changes)};
+    context.transaction.put(make_prepared_key(request.transaction_id), encode(record));
+    insert_prepared(std::move(record), get_time() + kQueryInterval);
+    return PrepareReply{token};
+  };
+  co_return co_await space_.shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare);
+}
+
+void Participant::finish(Transaction& transaction, const TransactionId& transaction_id,
+                         uint64_t committed_token) {
+  const auto found = prepared_.find(transaction_id);
+  if (found == prepared_.end()) return;
+  const PreparedRecord record = std::move(found->second.record);
+  prepared_.erase(found);
+  transaction.erase(make_prepared_key(transaction_id));
+  set_intent_locks(space_.shard, record.changes, false);
+  if (committed_token != record.token) return;
+  const Caller caller;
+  RequestContext context{transaction, caller, SessionId{}, get_runtime().get_wall_time()};
+  apply_changes(space_, context, record.changes);
+}
+
+Task<Result<EmptyReply>> Participant::handle_finish(const Identity& identity, FinishRequest request) {
+  co_return co_await space_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
+    // The coordinator forgets its decision after the reply, so an earlier finish must be durable too.
+    space_.shard.get_leadership().mark_transaction_as_write();
+    finish(context.transaction, request.transaction_id, request.committed_token);
+    return EmptyReply{};
+  });
+}
+
+Task<> Participant::resolve_transactions() {
+  while (true) {
+    while (prepared_.empty()) co_await prepared_added_.wait();
+    co_await sleep_for(kQueryInterval / 2);
+    std::vector<std::pair<TransactionId, uint64_t>> due_transactions;
+    for (auto& [transaction_id, prepared] : prepared_) {
+      if (prepared.next_query_time > get_time()) continue;
+      prepared.next_query_time = TimePoint::max();
+      due_transactions.emplace_back(transaction_id, prepared.record.token);
+    }
+    for (const auto& [transaction_id, token] : due_transactions) {
+      tasks_.spawn(resolve_transaction(transaction_id, token));
+    }
+  }
+}
+
+Task<> Participant::resolve_transaction(TransactionId transaction_id, uint64_t token) {
+  const Result<GetOutcomeReply> outcome = co_await space_.shard.get_connection().call_shard(
+      transaction_id.coordinator_id, GetOutcomeRequest{transaction_id, space_.shard.get_id()});
+  const auto found = prepared_.find(transaction_id);
+  if (found == prepared_.end() || found->second.record.token != token) co_return;
+  if (outcome && outcome->is_decided) {
+    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    finish(*transaction, transaction_id, outcome->committed_token);
+  } else {
+    found->second.next_query_time = get_time() + kQueryInterval;
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,178 @@
+#include "meta/namespace/partitioner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/intent_locks.h"
+#include "meta/namespace/changes.h"
+#include "meta/namespace/entries.h"
+#include "meta/namespace/namespace.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+// A directory counts as shared once its successive changes came from different sessions this many times.
+constexpr uint32_t kSharedSessionSwitchCount = 16;
+// A directory only grows past this while shards are unavailable. It then stays on one shard.
+constexpr uint64_t kMaxMovedEntryCount = 262144;
+constexpr size_t kMaxCandidateCount = 16384;
+constexpr size_t kMaxConcurrentAttemptCount = 4;
+// Bounds each step during which the directory is locked.
+constexpr Duration kStepTimeout = 5s;
+constexpr Duration kRetryDelay = 10s;
+constexpr Duration kTouchInterval = 100ms;
+constexpr size_t kMaxConcurrentTouchCount = 1024;
+
+}  // namespace
+
+Partitioner::Partitioner(Namespace& space) : space_(space) { tasks_.spawn(send_modification_times()); }
+
+void Partitioner::record_change(const Inode& directory, SessionId session_id) {
+  const DirectoryState& state = *directory.directory;
+  if (state.partition_count > 0) {
+    if (get_shard_id(directory.id) == space_.shard.get_id()) return;
+    unsent_times_[directory.id] = directory.modification_time;
+    time_added_.notify_all();
+    return;
+  }
+  const ShardOptions& options = space_.shard.get_options();
+  if (state.entry_count < std::min(options.shared_partition_entry_count, options.partition_entry_count) ||
+      state.entry_count > kMaxMovedEntryCount || space_.shard_count == 1) {
+    return;
+  }
+  if (candidates_.size() >= kMaxCandidateCount && attempt_count_ == 0) candidates_.clear();
+  Candidate& candidate = candidates_[directory.id];
+  if (std::exchange(candidate.last_session_id, session_id) != session_id) ++candidate.session_switch_count;
+  const bool is_due = state.entry_count >= options.partition_entry_count ||
+                      candidate.session_switch_count >= kSharedSessionSwitchCount;
+  if (!is_due || attempt_count_ >= kMaxConcurrentAttemptCount || get_time() < candidate.next_attempt_time) return;
+  candidate.next_attempt_time = TimePoint::max();
+  ++attempt_count_;
+  tasks_.spawn(run_attempt(directory.id));
+}
+
+Task<> Partitioner::run_attempt(InodeId directory_id) {
+  co_await yield_now();  // The caller is inside a transaction.
+  Status status = co_await check_shards_available(directory_id);
+  if (status) status = co_await partition_directory(directory_id);
+  --attempt_count_;
+  if (status) {
+    candidates_.erase(directory_id);
+    co_return;
+  }
+  spdlog::info("shard {} did not partition directory inode {}: {}", space_.shard.get_id(), directory_id,
+               status.error().message);
+  candidates_[directory_id].next_attempt_time = get_time() + kRetryDelay;
+}
+
+// So that the directory is not locked for a transaction that is bound to time out.
+Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
+  std::vector<Task<Result<GetMinimumIssueTimeReply>>> probes;
+  for (uint32_t index = 1; index < get_partition_count(space_.shard_count); ++index) {
+    probes.push_back(space_.shard.get_connection().call_shard(
+        get_partition_shard(directory_id, index, space_.shard_count), GetMinimumIssueTimeRequest{}));
+  }
+  for (const auto& reply : co_await when_all(std::move(probes))) RIDGE_CO_TRY(reply);
+  co_return {};
+}
+
+Task<Status> Partitioner::partition_directory(InodeId directory_id) {
+  IntentLocks& locks = space_.shard.get_intent_locks();
+  const TimePoint deadline = get_time() + kStepTimeout;
+  for (Status status; !(status = locks.check_inode(directory_id));) {
+    locks.take_wait_request();
+    if (!co_await locks.wait_for_release(deadline)) co_return status;
+  }
+  // The lock is not stored: without a decision, the end of the term aborts the transaction.
+  locks.set_inode_lock(directory_id, true);
+  const Status status = co_await partition_locked_directory(directory_id);
+  locks.set_inode_lock(directory_id, false);
+  co_return status;
+}
+
+Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
+  Shard& shard = space_.shard;
+  Leadership& leadership = shard.get_leadership();
+  const TimePoint deadline = get_time() + kStepTimeout;
+  for (Status status; !(status = check_entries_unlocked(shard, directory_id));) {
+    shard.get_intent_locks().take_wait_request();
+    if (!co_await shard.get_intent_locks().wait_for_release(deadline)) co_return status;
+  }
+  RIDGE_CO_ASSIGN(Inode directory, shard.get_inodes().load(*BackgroundTransaction(leadership), directory_id));
+  if (directory.directory->partition_count > 0 || directory.directory->entry_count > kMaxMovedEntryCount) {
+    co_return {};
+  }
+  Plan plan;
+  std::vector<std::string> moved_keys = plan_partitions(plan, directory);
+  Coordinator::Attempt attempt;
+  const Status status = co_await space_.coordinator.prepare(attempt, plan, kStepTimeout);
+  if (status) {
+    Transaction& transaction = leadership.begin_transaction();
+    for (std::string& key : moved_keys) transaction.erase(std::move(key));
+    shard.get_inodes().store(transaction, directory);
+    space_.coordinator.record_decision(transaction, attempt);
+    co_await leadership.commit_transaction();
+  }
+  space_.coordinator.finish(std::move(attempt));
+  co_return status;
+}
+
+std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directory) {
+  const uint32_t partition_count = get_partition_count(space_.shard_count);
+  directory.directory = DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
+  Inode copy = directory;
+  copy.links.clear();
+  copy.xattr_list_size = 0;
+  copy.xattr_total_size = 0;
+  std::vector<DirectoryCreation> partitions(partition_count, DirectoryCreation{copy});
+  std::vector<std::string> moved_keys;
+  const auto assign_entry = [&](DirectoryCursor position, std::string_view name, EntryRecord entry) {
+    const uint32_t index = get_partition_index(position, partition_count);
+    DirectoryState& state = index == 0 ? *directory.directory : *partitions[index].inode.directory;
+    ++state.entry_count;
+    state.subdirectory_count += uint64_t{entry.is_directory()};
+    if (index == 0) return true;
+    partitions[index].entries.push_back({std::string(name), entry});
+    moved_keys.push_back(make_entry_key(directory.id, position, name));
+    return true;
+  };
+  scan_entries(*BackgroundTransaction(space_.shard.get_leadership()), directory.id, {}, assign_entry);
+  for (uint32_t index = 1; index < partition_count; ++index) {
+    plan.changes[get_partition_shard(directory.id, index, space_.shard_count)].directory_creations.push_back(
+        std::move(partitions[index]));
+  }
+  return moved_keys;
+}
+
+Task<> Partitioner::send_modification_times() {
+  TaskGroup calls;
+  while (true) {
+    while (unsent_times_.empty()) co_await time_added_.wait();
+    co_await sleep_for(kTouchInterval);
+    for (const auto& [directory_id, time] : std::exchange(unsent_times_, {})) {
+      co_await calls.join(kMaxConcurrentTouchCount);
+      calls.spawn(send_modification_time({directory_id, time}));
+    }
+  }
+}
+
+// The time is lost if the directory's shard stays unavailable.
+Task<> Partitioner::send_modification_time(TouchDirectoryRequest request) {
+  std::ignore = co_await space_.shard.get_connection().call_shard(get_shard_id(request.directory_id), request);
+}
+
+Task<Result<EmptyReply>> Partitioner::handle_touch(const Identity& identity, TouchDirectoryRequest request) {
+  const auto touch_directory = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_ASSIGN(Inode * directory, load_partition(space_.shard, context.transaction, request.directory_id));
+    // A later utimensat(2) has a later change time, and stays in effect.
+    if (request.modification_time <= directory->change_time) return EmptyReply{};
+    directory->modification_time = request.modification_time;
+    directory->change_time = request.modification_time;
+    space_.shard.get_inodes().mark_directory_changed(directory->id);
+    space_.shard.get_leadership().mark_transaction_as_write();
+    return EmptyReply{};
+  };
+  co_return co_await space_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, touch_directory);
+}
+
+}  // namespace ridge

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "meta/namespace/coordinator.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Partitions this shard's directories over all shards once they are large, and passes the modification times of
+// the partitions that it holds to their directories' own shards.
+//
+// Partitioning is one cross-shard transaction that moves the entries, while the directory is locked. The inodes
+// stay where they are.
+class Partitioner {
+ public:
+  explicit Partitioner(Namespace& space);
+
+  // An entry of the directory has changed.
+  void record_change(const Inode& directory, SessionId session_id);
+
+  Task<Result<EmptyReply>> handle_touch(const Identity& identity, TouchDirectoryRequest request);
+
+ private:
+  struct Candidate {
+    SessionId last_session_id{};
+    uint32_t session_switch_count = 0;
+    TimePoint next_attempt_time;
+  };
+
+  Task<> run_attempt(InodeId directory_id);
+  Task<Status> check_shards_available(InodeId directory_id);
+  Task<Status> partition_directory(InodeId directory_id);
+  Task<Status> partition_locked_directory(InodeId directory_id);
+  // Returns the keys of the entries that leave this shard.
+  std::vector<std::string> plan_partitions(Plan& plan, Inode& directory);
+  Task<> send_modification_times();
+  Task<> send_modification_time(TouchDirectoryRequest request);
+
+  Namespace& space_;
+  absl::flat_hash_map<InodeId, Candidate> candidates_;
+  size_t attempt_count_ = 0;  // In progress.
+  absl::btree_map<InodeId, WallTime> unsent_times_;
+  Condition time_added_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,166 @@
+#pragma once
+
+// Requests between shards, and the changes that a cross-shard transaction is made of.
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "meta/permissions.h"
+#include "protocol/namespace_messages.h"
+
+namespace ridge {
+
+// The stored value of a name. An `inode_id` of zero stands for a name that does not exist.
+struct EntryRecord {
+  InodeId inode_id{};
+  FileType type = FileType::kRegular;
+
+  bool exists() const { return inode_id != InodeId{}; }
+  bool is_directory() const { return exists() && type == FileType::kDirectory; }
+};
+
+struct NamedEntry {
+  std::string name;
+  EntryRecord entry;
+};
+
+// Adds, replaces or removes a name, which must still refer to `expected_id`. Needs write and search access.
+struct EntryChange {
+  Link link;
+  InodeId expected_id{};
+  EntryRecord new_entry;
+};
+
+// Updates the names that an inode records. A file that loses its last name is deleted once it is not open.
+struct LinkChange {
+  InodeId inode_id{};
+  std::optional<Link> removed_link;
+  std::optional<Link> added_link;
+  bool requires_ownership = false;  // `removed_link` is in a sticky directory of another user.
+};
+
+// Creates a directory, or one partition of an existing one.
+struct DirectoryCreation {
+  Inode inode;
+  std::vector<NamedEntry> entries;
+};
+
+// Removes a directory, or one of its partitions, which must be empty.
+struct DirectoryRemoval {
+  InodeId directory_id{};
+  uint32_t expected_partition_count = 0;
+  bool requires_ownership = false;
+};
+
+// The attributes that all partitions of a directory have in common.
+struct DirectoryUpdate {
+  InodeId directory_id{};
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  Policy policy;
+
+  bool operator==(const DirectoryUpdate&) const = default;
+};
+
+// One shard's part of a transaction.
+struct ShardChanges {
+  std::vector<EntryChange> entry_changes;
+  std::vector<LinkChange> link_changes;
+  std::vector<DirectoryCreation> directory_creations;
+  std::vector<DirectoryRemoval> directory_removals;
+  std::vector<DirectoryUpdate> directory_updates;
+  bool locks_directory_moves = false;  // The cluster-wide lock, on the root directory's shard.
+};
+
+struct TransactionId {
+  ShardId coordinator_id{};
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const TransactionId&) const = default;
+};
+
+struct PrepareReply {
+  // Identifies this preparation. A delayed duplicate of the request that arrives after the transaction has
+  // finished gets another token, which no decision names, so the changes are never applied twice.
+  uint64_t token = 0;
+};
+
+// Checks the changes, and durably locks what they touch. Fails with kConflict, without waiting, if something is
+// locked or is not as expected. A retry returns the same token.
+struct PrepareRequest {
+  static constexpr MethodId kMethod = 450;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = PrepareReply;
+
+  TransactionId transaction_id;
+  Caller caller;
+  ShardChanges changes;
+};
+
+// Applies the prepared changes if `committed_token` is theirs, and otherwise discards them. Safe to retry.
+struct FinishRequest {
+  static constexpr MethodId kMethod = 451;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  TransactionId transaction_id;
+  uint64_t committed_token = 0;  // Zero aborts.
+};
+
+struct GetOutcomeReply {
+  bool is_decided = false;
+  uint64_t committed_token = 0;  // Zero if the transaction is aborted.
+};
+
+// Asks the coordinator. A transaction that it does not know can never commit. Safe to retry.
+struct GetOutcomeRequest {
+  static constexpr MethodId kMethod = 452;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = GetOutcomeReply;
+
+  TransactionId transaction_id;
+  ShardId participant_id{};
+};
+
+struct InspectEntryReply {
+  EntryRecord entry;
+  Attributes directory;  // Of the name's partition.
+  bool is_removal_restricted = false;
+};
+
+// Reads a name on behalf of `caller`, who must be able to reach and search its directory. Safe to retry.
+struct InspectEntryRequest {
+  static constexpr MethodId kMethod = 453;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = InspectEntryReply;
+
+  Caller caller;
+  Link link;
+};
+
+struct AllocateInodeRunReply {
+  InodeId first_inode_id{};
+};
+
+// Reserves kInodeRunLength ids for directories that the sender will create there. A retry reserves others.
+struct AllocateInodeRunRequest {
+  static constexpr MethodId kMethod = 454;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = AllocateInodeRunReply;
+};
+
+// Tells a partitioned directory's own shard that an entry of another partition changed. Safe to retry.
+struct TouchDirectoryRequest {
+  static constexpr MethodId kMethod = 455;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  InodeId directory_id{};
+  WallTime modification_time;
+};
+
+}  // namespace ridge

@@ -1,0 +1,52 @@
+#include "meta/intent_locks.h"
+#include "meta/namespace/entries.h"
+#include "meta/namespace/operations.h"
+
+namespace ridge {
+namespace {
+
+// The client fetches the attributes that are left out.
+void add_local_attributes(Shard& shard, Transaction& transaction, DirectoryPage& page) {
+  for (DirectoryEntry& entry : page.entries) {
+    if (get_shard_id(entry.inode_id) != shard.get_id()) continue;
+    const Result<Inode> inode = load_unlocked_inode(shard, transaction, entry.inode_id);
+    if (inode) entry.attributes = get_attributes(*inode);
+  }
+  shard.get_intent_locks().take_wait_request();
+}
+
+Result<DirectoryPage> read_page(Namespace& space, RequestContext& context, const ReadDirectoryRequest& request) {
+  if (request.cursor >= kEndCursor || request.entry_limit == 0 || request.entry_limit > kMaxDirectoryPageSize) {
+    return make_error(ErrorCode::kInvalidArgument, "cursor {} or entry_limit {} is out of range", request.cursor,
+                      request.entry_limit);
+  }
+  RIDGE_ASSIGN(const Inode* directory, load_partition(space.shard, context.transaction, request.directory_id));
+  RIDGE_ASSIGN(const PositionRange range, get_partition_range(space, *directory, request.cursor));
+  RIDGE_TRY(check_access(context.caller, *directory,
+                         kReadAccess | (request.should_include_attributes ? kExecuteAccess : 0)));
+  DirectoryPage page{.next_cursor = range.end};
+  const auto add_entry = [&](DirectoryCursor position, std::string_view name, EntryRecord entry) {
+    // Names with one hash stay in one page, because a cursor cannot point between them.
+    if (page.entries.size() >= request.entry_limit && position >= page.entries.back().next_cursor) {
+      page.next_cursor = page.entries.back().next_cursor;
+      return false;
+    }
+    page.entries.push_back({std::string(name), entry.inode_id, entry.type, position + 1});
+    return true;
+  };
+  scan_entries(context.transaction, directory->id, {request.cursor, range.end}, add_entry);
+  RIDGE_TRY(check_entries_unlocked(space.shard, directory->id, {request.cursor, page.next_cursor}));
+  if (request.should_include_attributes) add_local_attributes(space.shard, context.transaction, page);
+  return page;
+}
+
+}  // namespace
+
+Task<Result<DirectoryPage>> handle_read_directory(Namespace& space, const Identity& identity,
+                                                  ReadDirectoryRequest request) {
+  co_return co_await space.shard.run_read<DirectoryPage>(
+      identity, request.header, request.directory_id,
+      [&](RequestContext& context) { return read_page(space, context, request); });
+}
+
+}  // namespace ridge

@@ -1,0 +1,149 @@
+#include "meta/permissions.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+// The uid and gid of a user key that has no group.
+constexpr uint32_t kOverflowId = 65534;
+
+// `Subject` is Inode or Attributes.
+template <typename Subject>
+Status check_mode_bits(const Caller& caller, InodeId inode_id, const Subject& subject, AccessMask access) {
+  const Credentials& credentials = caller.credentials;
+  if (credentials.is_prechecked) return {};
+  AccessMask granted = subject.mode;
+  if (credentials.user_id == 0) {
+    const bool is_executable =
+        subject.type == FileType::kDirectory || (subject.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    granted = kReadAccess | kWriteAccess | (is_executable ? kExecuteAccess : 0);
+  } else if (credentials.user_id == subject.user_id) {
+    granted >>= 6;
+  } else if (is_group_member(caller, subject.group_id)) {
+    granted >>= 3;
+  }
+  if ((access & ~granted & S_IRWXO) == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "permission denied: uid {} needs access {:o} to inode {} (owner {}:{}, mode {:04o})",
+                    credentials.user_id, access, inode_id, subject.user_id, subject.group_id, subject.mode);
+}
+
+void clear_set_id_bits(Inode& inode) {
+  inode.mode &= ~uint32_t{S_ISUID};
+  if ((inode.mode & S_IXGRP) != 0) inode.mode &= ~uint32_t{S_ISGID};
+}
+
+Status check_ownership_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
+  if (is_privileged(caller) || (!change.user_id && !change.group_id)) return {};
+  RIDGE_TRY(check_owner(caller, inode));
+  if (change.user_id && *change.user_id != inode.user_id) {
+    return make_error(ErrorCode::kNotPermitted, "only root may change the owner of inode {}", inode.id);
+  }
+  if (change.group_id && *change.group_id != inode.group_id && !is_group_member(caller, *change.group_id)) {
+    return make_error(ErrorCode::kNotPermitted, "uid {} is not a member of group {}",
+                      caller.credentials.user_id, *change.group_id);
+  }
+  return {};
+}
+
+Status check_attribute_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
+  RIDGE_TRY(check_ownership_change(caller, change, inode));
+  const bool has_explicit_time = (change.access_time && change.access_time->time) ||
+                                 (change.modification_time && change.modification_time->time);
+  if (change.mode || change.policy || has_explicit_time) RIDGE_TRY(check_owner(caller, inode));
+  if (change.size) {
+    return change.is_open_for_writing ? check_content_access(caller, inode, kWriteAccess)
+                                      : check_access(caller, inode, kWriteAccess);
+  }
+  if ((change.access_time || change.modification_time) && caller.credentials.user_id != inode.user_id) {
+    return check_access(caller, inode, kWriteAccess);
+  }
+  return {};
+}
+
+}  // namespace
+
+Caller make_caller(const Identity& identity, const Credentials& asserted_credentials) {
+  if (identity.role != Role::kUser) return {.credentials = asserted_credentials, .key_id = identity.key_id};
+  return {.credentials = {.user_id = identity.user_id,
+                          .group_id = identity.group_ids.empty() ? kOverflowId : identity.group_ids.front(),
+                          .supplementary_group_ids = identity.group_ids},
+          .is_user_key = true,
+          .key_id = identity.key_id};
+}
+
+bool is_privileged(const Caller& caller) {
+  return caller.credentials.user_id == 0 || caller.credentials.is_prechecked;
+}
+
+bool is_group_member(const Caller& caller, uint32_t group_id) {
+  const std::vector<uint32_t>& group_ids = caller.credentials.supplementary_group_ids;
+  return caller.credentials.group_id == group_id || std::ranges::find(group_ids, group_id) != group_ids.end();
+}
+
+Status check_access(const Caller& caller, const Inode& inode, AccessMask access) {
+  return check_mode_bits(caller, inode.id, inode, access);
+}
+
+Status check_access(const Caller& caller, const Attributes& attributes, AccessMask access) {
+  return check_mode_bits(caller, attributes.inode_id, attributes, access);
+}
+
+Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access) {
+  if (!caller.is_user_key || caller.credentials.user_id == inode.user_id) return {};
+  return check_access(caller, inode, access);
+}
+
+Status check_owner(const Caller& caller, const Inode& inode) {
+  if (is_privileged(caller) || caller.credentials.user_id == inode.user_id) return {};
+  return make_error(ErrorCode::kNotPermitted, "operation not permitted: uid {} does not own inode {} (owner {})",
+                    caller.credentials.user_id, inode.id, inode.user_id);
+}
+
+bool is_removal_restricted(const Caller& caller, const Inode& directory) {
+  return (directory.mode & S_ISVTX) != 0 && !is_privileged(caller) &&
+         caller.credentials.user_id != directory.user_id;
+}
+
+void set_initial_ownership(const Caller& caller, const Attributes& directory, uint32_t mode, Inode& inode) {
+  const bool inherits_group = (directory.mode & S_ISGID) != 0;
+  inode.user_id = caller.credentials.user_id;
+  inode.group_id = inherits_group ? directory.group_id : caller.credentials.group_id;
+  inode.mode = inode.type == FileType::kSymlink ? ACCESSPERMS : mode & ALLPERMS;
+  if (inode.type == FileType::kDirectory) {
+    inode.mode = (inode.mode & (ACCESSPERMS | S_ISVTX)) | (inherits_group ? S_ISGID : 0);
+  } else if (!is_privileged(caller) && !is_group_member(caller, inode.group_id)) {
+    inode.mode &= ~uint32_t{S_ISGID};
+  }
+}
+
+Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now, Inode& inode) {
+  if (change.policy && !inode.directory) {
+    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory, so it has no policy", inode.id);
+  }
+  RIDGE_TRY(check_attribute_change(caller, change, inode));
+  if (change.size) record_content_change(caller, now, inode);
+  if ((change.user_id || change.group_id) && !inode.directory) clear_set_id_bits(inode);
+  inode.user_id = change.user_id.value_or(inode.user_id);
+  inode.group_id = change.group_id.value_or(inode.group_id);
+  if (change.mode) {
+    inode.mode = *change.mode & ALLPERMS;
+    if (!is_privileged(caller) && !is_group_member(caller, inode.group_id)) inode.mode &= ~uint32_t{S_ISGID};
+  }
+  if (change.access_time) inode.access_time = change.access_time->time.value_or(now);
+  if (change.modification_time) inode.modification_time = change.modification_time->time.value_or(now);
+  if (change.policy) inode.directory->policy = *change.policy;
+  inode.change_time = now;
+  return {};
+}
+
+void record_content_change(const Caller& caller, WallTime now, Inode& inode) {
+  inode.modification_time = now;
+  inode.change_time = now;
+  if (caller.credentials.user_id != 0) clear_set_id_bits(inode);
+}
+
+}  // namespace ridge

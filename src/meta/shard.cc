@@ -1,0 +1,116 @@
+#include "meta/shard.h"
+
+#include "meta/ancestor_checker.h"
+#include "meta/intent_locks.h"
+#include "meta/records.h"
+#include "meta/session_table.h"
+
+namespace ridge {
+namespace {
+
+// After this time the request goes back to its sender as kBusy.
+constexpr Duration kMaxIntentLockWait = 2s;
+
+}  // namespace
+
+Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options)
+    : id_(leadership.get_shard_id()),
+      leadership_(leadership),
+      connection_(connection),
+      options_(options),
+      intent_locks_(std::make_unique<IntentLocks>()),
+      ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
+      sessions_(std::make_unique<SessionTable>(leadership, options_)) {}
+
+Shard::~Shard() = default;
+
+Task<Status> Shard::check_reachability(const Caller& caller, InodeId inode_id) {
+  return ancestor_checker_->check_reachability(caller, inode_id);
+}
+
+Result<std::string> Shard::execute_mutation(RequestContext& context, const RequestHeader& header,
+                                            RequestBody<std::string> body, bool& is_replay) {
+  is_replay = true;
+  RIDGE_ASSIGN(SessionTable::Session * session,
+               sessions_->activate(context.transaction, context.caller, header.session_id));
+  if (std::optional<Result<std::string>> stored = sessions_->find_result(*session, header)) {
+    leadership_.mark_transaction_as_write();
+    return std::move(*stored);
+  }
+  is_replay = false;
+  Result<std::string> result = body(context);
+  if (result || !is_transient_error(result.error().code)) {
+    sessions_->store_result(*session, header, result);
+    leadership_.mark_transaction_as_write();
+  }
+  return result;
+}
+
+Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& identity, const RequestHeader& header,
+                                                            InodeId subject_id, bool is_mutation,
+                                                            RequestBody<std::string> body) {
+  const Caller caller = make_caller(identity, header.credentials);
+  Status reachability;
+  if (caller.is_user_key && subject_id != InodeId{}) {
+    reachability = co_await check_reachability(caller, subject_id);
+  }
+  const auto run_body = [&](RequestContext& context) -> Result<std::string> {
+    RIDGE_TRY(reachability);
+    return body(context);
+  };
+  if (is_mutation) co_await leadership_.wait_for_capacity();
+
+  for (std::optional<TimePoint> deadline;;) {
+    inodes_.trim_cache();
+    RequestContext context{leadership_.begin_transaction(), caller, header.session_id,
+                           get_runtime().get_wall_time()};
+    bool is_replay = false;
+    Result<std::string> result =
+        is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
+    const bool should_wait = intent_locks_->take_wait_request();
+    if (result.has_error_code(ErrorCode::kBusy)) {
+      leadership_.commit_transaction_without_waiting();
+      if (!deadline) deadline = get_time() + kMaxIntentLockWait;
+      if (should_wait && co_await intent_locks_->wait_for_release(*deadline)) continue;
+      co_return result;
+    }
+    const uint64_t inode_version = inodes_.get_version();
+    co_await leadership_.commit_transaction();
+    // A successful mutation is a write, so every earlier transaction is committed with it.
+    if (is_mutation && result) inodes_.mark_committed(inode_version);
+    if (is_replay || !result) co_return result;
+    co_return std::nullopt;
+  }
+}
+
+Task<Result<std::string>> Shard::run_encoded_mutation(const Identity& identity, const RequestHeader& header,
+                                                      InodeId subject_id, RequestBody<std::string> body) {
+  Result<std::string> result;
+  const auto keep_result = [&](RequestContext& context) { return result = body(context); };
+  auto stored = co_await run_encoded(identity, header, subject_id, true, keep_result);
+  co_return stored ? std::move(*stored) : std::move(result);
+}
+
+bool Shard::has_stored_result(const RequestHeader& header) {
+  const BackgroundTransaction transaction(leadership_);
+  return sessions_->has_stored_result(*transaction, header);
+}
+
+bool Shard::is_session_alive(SessionId session_id) const { return sessions_->find_active(session_id) != nullptr; }
+
+Status Shard::activate_session(RequestContext& context) {
+  RIDGE_TRY(sessions_->activate(context.transaction, context.caller, context.session_id));
+  return {};
+}
+
+void Shard::add_session_end_hook(std::function<void(Transaction&, SessionId)> hook) {
+  sessions_->add_end_hook(std::move(hook));
+}
+
+void Shard::flush_deferred_writes(Transaction& transaction) {
+  for (const auto& hook : flush_hooks_) hook(transaction);
+  inodes_.flush_deferred_writes(transaction);
+  sessions_->flush_deferred_writes(transaction);
+}
+
+}  // namespace ridge

@@ -1,0 +1,110 @@
+#include "meta/shard_host.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "meta/namespace/namespace.h"
+#include "meta/session_table.h"
+
+namespace ridge {
+namespace {
+
+class ShardService;
+using ShardServiceMap = absl::btree_map<ShardId, ShardService*>;
+
+// The leader of one shard. It is in `leaders` for as long as it exists.
+class ShardService final : public LeaderService {
+ public:
+  ShardService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
+               const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders)
+      : leaders_(leaders),
+        shard_(leadership, connection, options),
+        files_(shard_, file_options),
+        namespace_(shard_, files_),
+        service_(server, get_route(shard_.get_id())) {
+    files_.add_handlers(service_, namespace_);
+    namespace_.add_handlers(service_);
+    service_.add_handler(this, &ShardService::handle_close_session);
+    service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
+    leaders_[shard_.get_id()] = this;
+  }
+  ShardService(const ShardService&) = delete;
+  ~ShardService() override { leaders_.erase(shard_.get_id()); }
+
+  void flush_deferred_writes(Transaction& transaction) override { shard_.flush_deferred_writes(transaction); }
+
+  InodeLifetime& get_lifetime() { return namespace_.lifetime; }
+
+ private:
+  Task<Result<EmptyReply>> handle_close_session(const Identity& identity, CloseSessionRequest request) {
+    const auto close_session = [&](RequestContext& context) -> Result<EmptyReply> {
+      RIDGE_TRY(shard_.get_sessions().close(context.transaction, context.caller, request.header));
+      return EmptyReply{};
+    };
+    co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
+  }
+
+  Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(const Identity& identity,
+                                                                       GetMinimumIssueTimeRequest /*request*/) {
+    co_return co_await shard_.run_read<GetMinimumIssueTimeReply>(identity, {}, InodeId{}, [&](RequestContext&) {
+      return GetMinimumIssueTimeReply{shard_.get_sessions().get_minimum_issue_time_s()};
+    });
+  }
+
+  ShardServiceMap& leaders_;
+  Shard shard_;
+  FileStore files_;
+  Namespace namespace_;
+  RpcService service_;
+};
+
+}  // namespace
+
+class ShardHost::Implementation {
+ public:
+  Implementation(RpcServer& server, ClusterConnection& connection, ShardOptions options, FileOptions file_options)
+      : server_(server),
+        connection_(connection),
+        options_(options),
+        file_options_(file_options),
+        service_(server, kSessionRoute) {
+    service_.add_handler(this, &Implementation::handle_keep_alive);
+  }
+
+  std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
+    return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_, leaders_);
+  }
+
+ private:
+  Task<Result<EmptyReply>> handle_keep_alive(const Identity& identity, KeepAliveRequest request) {
+    if (!std::ranges::is_sorted(request.open_inode_ids)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "open_inode_ids is not sorted");
+    }
+    const Caller caller = make_caller(identity, {});
+    for (const auto& [shard_id, leader] : leaders_) {
+      const auto inode_ids = std::ranges::equal_range(request.open_inode_ids, shard_id, {}, get_shard_id<InodeId>);
+      leader->get_lifetime().handle_keep_alive(caller, request.session_id, {inode_ids.begin(), inode_ids.end()});
+    }
+    co_return EmptyReply{};
+  }
+
+  RpcServer& server_;
+  ClusterConnection& connection_;
+  ShardOptions options_;
+  FileOptions file_options_;
+  ShardServiceMap leaders_;
+  RpcService service_;
+};
+
+ShardHost::ShardHost(RpcServer& server, ClusterConnection& connection, ShardOptions options,
+                     FileOptions file_options)
+    : implementation_(std::make_unique<Implementation>(server, connection, options, file_options)) {}
+
+ShardHost::~ShardHost() = default;
+
+std::unique_ptr<LeaderService> ShardHost::create_service(Leadership& leadership) {
+  return implementation_->create_service(leadership);
+}
+
+}  // namespace ridge

@@ -1,0 +1,43 @@
+#include "protocol/namespace_types.h"
+
+#include <absl/strings/escaping.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+namespace ridge {
+namespace {
+
+// Indexed by FileType.
+constexpr std::array<uint32_t, 7> kTypeBits = {S_IFREG, S_IFDIR, S_IFLNK, S_IFIFO, S_IFSOCK, S_IFCHR, S_IFBLK};
+
+}  // namespace
+
+uint32_t get_stat_mode(FileType type, uint32_t mode) {
+  return (to_integer(type) < kTypeBits.size() ? kTypeBits[to_integer(type)] : 0) | (mode & ALLPERMS);
+}
+
+std::optional<FileType> get_file_type(uint32_t stat_mode) {
+  const auto* const bits = std::ranges::find(kTypeBits, stat_mode & S_IFMT);
+  if (bits == kTypeBits.end()) return std::nullopt;
+  return static_cast<FileType>(bits - kTypeBits.begin());
+}
+
+Status validate_name(std::string_view name) {
+  if (name.size() > kMaxNameLength) {
+    return make_error(ErrorCode::kNameTooLong, "a name of {} bytes is longer than the limit of {}", name.size(),
+                      kMaxNameLength);
+  }
+  if (name.empty() || name == "." || name == ".." || name.find('/') != std::string_view::npos ||
+      name.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a valid file name", quote_name(name));
+  }
+  return {};
+}
+
+std::string quote_name(std::string_view name) {
+  return "'" + absl::Utf8SafeCEscape({name.data(), name.size()}) + "'";
+}
+
+}  // namespace ridge
