@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "config/quantities.h"
 
 namespace ridge {
 
@@ -73,6 +74,20 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value
     value = std::move(*parsed);
   };
   return command.add_option_function<std::string>(name, store, description);
+}
+
+// Adds an option for a decimal integer from `minimum` to `maximum`.
+template <typename Value>
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, Value& value, uint32_t minimum,
+                              uint32_t maximum, const std::string& description) {
+  const auto parse = [=](std::string_view text) { return parse_count(text, minimum, maximum); };
+  return add_parsed_option(command, name, value, parse, description)->type_name("N");
+}
+
+// Returns a handler that calls run(global_options, *arguments).
+template <typename Function, typename Arguments>
+CommandLine::Handler bind_arguments(Function run, std::shared_ptr<Arguments> arguments) {
+  return [run, arguments](const GlobalOptions& global) { return run(global, *arguments); };
 }
 
 }  // namespace ridge

@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
+#include "cli/progress.h"
+
 namespace ridge {
 namespace {
 
@@ -94,6 +96,7 @@ std::string format_json(const Json& value) {
 }
 
 void print_error(std::string_view message) {
+  erase_progress_line();
   std::fputs(fmt::format("ridge: {}\n", escape_for_terminal(message)).c_str(), stderr);
 }
 

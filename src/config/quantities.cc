@@ -84,6 +84,20 @@ Result<Duration> parse_duration(std::string_view text) {
   return absl::ToChronoNanoseconds(*duration);
 }
 
+Result<Duration> parse_positive_duration(std::string_view text) {
+  RIDGE_ASSIGN(const Duration duration, parse_duration(text));
+  if (duration > Duration::zero()) return duration;
+  return make_error(ErrorCode::kInvalidArgument, "invalid duration '{}': it must be positive", text);
+}
+
+Result<uint32_t> parse_count(std::string_view text, uint32_t minimum, uint32_t maximum) {
+  uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error == std::errc{} && end == text.end() && count >= minimum && count <= maximum) return count;
+  return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected an integer from {} to {}", text,
+                    minimum, maximum);
+}
+
 std::string format_size(uint64_t byte_count) {
   constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
   if (byte_count < kKiB) return fmt::format("{} B", byte_count);

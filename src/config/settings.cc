@@ -103,9 +103,8 @@ void SettingsReader::read_duration(std::string_view key, Duration& value) {
   const toml::node* node = document_->find_value(key);
   if (node == nullptr) return;
   if (!node->is_integer() && !node->is_string()) return reject_value(key, "expected a duration like \"30s\"");
-  const Result<Duration> duration = parse_duration(
+  const Result<Duration> duration = parse_positive_duration(
       node->is_string() ? node->as_string()->get() : std::to_string(node->as_integer()->get()));
-  if (duration && *duration == Duration::zero()) return reject_value(key, "expected a positive duration");
   store_parsed(key, duration, value);
 }
 

@@ -15,7 +15,6 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxTextFileSize = kMiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 Status sync_parent_directory(const std::string& path) {
   const std::string directory = (std::filesystem::path(path).parent_path() / ".").string();

@@ -9,6 +9,8 @@
 
 namespace ridge {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 // Returns the contents without a UTF-8 byte order mark. Refuses a file above 1 MiB.
 Result<std::string> read_text_file(const std::string& path);
 

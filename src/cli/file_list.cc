@@ -1,0 +1,44 @@
+#include "cli/file_list.h"
+
+#include <utility>
+
+#include "config/small_file.h"
+
+namespace ridge {
+namespace {
+
+// Above PATH_MAX, so that an entry that is only slightly too long fails alone.
+constexpr size_t kMaxEntryLength = 16384;
+
+}  // namespace
+
+Status FileListParser::parse_block(std::string_view block, std::vector<std::string>& paths) {
+  if (block.empty()) finish_entry(paths);
+  while (true) {
+    const size_t end = block.find(separator_);
+    entry_ += block.substr(0, end);
+    if (entry_.find('\0') != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {} has a NUL byte; pass -0 for NUL separators, or convert UTF-16 to UTF-8", entry_number_);
+    }
+    if (entry_.size() > kMaxEntryLength) {
+      return make_error(ErrorCode::kNameTooLong, "entry {} is longer than {} bytes; expected paths separated by {}",
+                        entry_number_, kMaxEntryLength, separator_ == '\n' ? "newlines" : "NUL bytes");
+    }
+    if (end == std::string_view::npos) return {};
+    finish_entry(paths);
+    block.remove_prefix(end + 1);
+  }
+}
+
+void FileListParser::finish_entry(std::vector<std::string>& paths) {
+  std::string entry = std::exchange(entry_, {});
+  if (separator_ == '\n') {
+    if (entry.starts_with(kByteOrderMark)) entry.erase(0, kByteOrderMark.size());
+    while (entry.ends_with('\r')) entry.pop_back();
+  }
+  ++entry_number_;
+  if (!entry.empty()) paths.push_back(std::move(entry));
+}
+
+}  // namespace ridge

@@ -1,0 +1,66 @@
+#include "cli/mount_table.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kRootIndex = 3;
+constexpr size_t kMountPointIndex = 4;
+constexpr size_t kFirstOptionalIndex = 6;
+
+// The kernel writes spaces, tabs, newlines and backslashes as octal escapes.
+std::string decode_path(std::string_view field) {
+  std::string path;
+  absl::CUnescape(absl::string_view(field.data(), field.size()), &path);
+  if (path == "/") path.clear();
+  return path;
+}
+
+}  // namespace
+
+Result<MountTable> MountTable::load() {
+  std::ifstream file("/proc/self/mountinfo");
+  if (!file) return make_system_error(errno, "cannot read /proc/self/mountinfo");
+  std::ostringstream text;
+  text << file.rdbuf();
+  return parse(text.view());
+}
+
+MountTable MountTable::parse(std::string_view text) {
+  MountTable table;
+  for (const auto line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() <= kFirstOptionalIndex) continue;
+    const auto separator = std::find(fields.begin() + kFirstOptionalIndex, fields.end(), "-");
+    if (fields.end() - separator < 3) continue;
+    table.mounts_.push_back({.mount_point = decode_path(fields[kMountPointIndex]),
+                             .root = decode_path(fields[kRootIndex]),
+                             .source = decode_path(separator[2]),
+                             .is_ridge = separator[1] == "fuse.ridge"});
+  }
+  return table;
+}
+
+std::optional<MountedPath> MountTable::translate_path(std::string_view canonical_path) const {
+  const Mount* innermost = nullptr;
+  for (const Mount& mount : mounts_) {
+    const size_t length = mount.mount_point.size();
+    const bool contains_path = canonical_path.starts_with(mount.mount_point) &&
+                               (canonical_path.size() == length || canonical_path[length] == '/');
+    // Of two mounts on one mount point, the later one is visible.
+    if (contains_path && (innermost == nullptr || length >= innermost->mount_point.size())) innermost = &mount;
+  }
+  if (innermost == nullptr || !innermost->is_ridge) return std::nullopt;
+  std::string store_path = innermost->root;
+  store_path += canonical_path.substr(innermost->mount_point.size());
+  return MountedPath{innermost->source, store_path.empty() ? "/" : store_path};
+}
+
+}  // namespace ridge

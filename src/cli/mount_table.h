@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ridge {
+
+// The location of a local path in a RidgeFS mount.
+struct MountedPath {
+  std::string config_path;  // The client configuration of the mount.
+  std::string store_path;   // Absolute, without "ridge:".
+};
+
+// The mounts of this process's namespace. `ridge mount` uses the type "fuse.ridge", and the path of its client
+// configuration as the source.
+class MountTable {
+ public:
+  static Result<MountTable> load();
+  // `text` has the format of /proc/PID/mountinfo.
+  static MountTable parse(std::string_view text);
+
+  // `canonical_path` is absolute and has no symbolic link, "." or "..". Returns nullopt if it is on another
+  // file system.
+  std::optional<MountedPath> translate_path(std::string_view canonical_path) const;
+
+ private:
+  struct Mount {
+    std::string mount_point;  // Without a final slash, so empty for "/".
+    std::string root;         // The directory of the file system at the mount point, in the same form.
+    std::string source;
+    bool is_ridge = false;
+  };
+
+  std::vector<Mount> mounts_;
+};
+
+}  // namespace ridge

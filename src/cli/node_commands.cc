@@ -1,0 +1,209 @@
+// The commands that set up and run a cluster on real hosts.
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/table.h"
+#include "config/client_config.h"
+#include "config/cluster_files.h"
+#include "config/quantities.h"
+#include "config/small_file.h"
+#include "node/process.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+struct NodeArguments {
+  std::string name;
+  std::optional<Address> address;
+  std::string listen_host;
+  std::string data_directory;
+  bool should_format = false;
+  std::string failure_domain;
+  std::vector<std::string> target_directories;
+  std::optional<uint64_t> target_capacity_bytes;
+};
+
+struct InitArguments {
+  std::string directory;
+  std::vector<std::string> meta_addresses;
+  ClusterFormat format;
+  bool is_tls_disabled = false;
+};
+
+struct KeyArguments {
+  std::string output_path;
+  std::string role;
+  std::string name;
+  std::optional<uint32_t> user_id;
+  std::vector<uint32_t> group_ids;
+};
+
+// RIDGE_CONFIG does not apply, because it names a client configuration.
+Result<NodeConfig> load_selected_node_config(const GlobalOptions& global) {
+  return load_node_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path);
+}
+
+Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments& arguments) {
+  spdlog::set_level(spdlog::level::info);
+  spdlog::cfg::load_env_levels();
+  RIDGE_ASSIGN(NodeConfig config, load_selected_node_config(global));
+  const auto override_setting = [](auto& setting, const auto& argument) {
+    if (!argument.empty()) setting = argument;
+  };
+  override_setting(config.node.name, arguments.name);
+  override_setting(config.node.listen_host, arguments.listen_host);
+  override_setting(config.data_directory, arguments.data_directory);
+  override_setting(config.failure_domain, arguments.failure_domain);
+  override_setting(config.target_directories, arguments.target_directories);
+  config.node.address = arguments.address.value_or(config.node.address);
+  config.target.capacity_bytes = arguments.target_capacity_bytes.value_or(config.target.capacity_bytes);
+  return config;
+}
+
+Result<ExitCode> run_meta(const GlobalOptions& global, const NodeArguments& arguments) {
+  RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
+  RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
+  RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format) : run_meta_node(options));
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> run_storage(const GlobalOptions& global, const NodeArguments& arguments) {
+  RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
+  RIDGE_ASSIGN(const StorageServerOptions options, make_storage_server_options(config));
+  RIDGE_TRY(run_storage_server(options));
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& arguments) {
+  NodeConfig config{.format = arguments.format};
+  config.node.transport.is_tls_enabled = !arguments.is_tls_disabled;
+  for (const std::string& text : arguments.meta_addresses) {
+    const Result<Address> address = parse_node_address(text, kDefaultMetaPort);
+    if (!address) return report_usage_error("--meta: " + address.error().message);
+    config.node.meta_addresses.push_back(*address);
+  }
+  config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);
+  if (const auto format = complete_format(config.format); !format) return report_usage_error(format.error().message);
+
+  std::error_code error;
+  std::filesystem::create_directories(arguments.directory, error);
+  if (error) return make_system_error(error.value(), "cannot create " + arguments.directory);
+  RealRuntime runtime;
+  const Runtime::Scope scope(runtime);
+  RIDGE_TRY(create_cluster_files(arguments.directory, config));
+
+  const std::string& directory = arguments.directory;
+  const Json paths = {{"config", directory + "/" + kClientConfigName},
+                      {"node_config", directory + "/" + kNodeConfigName},
+                      {"secret_file", directory + "/" + kSecretFileName}};
+  RIDGE_TRY(print_text(format_fields(paths, global.is_json)));
+  if (global.is_json) return ExitCode::kSuccess;
+  RIDGE_TRY(print_text(
+      "\nCopy node.toml and cluster.secret to /etc/ridge on each server. Then:\n"
+      "  on metadata host N, once:  ridge meta --name meta-N --data DIRECTORY --format\n"
+      "  on metadata host N:        ridge meta --name meta-N --data DIRECTORY\n"
+      "  on each storage host:      ridge storage --target DIRECTORY [--target DIRECTORY ...]\n"));
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> run_key_create(const GlobalOptions& global, const KeyArguments& arguments) {
+  const bool is_user = arguments.role == "user";
+  if (is_user != arguments.user_id.has_value() || is_user == arguments.group_ids.empty()) {
+    return report_usage_error("--role user requires --uid and --gid, and the other roles do not take them");
+  }
+  RIDGE_ASSIGN(const NodeConfig config, load_selected_node_config(global));
+  RealRuntime runtime;
+  const Runtime::Scope scope(runtime);
+  const Identity identity{.role = is_user ? Role::kUser : arguments.role == "mount" ? Role::kMount : Role::kAdmin,
+                          .user_id = arguments.user_id.value_or(0),
+                          .group_ids = arguments.group_ids,
+                          .name = arguments.name.empty() ? arguments.role : arguments.name};
+  const ConnectionOptions client{.meta_addresses = config.node.meta_addresses,
+                                 .key = create_key(config.node.cluster_secret, identity),
+                                 .transport = config.node.transport};
+  RIDGE_TRY(parse_key(format_key(client.key)));  // Checks the limits of the name and the group count.
+  RIDGE_TRY(create_private_file(arguments.output_path, format_client_config(client)));
+  RIDGE_TRY(print_text(format_fields({{"config", arguments.output_path},
+                                      {"role", arguments.role},
+                                      {"key_id", fmt::format("{:016x}", client.key.identity.key_id)}},
+                                     global.is_json)));
+  return ExitCode::kSuccess;
+}
+
+void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16_t default_port) {
+  command.get_option("--config")->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  command.add_option("--name", arguments.name, "Name of this node, unique in the cluster");
+  add_parsed_option(command, "--address", arguments.address,
+                    [default_port](std::string_view text) { return parse_node_address(text, default_port); },
+                    "Where peers reach this node; thread i uses PORT + i")
+      ->type_name("HOST[:PORT]");
+  command.add_option("--listen-host", arguments.listen_host, "Host to listen on (default: that of --address)");
+}
+
+void add_server_processes(CommandLine& command_line) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& meta = command_line.add_command("meta", "Run a metadata node", bind_arguments(run_meta, arguments));
+  add_common_node_options(meta, *arguments, kDefaultMetaPort);
+  meta.add_option("--data", arguments->data_directory, "Data directory")->type_name("DIR");
+  meta.add_flag("--format", arguments->should_format,
+                "Format the data directory for a new cluster, and exit; never use it to replace a lost disk");
+
+  CLI::App& storage = command_line.add_command("storage", "Run a storage server", bind_arguments(run_storage, arguments));
+  add_common_node_options(storage, *arguments, kDefaultStoragePort);
+  storage.add_option("--target", arguments->target_directories, "Directory on one disk; repeat it for each disk")
+      ->type_name("DIR");
+  storage.add_option("--failure-domain", arguments->failure_domain, "Host or rack (default: the name)");
+  add_parsed_option(storage, "--capacity", arguments->target_capacity_bytes, parse_size,
+                    "Capacity of each target (default: its file system)")
+      ->type_name("SIZE");
+}
+
+void add_init_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<InitArguments>();
+  ClusterFormat& format = arguments->format;
+  CLI::App& command = command_line.add_command("init", "Write the secret and the configuration of a new cluster",
+                                               bind_arguments(run_init, arguments));
+  command.add_option("DIR", arguments->directory, "Output directory")->required();
+  command.add_option("--meta", arguments->meta_addresses, "Metadata nodes, separated by commas")
+      ->type_name("HOST[:PORT]")->delimiter(',')->allow_extra_args(false)->required();
+  add_count_option(command, "--domains", format.domain_count, 1, UINT32_MAX,
+                   "Failure domains (storage hosts or racks); it selects the default policy")->required();
+  add_count_option(command, "--meta-threads", format.thread_count, 1, kMaxMetaThreadCount,
+                   "Threads per metadata node (default: 4)");
+  add_count_option(command, "--shards", format.shard_count, 1, kMaxShardCount,
+                   "Metadata shards (default: two per thread, at least 16)");
+  add_count_option(command, "--replicas", format.replica_count, 1, UINT8_MAX,
+                   "Replicas per shard (default: 5 with five or more nodes, otherwise 3)");
+  command.add_flag("--no-tls", arguments->is_tls_disabled, "Do not encrypt traffic; only for a trusted network");
+}
+
+void add_key_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<KeyArguments>();
+  command_line.add_group("key", "Manage client keys");
+  CLI::App& command = command_line.add_command("key create", "Write a client configuration with a new key",
+                                               bind_arguments(run_key_create, arguments));
+  command.get_option("--config")->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  command.add_option("FILE", arguments->output_path, "Output file, which must not exist")->required();
+  command.add_option("--role", arguments->role, "admin; mount (may act as any user); or user")
+      ->check(CLI::IsMember({"admin", "mount", "user"}))->required();
+  command.add_option("--name", arguments->name, "Name of the key's holder, for logs");
+  add_count_option(command, "--uid", arguments->user_id, 0, UINT32_MAX, "User id of a user key");
+  command.add_option("--gid", arguments->group_ids, "Group ids of a user key, the primary one first")
+      ->delimiter(',')->allow_extra_args(false);
+}
+
+}  // namespace
+
+void add_node_commands(CommandLine& command_line) {
+  add_init_command(command_line);
+  add_key_commands(command_line);
+  add_server_processes(command_line);
+}
+
+}  // namespace ridge

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "cli/text.h"
+#include "runtime/real/thread_pool.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Standard output, written by a helper thread so that a slow reader does not stall the event loop.
+// After a failed write it discards everything.
+class Output {
+ public:
+  Output();
+
+  void write(std::string_view text);
+  void write(const ByteChain& data);
+  // Escapes `text` for a terminal, and adds a newline.
+  void write_line(std::string_view text) { write(escape_for_terminal(text) + '\n'); }
+  void write_json(const Json& value) { write(format_json(value) + '\n'); }
+
+  // Returns once the unwritten output is below its bound. Every loop that writes must call it.
+  Task<> wait_for_capacity();
+  // Returns once everything is written.
+  Task<> flush();
+
+  // The errno value of the failed write, or zero.
+  int get_error_number() const { return error_number_; }
+
+ private:
+  Task<> write_batches();
+  void seal_text();
+
+  ByteChain pending_data_;
+  std::string pending_text_;  // Follows `pending_data_`.
+  bool is_writing_ = false;
+  int error_number_ = 0;
+  Condition changed_;
+  ThreadPool thread_pool_{1};
+  TaskGroup tasks_;
+};
+
+// Writes all of `data`, at `offset` or else at the descriptor's position. Returns an errno value, or zero.
+int write_fully(int descriptor, const ByteChain& data, std::optional<uint64_t> offset = std::nullopt);
+
+}  // namespace ridge

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cli/text.h"
+
+namespace ridge {
+
+// Returns one JSON object on each line, or aligned columns under a header. All rows have the same keys.
+std::string format_rows(const std::vector<Json>& rows, bool is_json);
+
+// Returns one JSON object, or a "key: value" line for each member.
+std::string format_fields(const Json& object, bool is_json);
+
+// Writes to stdout and blocks until that is done.
+Status print_text(std::string_view text);
+
+}  // namespace ridge

@@ -1,0 +1,134 @@
+#include "config/node_config.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "config/settings.h"
+#include "config/small_file.h"
+
+namespace ridge {
+namespace {
+
+std::string get_host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ::gethostname(name, HOST_NAME_MAX);
+  return name;
+}
+
+Result<ClusterSecret> load_cluster_secret(const std::string& path) {
+  RIDGE_ASSIGN(const std::string text, read_text_file(path));
+  if (is_accessible_to_others(path)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the cluster secret {} is accessible to all users; run 'chmod o= {}'", path, path);
+  }
+  Result<ClusterSecret> secret = parse_cluster_secret(text);
+  if (!secret) return add_context(secret.error(), path);
+  return secret;
+}
+
+void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
+  reader.read_path("data_directory", config.data_directory);
+  reader.read_size("meta_cache_size", config.meta_cache_bytes);
+  reader.read_duration("failure_delay", config.root.failure_delay);
+  reader.read_duration("meta_failure_delay", config.root.meta_failure_delay);
+  reader.read_duration("disk_timeout", config.root.disk_timeout);
+  reader.read_count("domain_count", config.format.domain_count, 1, UINT32_MAX);
+  reader.read_count("meta_thread_count", config.format.thread_count, 1, kMaxMetaThreadCount);
+  reader.read_count("shard_count", config.format.shard_count, 0, kMaxShardCount);
+  reader.read_count("replica_count", config.format.replica_count, 0, UINT8_MAX);
+  config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);
+}
+
+void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
+  reader.read_string("failure_domain", config.failure_domain);
+  reader.read_paths("targets", config.target_directories);
+  reader.read_size("target_capacity", config.target.capacity_bytes);
+  reader.read_size("target_cache_size", config.target.cache_bytes);
+  reader.read_size("max_backlog_size", config.target.max_backlog_bytes);
+  reader.read_duration("scrub_interval", config.target.scrub_interval);
+  reader.read_size("scrub_rate", config.target.scrub_bytes_per_second);
+  if (config.target.scrub_bytes_per_second == 0) reader.reject_value("scrub_rate", "expected a positive size");
+}
+
+}  // namespace
+
+Result<NodeConfig> load_node_config(const std::string& path) {
+  RIDGE_ASSIGN(SettingsReader reader, SettingsReader::open(path));
+  if (reader.has_key("key") || reader.has_key("key_file")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a client configuration; expected the node.toml that 'ridge init' wrote", path);
+  }
+  NodeConfig config;
+  std::string secret_path;
+  reader.require_key("meta");
+  reader.require_key("secret_file");
+  reader.read_addresses("meta", config.node.meta_addresses);
+  reader.read_path("secret_file", secret_path);
+  reader.read_flag("tls", config.node.transport.is_tls_enabled);
+  reader.read_string("name", config.node.name);
+  reader.read_address("address", config.node.address);
+  reader.read_string("listen_host", config.node.listen_host);
+  read_meta_settings(reader, config);
+  read_storage_settings(reader, config);
+  RIDGE_TRY(reader.finish());
+  RIDGE_ASSIGN(config.node.cluster_secret, load_cluster_secret(secret_path));
+  return config;
+}
+
+Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
+  if (config.data_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "no data directory: pass --data DIRECTORY or set data_directory");
+  }
+  NodeOptions node = config.node;
+  const std::string host_name = get_host_name();
+  const auto is_this_node = [&](const InitialMetaNode& initial_node) {
+    if (!node.name.empty()) return initial_node.name == node.name;
+    return node.address.host.empty() ? initial_node.address.host == host_name : initial_node.address == node.address;
+  };
+  const auto& initial_nodes = config.format.meta_nodes;
+  if (const auto match = std::ranges::find_if(initial_nodes, is_this_node); match != initial_nodes.end()) {
+    node.name = match->name;
+    if (node.address.host.empty()) node.address = match->address;
+  }
+  if (node.name.empty() || node.address.host.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this node is not in the setting 'meta': pass --name meta-N for its entry N, counted from 0, "
+                      "or both --name and --address for a new node");
+  }
+  return MetaNodeOptions{.node = std::move(node),
+                         .data_directory = config.data_directory,
+                         .root = config.root,
+                         .cache_bytes = config.meta_cache_bytes};
+}
+
+Result<StorageServerOptions> make_storage_server_options(const NodeConfig& config) {
+  if (config.target_directories.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "no target: pass --target DIRECTORY for each disk or set targets");
+  }
+  StorageServerOptions options{.node = config.node, .failure_domain = config.failure_domain};
+  if (options.node.name.empty()) options.node.name = get_host_name();
+  if (options.node.address.host.empty()) options.node.address = {get_host_name(), kDefaultStoragePort};
+  for (const std::string& directory : config.target_directories) {
+    // The root group identifies a target by its directory, so every spelling must give the same text.
+    options.targets.push_back(config.target);
+    options.targets.back().directory = (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
+  }
+  return options;
+}
+
+std::vector<InitialMetaNode> make_initial_meta_nodes(const std::vector<Address>& addresses) {
+  std::vector<InitialMetaNode> nodes;
+  nodes.reserve(addresses.size());
+  for (const Address& address : addresses) nodes.push_back({fmt::format("meta-{}", nodes.size()), address});
+  return nodes;
+}
+
+Result<Address> parse_node_address(std::string_view text, uint16_t default_port) {
+  if (text.find(':') != std::string_view::npos) return parse_address(text);
+  return parse_address(fmt::format("{}:{}", text, default_port));
+}
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_library(local ridge_cluster ridge_config ridge_root)

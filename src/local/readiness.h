@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ridge {
+
+struct ReadinessCheck {
+  std::string config_path;
+  std::vector<std::string> storage_names;  // The servers that must be up.
+  // These must be up too, unless an operator declared them failed.
+  std::vector<std::string> running_storage_names;
+  bool should_check_metadata = true;  // Every group has a leader, and all of its replicas have caught up.
+  Duration timeout{};
+  // Called repeatedly. An error ends the wait.
+  std::function<Status()> check_processes;
+};
+
+// Blocks until the cluster is ready. After the timeout, returns kTimeout with the last cause.
+Status wait_until_ready(const ReadinessCheck& check);
+
+}  // namespace ridge

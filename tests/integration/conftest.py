@@ -1,0 +1,70 @@
+"""Fixtures of the integration tests. harness.py has the helper functions and the class Cluster."""
+
+import contextlib
+import re
+import shutil
+import uuid
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Argument, Cluster  # noqa: E402
+
+CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+
+
+@contextlib.contextmanager
+def manage_cluster(directory: Path) -> Iterator[Cluster]:
+    """Stops the cluster at the end, deletes its data, and fails if one of its nodes crashed."""
+    cluster = Cluster(directory)
+    try:
+        yield cluster
+    finally:
+        cluster.close()
+        log_tails = cluster.read_log_tails()
+        print(log_tails)  # pytest shows it only for a failed test.
+        for pattern in ("meta-*", "storage-*"):
+            for data_directory in directory.glob(pattern):
+                shutil.rmtree(data_directory, ignore_errors=True)
+    assert not CRASH_PATTERN.search(log_tails), f"a node crashed; see {directory}/logs"
+
+
+def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:
+    cluster.run_local("up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 2,
+                      "--shards", 8, *options)
+    return cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """Starts clusters for one test: start_cluster("--capacity", "64M", storage_count=4, meta_count=3)."""
+    with contextlib.ExitStack() as stack:
+        def start(*options: Argument, storage_count: int = 12, meta_count: int = 1) -> Cluster:
+            cluster = stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
+            return start_nodes(cluster, storage_count, meta_count, *options)
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """12 storage servers (8+2 by default) and 3 metadata nodes, for tests that inject no faults."""
+    with manage_cluster(tmp_path_factory.mktemp("shared-cluster")) as cluster:
+        yield start_nodes(cluster, 12, 3)
+
+
+@pytest.fixture
+def store_directory(shared_cluster: Cluster) -> str:
+    """A new directory of `shared_cluster`, as an absolute path without "ridge:"."""
+    path = f"/{uuid.uuid4().hex}"
+    shared_cluster.run("mkdir", f"ridge:{path}")
+    return path
+
+
+@pytest.fixture(scope="session")
+def shared_mounts(shared_cluster: Cluster) -> tuple[Path, Path]:
+    """Two mounts of `shared_cluster`."""
+    return shared_cluster.mount(), shared_cluster.mount()

@@ -1,0 +1,1 @@
+ridge_add_test(config ridge_config)
