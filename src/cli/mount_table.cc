@@ -48,7 +48,10 @@ MountTable MountTable::parse(std::string_view text) {
   return table;
 }
 
+bool MountTable::has_ridge_mount() const { return std::ranges::any_of(mounts_, &Mount::is_ridge); }
+
 std::optional<MountedPath> MountTable::translate_path(std::string_view canonical_path) const {
+  if (canonical_path.empty()) return std::nullopt;
   const Mount* innermost = nullptr;
   for (const Mount& mount : mounts_) {
     const size_t length = mount.mount_point.size();

@@ -26,6 +26,7 @@ class MountTable {
   // `canonical_path` is absolute and has no symbolic link, "." or "..". Returns nullopt if it is on another
   // file system.
   std::optional<MountedPath> translate_path(std::string_view canonical_path) const;
+  bool has_ridge_mount() const;
 
  private:
   struct Mount {

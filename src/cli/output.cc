@@ -49,6 +49,11 @@ void Output::write(const ByteChain& data) {
   changed_.notify_all();
 }
 
+Status Output::get_status() const {
+  if (error_number_ == 0) return {};
+  return make_system_error(error_number_, "cannot write to standard output");
+}
+
 void Output::seal_text() { pending_data_.append(Bytes::take_string(std::exchange(pending_text_, {}))); }
 
 Task<> Output::wait_for_capacity() {

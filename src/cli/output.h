@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <optional>
 #include <string>
 
@@ -28,8 +29,9 @@ class Output {
   // Returns once everything is written.
   Task<> flush();
 
-  // The errno value of the failed write, or zero.
-  int get_error_number() const { return error_number_; }
+  Status get_status() const;
+  // True if the reader has closed the pipe.
+  bool is_pipe_broken() const { return error_number_ == EPIPE; }
 
  private:
   Task<> write_batches();

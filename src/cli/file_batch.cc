@@ -1,0 +1,249 @@
+#include "cli/file_batch.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "cli/progress.h"
+#include "client/namespace/tree_walk.h"
+#include "config/client_config.h"
+#include "config/quantities.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+// Without --config and RIDGE_CONFIG, the configuration of the first operand's mount applies if it is readable.
+std::string select_config_path(const GlobalOptions& global, const Operand& first_operand) {
+  const char* variable = std::getenv(kConfigVariable);
+  if (!global.config_path.empty() || (variable != nullptr && *variable != '\0')) return global.config_path;
+  return ::access(first_operand.mount_config_path.c_str(), R_OK) == 0 ? first_operand.mount_config_path : "";
+}
+
+bool is_selected(const Selection& selection, FileType type) {
+  return selection.types == Selection::Types::kAll ||
+         type == (selection.types == Selection::Types::kDirectories ? FileType::kDirectory : FileType::kRegular);
+}
+
+Error make_type_error(const Selection& selection, FileType type) {
+  if (selection.types == Selection::Types::kDirectories) return {ErrorCode::kNotDirectory, "not a directory"};
+  if (type == FileType::kDirectory) return {ErrorCode::kIsDirectory, "is a directory; pass -r for the files below it"};
+  return {ErrorCode::kInvalidArgument, "not a regular file"};
+}
+
+Task<> skip_entry() { co_return; }
+
+}  // namespace
+
+FileBatch::Job::~Job() {
+  if (--batch_.job_count_ == 0) batch_.state_changed_.notify_all();
+}
+
+FileBatch::FileBatch(const GlobalOptions& global, const FileArguments& arguments, const FileCommandOptions& options)
+    : global_(global),
+      arguments_(arguments),
+      options_(options),
+      deadline_(options.timeout ? get_time() + *options.timeout : TimePoint::max()),
+      report_(output_, {.is_json = global.is_json && !options.writes_data,
+                        .is_dry_run = arguments.is_dry_run,
+                        .is_quiet = options.is_quiet && !arguments.is_verbose}),
+      operands_(arguments) {}
+
+Result<ExitCode> FileBatch::run(const GlobalOptions& global, const FileArguments& arguments,
+                                const FileCommandOptions& options, const Body& body) {
+  if (arguments.paths.empty() && arguments.list_path.empty()) {
+    print_error("expected at least one PATH, or --files-from FILE");
+    return ExitCode::kUsage;
+  }
+  RealRuntime runtime;
+  return runtime.run(create_and_run(global, arguments, options, body));
+}
+
+Task<Result<ExitCode>> FileBatch::create_and_run(const GlobalOptions& global, const FileArguments& arguments,
+                                                 const FileCommandOptions& options, const Body& body) {
+  FileBatch batch(global, arguments, options);
+  TaskGroup signal_tasks;
+  signal_tasks.spawn(batch.handle_signals());
+  {
+    const ProgressLine progress([&] { return batch.report_.format_progress(); });
+    TaskGroup tasks;
+    tasks.spawn(batch.run_body(body));
+    if (options.timeout) tasks.spawn(batch.enforce_timeout(*options.timeout));
+    const bool should_drain = options.is_mutating;
+    while (!batch.is_body_finished_ && (!batch.is_stopping() || (should_drain && batch.job_count_ > 0))) {
+      co_await batch.state_changed_.wait();
+    }
+  }
+  co_return co_await batch.finish();
+}
+
+Task<Status> FileBatch::connect_and_run(const Body& body) {
+  RIDGE_CO_ASSIGN(const std::optional<Operand> first_operand, co_await operands_.peek_operand());
+  if (!first_operand) co_return {};
+  RIDGE_CO_ASSIGN(session_, co_await Session::connect(select_config_path(global_, *first_operand)));
+  resolver_.emplace(*session_);
+  co_return co_await body(*this);
+}
+
+Task<> FileBatch::run_body(const Body& body) {
+  if (const Status status = co_await connect_and_run(body); !status) stop(status.error());
+  is_body_finished_ = true;
+  state_changed_.notify_all();
+}
+
+Task<> FileBatch::handle_signals() {
+  co_await get_real_runtime().wait_for_termination_signal();
+  stop({ErrorCode::kInterrupted, "interrupted"});
+  if (options_.is_mutating && job_count_ > 0) {
+    print_error(fmt::format("waiting for {} files in progress; interrupt again to exit now", job_count_));
+  }
+  co_await get_real_runtime().wait_for_termination_signal();
+  print_error(fmt::format("interrupted again: {}; the outcome of {} files is unknown", report_.format_counts(),
+                          job_count_));
+  // A helper thread may be blocked in a system call, so the process cannot wait for it.
+  std::_Exit(static_cast<int>(ExitCode::kFailure));
+}
+
+Task<> FileBatch::enforce_timeout(Duration timeout) {
+  co_await sleep_for(timeout + kTimeoutGracePeriod);
+  stop(make_error(ErrorCode::kTimeout, "timeout after {}", format_duration(timeout)));
+}
+
+Task<ExitCode> FileBatch::finish() {
+  co_await output_.flush();
+  if (const Status status = output_.get_status(); !status) stop(status.error());
+  if (session_ != nullptr) {
+    if (const Status status = co_await session_->get_client().close(); !status) stop(status.error());
+  }
+  if (!stop_cause_) {
+    if (!report_.has_failures()) co_return ExitCode::kSuccess;
+    report_.print_summary();
+    co_return ExitCode::kSomeFilesFailed;
+  }
+  if (options_.is_mutating && session_ != nullptr) {
+    print_error(fmt::format("{}; {}, and the other files are unchanged", stop_cause_->message, report_.format_counts()));
+  } else if (!output_.is_pipe_broken()) {
+    print_error(stop_cause_->message);
+  }
+  co_return ExitCode::kFailure;
+}
+
+void FileBatch::stop(Error cause) {
+  if (!stop_cause_) stop_cause_ = std::move(cause);
+  state_changed_.notify_all();
+}
+
+Task<bool> FileBatch::wait_for_admission() {
+  co_await output_.wait_for_capacity();
+  if (const Status status = output_.get_status(); !status) stop(status.error());
+  co_return !is_stopping();
+}
+
+Task<> FileBatch::report_failure(FileName name, Error error, Json fields) {
+  report_.add_failure(name, error, fields);
+  if (error.code == ErrorCode::kUnauthenticated) stop(error);
+  if (is_stopping() || (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable)) co_return;
+  if (const Status status = co_await session_->check_reachability(); !status) stop(status.error());
+}
+
+Task<> FileBatch::run_job(FileName name, Task<Status> task) {
+  const Semaphore::Permit permit = co_await job_permits_.acquire();
+  if (!co_await wait_for_admission()) co_return;
+  const Job job(*this);
+  if (const Status status = co_await task; !status) co_await report_failure(name, status.error());
+}
+
+Status FileBatch::check_store_operand(const Operand& operand) {
+  if (operand.store_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "not inside a RidgeFS mount; a path in the store begins with 'ridge:/'");
+  }
+  const std::string& config_path = operand.mount_config_path;
+  if (config_path.empty() || checked_mount_config_paths_.contains(config_path)) return {};
+  const Result<ConnectionOptions> mount_options = load_client_config(config_path);
+  if (mount_options && mount_options->key.identity.cluster_id != session_->get_connection().get_map()->cluster_id) {
+    return make_error(ErrorCode::kInvalidArgument, "the mount belongs to another cluster; pass --config {}", config_path);
+  }
+  checked_mount_config_paths_.insert(config_path);
+  return {};
+}
+
+Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operand, SymlinkMode symlink_mode) {
+  const Status check = check_store_operand(operand);
+  Result<StoreEntry> entry = check ? co_await resolver_->resolve_entry(operand.store_path, symlink_mode) : check.error();
+  if (!entry) {
+    co_await report_failure(get_file_name(operand), entry.error());
+    co_return std::nullopt;
+  }
+  entry->text = operand.text;
+  co_return std::move(*entry);
+}
+
+Task<Status> FileBatch::visit_operands(OperandVisitor visitor, size_t max_concurrent_count) {
+  TaskGroup tasks;
+  while (co_await wait_for_admission()) {
+    Result<std::optional<Operand>> operand = co_await operands_.read_operand();
+    if (!operand) stop(operand.error());
+    if (!operand || !*operand) break;
+    tasks.spawn(visitor(std::move(**operand)));
+    co_await tasks.join(max_concurrent_count - 1);
+  }
+  co_await tasks.join();
+  co_return {};
+}
+
+Task<Status> FileBatch::visit_entries(Selection selection, EntryVisitor visitor) {
+  co_return co_await visit_operands(
+      [&](Operand operand) { return visit_operand(std::move(operand), selection, visitor); });
+}
+
+Task<> FileBatch::visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor) {
+  const SymlinkMode mode = selection.types == Selection::Types::kAll ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+  if (const auto entry = co_await resolve_operand(operand, mode)) co_await visit_tree(*entry, selection, visitor);
+}
+
+Task<> FileBatch::visit_entry(StoreEntry entry, const EntryVisitor& visitor) {
+  co_await run_job(get_file_name(entry), visitor(entry));
+}
+
+Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor,
+                             bool should_skip_root) {
+  const FileType type = root.attributes.type;
+  const bool should_walk = selection.is_recursive && type == FileType::kDirectory;
+  const bool should_visit_root = is_selected(selection, type) && !should_skip_root;
+  if (!should_walk && !should_visit_root) co_await report_failure(get_file_name(root), make_type_error(selection, type));
+  if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
+  if (should_walk) co_await walk_directory(root, selection, visitor);
+  if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);
+}
+
+Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor) {
+  const auto get_text = [&](std::string_view path) {
+    path.remove_prefix(std::min(path.size(), root.path.size()));
+    if (path.starts_with('/')) path.remove_prefix(1);
+    return path.empty() ? root.text : join_path(root.text, path);
+  };
+  const auto visit = [&](const TreeEntry& found) {
+    const DirectoryEntry& entry = found.entry;
+    const Attributes attributes = entry.attributes.value_or(Attributes{.inode_id = entry.inode_id, .type = entry.type});
+    const bool is_tracked = selection.should_visit_inode_once && attributes.link_count > 1;
+    if (!is_selected(selection, entry.type) || (is_tracked && !visited_hard_link_ids_.insert(entry.inode_id).second)) {
+      return skip_entry();
+    }
+    return visit_entry({found.path, get_text(found.path), {found.directory_id, entry.name}, attributes}, visitor);
+  };
+  TreeVisitor tree_visitor{
+      .visit_entry = [&](const TreeEntry& found) {
+        return selection.is_postorder && found.entry.type == FileType::kDirectory ? skip_entry() : visit(found);
+      },
+      .report_error = [&](const std::string& path, const Error& error) {
+        report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
+      },
+      .should_include_attributes = selection.needs_attributes || selection.should_visit_inode_once,
+      .max_concurrent_visit_count = kMaxConcurrentFileCount};
+  if (selection.is_postorder) tree_visitor.leave_directory = visit;
+  const Semaphore::Permit permit = co_await walk_permits_.acquire();
+  co_await walk_tree(session_->get_namespace(), session_->get_credentials(), root.attributes.inode_id, root.path,
+                     std::move(tree_visitor));
+}
+
+}  // namespace ridge

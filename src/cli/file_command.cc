@@ -1,0 +1,83 @@
+#include "cli/file_command.h"
+
+namespace ridge {
+namespace {
+
+const char* format_sync_mode(SyncMode mode) { return mode == SyncMode::kImmediate ? "immediate" : "delayed"; }
+
+Result<SyncMode> parse_sync_mode(std::string_view text) {
+  for (const SyncMode mode : {SyncMode::kDelayed, SyncMode::kImmediate}) {
+    if (text == format_sync_mode(mode)) return mode;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid mode '{}': expected delayed or immediate", text);
+}
+
+}  // namespace
+
+void add_file_options(CLI::App& command, FileArguments& arguments, const FileCommandOptions& options) {
+  command.add_option("PATH", arguments.paths, "ridge:/path, or a path inside a mount");
+  command.add_flag("-r,-R,--recursive", arguments.is_recursive, "Include everything below directories");
+  command.add_option("--files-from", arguments.list_path, "Read further PATHs from FILE, one per line; - is stdin")
+      ->type_name("FILE");
+  command.add_flag("-0,--null", arguments.is_nul_separated, "PATHs are separated by NUL bytes");
+  if (options.is_mutating) command.add_flag("--dry-run", arguments.is_dry_run, "Report, but change nothing");
+  if (options.is_quiet) command.add_flag("-v,--verbose", arguments.is_verbose, "Print a line for each file");
+}
+
+void take_last_path(CLI::App& command, FileArguments& arguments, std::string& destination) {
+  command.callback([&] {
+    if (arguments.paths.size() < (arguments.list_path.empty() ? 2 : 1)) {
+      throw CLI::ValidationError("expected SOURCE... DESTINATION");
+    }
+    destination = std::move(arguments.paths.back());
+    arguments.paths.pop_back();
+  });
+}
+
+CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name, const std::string& description,
+                              ClusterCommand body) {
+  return command_line.add_command(name, description, [body = std::move(body)](const GlobalOptions& global) {
+    return run_cluster_command(global, body);
+  });
+}
+
+CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count) {
+  return add_count_option(command, "-N", count, 1, UINT32_MAX, "Number of data mirrors (default: 1)");
+}
+
+CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry) {
+  return add_parsed_option(command, "--ec", geometry, parse_geometry, "Parity: K data units and P parity units")
+      ->type_name("K+P");
+}
+
+void add_policy_options(CLI::App& command, Policy& policy) {
+  add_mirror_count_option(command, policy.data_mirror_count);
+  add_geometry_option(command, policy.geometry);
+  add_parsed_option(command, "--sync", policy.sync_mode, parse_sync_mode,
+                    "delayed (the default): resync in the background; immediate: before close returns")
+      ->type_name("MODE");
+}
+
+CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& timeout) {
+  return add_parsed_option(command, "--timeout", timeout, parse_duration, "Exit with code 1 after this time")
+      ->type_name("DURATION");
+}
+
+Status check_placement(Session& session, const Policy& policy) {
+  return validate_policy(policy, count_usable_domains(*session.get_connection().get_map()));
+}
+
+std::string format_policy(const Policy& policy) {
+  const std::string parity = policy.geometry.has_parity() ? " --ec " + format_geometry(policy.geometry) : "";
+  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, parity, format_sync_mode(policy.sync_mode));
+}
+
+Json convert_policy_to_json(const Policy& policy) {
+  return {{"mirror_count", policy.data_mirror_count},
+          {"ec", policy.geometry.has_parity() ? Json(format_geometry(policy.geometry)) : Json()},
+          {"k", policy.geometry.data_unit_count},
+          {"p", policy.geometry.parity_unit_count},
+          {"sync", format_sync_mode(policy.sync_mode)}};
+}
+
+}  // namespace ridge

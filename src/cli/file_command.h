@@ -1,0 +1,48 @@
+#pragma once
+
+// Declares commands on files, and the options that several commands share.
+
+#include <memory>
+
+#include "cli/command_line.h"
+#include "cli/file_batch.h"
+#include "layout/policy.h"
+
+namespace ridge {
+
+// Adds PATH, -r, --files-from and -0. A mutating command also gets --dry-run, and a quiet one --verbose.
+void add_file_options(CLI::App& command, FileArguments& arguments, const FileCommandOptions& options);
+
+// Adds a command that calls body(batch, *arguments). `Arguments` is FileArguments or derives from it.
+template <typename Arguments>
+CLI::App& add_file_command(CommandLine& command_line, const std::string& name, const std::string& description,
+                           const FileCommandOptions& options, std::shared_ptr<Arguments> arguments,
+                           Task<Status> (*body)(FileBatch&, const Arguments&)) {
+  CLI::App& command = command_line.add_command(name, description, [=](const GlobalOptions& global) {
+    return FileBatch::run(global, *arguments, options, [&](FileBatch& batch) { return body(batch, *arguments); });
+  });
+  add_file_options(command, *arguments, options);
+  return command;
+}
+
+// After parsing, moves the last PATH to `destination`. It is a usage error if there is none, or no source.
+void take_last_path(CLI::App& command, FileArguments& arguments, std::string& destination);
+
+// Adds a command that calls body(context) with a connection.
+CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name, const std::string& description,
+                              ClusterCommand body);
+
+CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count);
+CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry);
+// Adds -N, --ec and --sync.
+void add_policy_options(CLI::App& command, Policy& policy);
+CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& timeout);
+
+// For --dry-run: fails if the cluster has too few failure domains for the policy.
+Status check_placement(Session& session, const Policy& policy);
+
+// Returns the options that select the policy, such as "-N 1 --ec 8+2 --sync delayed".
+std::string format_policy(const Policy& policy);
+Json convert_policy_to_json(const Policy& policy);
+
+}  // namespace ridge

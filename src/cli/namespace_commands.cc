@@ -1,0 +1,236 @@
+// mkdir, mv, rm and policy.
+
+#include "cli/commands.h"
+#include "cli/file_command.h"
+
+namespace ridge {
+namespace {
+
+constexpr FileCommandOptions kQuietMutation{.is_mutating = true, .is_quiet = true};
+
+struct MkdirArguments : FileArguments {
+  bool should_create_parents = false;
+};
+
+struct MoveArguments : FileArguments {
+  bool should_keep_existing = false;
+  std::string destination;
+};
+
+struct RemoveArguments : FileArguments {
+  bool should_ignore_missing = false;
+};
+
+struct PolicyArguments : FileArguments {
+  Policy policy;
+};
+
+Task<Status> make_directory(FileBatch& batch, const MkdirArguments& arguments, const Operand& operand) {
+  RIDGE_CO_TRY(batch.check_store_operand(operand));
+  Session& session = batch.get_session();
+  const uint32_t mode = 0777 & ~get_umask();
+  if (arguments.is_dry_run) {
+    const Result<StoreEntry> entry = co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kFollow);
+    if (entry && (!arguments.should_create_parents || entry->attributes.type != FileType::kDirectory)) {
+      co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
+    }
+    if (!arguments.should_create_parents) RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
+  } else if (arguments.should_create_parents) {
+    RIDGE_CO_TRY(co_await make_directories(session.get_namespace(), session.get_credentials(), operand.store_path, mode));
+  } else {
+    RIDGE_CO_ASSIGN(const Link link, co_await batch.get_resolver().resolve_link(operand.store_path));
+    RIDGE_CO_TRY(co_await session.get_namespace().make_directory(session.get_credentials(), link.directory_id, link.name, mode));
+  }
+  batch.get_report().add_success(get_file_name(operand), "created");
+  co_return {};
+}
+
+// Lets operands run concurrently, except that one waits for an earlier one that names its parent.
+class DirectoryMaker {
+ public:
+  DirectoryMaker(FileBatch& batch, const MkdirArguments& arguments) : batch_(batch), arguments_(arguments) {}
+
+  Task<> make_operand(Operand operand) {
+    const std::string& path = operand.store_path;
+    const std::string name = get_base_name(path);
+    const std::string parent_path = path.substr(0, path.rfind(name));
+    const std::string own_path = parent_path + name + "/";
+    const auto parent = pending_directories_.find(parent_path);
+    const std::shared_ptr<Event> parent_finished = parent == pending_directories_.end() ? nullptr : parent->second;
+    const auto finished = pending_directories_[own_path] = std::make_shared<Event>();
+    if (parent_finished != nullptr) co_await parent_finished->wait();
+    co_await batch_.run_job(get_file_name(operand), make_directory(batch_, arguments_, operand));
+    finished->set();
+    pending_directories_.erase(own_path);
+  }
+
+ private:
+  FileBatch& batch_;
+  const MkdirArguments& arguments_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Event>> pending_directories_;
+};
+
+Task<Status> run_mkdir(FileBatch& batch, const MkdirArguments& arguments) {
+  DirectoryMaker maker(batch, arguments);
+  co_return co_await batch.visit_operands(std::bind_front(&DirectoryMaker::make_operand, &maker));
+}
+
+class Mover {
+ public:
+  Mover(FileBatch& batch, const MoveArguments& arguments, Operand destination, std::optional<InodeId> directory_id)
+      : batch_(batch), arguments_(arguments), destination_(std::move(destination)), directory_id_(directory_id) {}
+
+  Task<> move_operand(Operand source) {
+    const bool is_first = !directory_id_ || moved_names_.insert(get_base_name(source.store_path)).second;
+    co_await batch_.run_job(get_file_name(source), move_entry(source, is_first));
+  }
+
+ private:
+  Task<Status> move_entry(const Operand& source, bool is_first_with_name) {
+    RIDGE_CO_TRY(batch_.check_store_operand(source));
+    PathResolver& resolver = batch_.get_resolver();
+    RIDGE_CO_ASSIGN(const Link link, co_await resolver.resolve_link(source.store_path));
+    const std::string new_path = directory_id_ ? join_path(destination_.store_path, link.name) : destination_.store_path;
+    if (!is_first_with_name) {
+      co_return make_error(ErrorCode::kRefused, "an earlier source is also moved to {}", new_path);
+    }
+    // A trailing slash on either path requires the source to be a directory.
+    const bool must_be_directory = source.store_path.ends_with('/') || new_path.ends_with('/');
+    if (arguments_.is_dry_run || must_be_directory) {
+      const std::string path = must_be_directory ? join_path(source.store_path, "") : source.store_path;
+      RIDGE_CO_TRY(co_await resolver.resolve_entry(path, SymlinkMode::kNoFollow));
+    }
+    RIDGE_CO_ASSIGN(const Link new_link, co_await resolver.resolve_link(new_path));
+    if (!arguments_.is_dry_run) {
+      Session& session = batch_.get_session();
+      const RenameMode mode = arguments_.should_keep_existing ? RenameMode::kNoReplace : RenameMode::kReplace;
+      RIDGE_CO_TRY(co_await session.get_namespace().rename(session.get_credentials(), link, new_link, mode));
+    }
+    batch_.get_report().add_success(get_file_name(source), "moved to ridge:" + new_path, {{"new_path", new_path}});
+    co_return {};
+  }
+
+  FileBatch& batch_;
+  const MoveArguments& arguments_;
+  Operand destination_;
+  std::optional<InodeId> directory_id_;  // Set if the sources move into `destination_`.
+  absl::flat_hash_set<std::string> moved_names_;
+};
+
+Task<Status> run_move(FileBatch& batch, const MoveArguments& arguments) {
+  const Operand destination = co_await batch.parse_operand(arguments.destination);
+  if (const Status check = batch.check_store_operand(destination); !check) {
+    co_return add_context(check.error(), destination.text);
+  }
+  const Result<StoreEntry> directory =
+      co_await batch.get_resolver().resolve_entry(join_path(destination.store_path, ""), SymlinkMode::kFollow);
+  const bool is_absent = directory.has_error_code(ErrorCode::kNotFound) || directory.has_error_code(ErrorCode::kNotDirectory);
+  if (!directory && (!is_absent || arguments.paths.size() != 1 || !arguments.list_path.empty())) {
+    co_return add_context(directory.error(), "cannot move into " + destination.text);
+  }
+  Mover mover(batch, arguments, destination, directory ? std::optional(directory->attributes.inode_id) : std::nullopt);
+  co_return co_await batch.visit_operands(std::bind_front(&Mover::move_operand, &mover));
+}
+
+Task<Status> remove_entry(FileBatch& batch, const RemoveArguments& arguments, const StoreEntry& entry) {
+  const bool is_directory = entry.attributes.type == FileType::kDirectory;
+  if (is_directory && !arguments.is_recursive) {
+    co_return make_error(ErrorCode::kIsDirectory, "is a directory; pass -r to remove it and its contents");
+  }
+  if (!arguments.is_dry_run) {
+    Session& session = batch.get_session();
+    const auto remove = is_directory ? &NamespaceClient::remove_directory : &NamespaceClient::unlink;
+    const Status status =
+        co_await (session.get_namespace().*remove)(session.get_credentials(), entry.link.directory_id, entry.link.name);
+    if (arguments.should_ignore_missing && status.has_error_code(ErrorCode::kNotFound)) co_return {};
+    RIDGE_CO_TRY(status);
+  }
+  batch.get_report().add_success(get_file_name(entry), "removed");
+  co_return {};
+}
+
+// A trailing slash does not follow a symbolic link here, so `rm -r link/` leaves the link's target alone.
+Task<Result<StoreEntry>> resolve_removable_entry(FileBatch& batch, const Operand& operand) {
+  RIDGE_CO_TRY(batch.check_store_operand(operand));
+  RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
+  const bool has_slash = operand.store_path.ends_with('/');
+  const std::string path = operand.store_path.substr(0, operand.store_path.size() - has_slash);
+  RIDGE_CO_ASSIGN(StoreEntry entry, co_await batch.get_resolver().resolve_entry(path, SymlinkMode::kNoFollow));
+  if (has_slash && entry.attributes.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory, "not a directory");
+  entry.text = operand.text;
+  co_return entry;
+}
+
+Task<> remove_operand(FileBatch& batch, const RemoveArguments& arguments, Operand operand) {
+  const Result<StoreEntry> entry = co_await resolve_removable_entry(batch, operand);
+  if (arguments.should_ignore_missing && entry.has_error_code(ErrorCode::kNotFound)) co_return;
+  if (!entry) co_return co_await batch.report_failure(get_file_name(operand), entry.error());
+  co_await batch.visit_tree(*entry,
+                            {.types = Selection::Types::kAll, .is_recursive = arguments.is_recursive, .is_postorder = true},
+                            std::bind_front(remove_entry, std::ref(batch), std::cref(arguments)));
+}
+
+Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
+  return batch.visit_operands(std::bind_front(remove_operand, std::ref(batch), std::cref(arguments)));
+}
+
+Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
+  Session& session = batch.get_session();
+  if (arguments.is_dry_run) {
+    RIDGE_CO_TRY(check_placement(session, arguments.policy));
+  } else {
+    RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(
+        session.get_credentials(), directory.attributes.inode_id, {.policy = arguments.policy}));
+  }
+  batch.get_report().add_success(get_file_name(directory), format_policy(arguments.policy),
+                                 convert_policy_to_json(arguments.policy));
+  co_return {};
+}
+
+Task<Status> run_policy_set(FileBatch& batch, const PolicyArguments& arguments) {
+  return batch.visit_entries({.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive},
+                             std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
+}
+
+Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
+  const Policy policy = directory.attributes.policy.value_or(Policy{});
+  Json object = {{"path", directory.path}};
+  object.update(convert_policy_to_json(policy));
+  batch.get_report().add_object(object, fmt::format("{}: {}", directory.text, format_policy(policy)));
+  co_return {};
+}
+
+Task<Status> run_policy_get(FileBatch& batch, const FileArguments& arguments) {
+  return batch.visit_entries(
+      {.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive, .needs_attributes = true},
+      std::bind_front(print_policy, std::ref(batch)));
+}
+
+void add_move_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<MoveArguments>();
+  CLI::App& command = add_file_command(command_line, "mv", "Rename SOURCE to DESTINATION, or move SOURCEs into it",
+                                       kQuietMutation, arguments, run_move);
+  command.add_flag("-n,--no-clobber", arguments->should_keep_existing, "Refuse to replace an existing name");
+  take_last_path(command, *arguments, arguments->destination);
+}
+
+}  // namespace
+
+void add_namespace_commands(CommandLine& command_line) {
+  const auto mkdir = std::make_shared<MkdirArguments>();
+  add_file_command(command_line, "mkdir", "Create directories", kQuietMutation, mkdir, run_mkdir)
+      .add_flag("-p,--parents", mkdir->should_create_parents, "Create missing parents, and accept existing directories");
+  add_move_command(command_line);
+  const auto remove = std::make_shared<RemoveArguments>();
+  add_file_command(command_line, "rm", "Remove files", kQuietMutation, remove, run_remove)
+      .add_flag("-f,--force", remove->should_ignore_missing, "Ignore files that do not exist");
+
+  command_line.add_group("policy", "The layout that new files in a directory inherit");
+  const auto policy = std::make_shared<PolicyArguments>();
+  add_policy_options(add_file_command(command_line, "policy set", "Set the policy; existing files keep their layouts",
+                                      kQuietMutation, policy, run_policy_set),
+                     policy->policy);
+  add_file_command(command_line, "policy get", "Print the policy", {}, std::make_shared<FileArguments>(), run_policy_get);
+}
+
+}  // namespace ridge

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "admin/file_admin.h"
+#include "cli/global_options.h"
+#include "cli/output.h"
+#include "client/client.h"
+
+namespace ridge {
+
+// A command's connection to the cluster, as the user who runs it. With an admin key, permissions are not checked.
+class Session {
+ public:
+  // `config_path` is an argument of load_client_config().
+  static Task<Result<std::unique_ptr<Session>>> connect(std::string config_path);
+
+  Client& get_client() { return *client_; }
+  NamespaceClient& get_namespace() { return client_->get_namespace(); }
+  ClusterConnection& get_connection() { return client_->get_connection(); }
+  FileAdmin& get_file_admin() { return file_admin_; }
+  const Credentials& get_credentials() const { return credentials_; }
+
+  // Succeeds if the root group answers within the connect timeout.
+  Task<Status> check_reachability();
+
+ private:
+  Session(std::unique_ptr<Client> client, const ConnectionOptions& options);
+
+  std::unique_ptr<Client> client_;
+  Duration connect_timeout_;
+  Credentials credentials_;
+  FileAdmin file_admin_;
+};
+
+// What a command on the whole cluster works with.
+struct ClusterContext {
+  Session& session;
+  Output& output;
+  bool is_json = false;
+  TimePoint deadline;
+};
+
+using ClusterCommand = std::function<Task<Result<ExitCode>>(ClusterContext)>;
+
+// Connects, runs `command` and flushes its output. With a `timeout`, it cancels a command that is still running a
+// little after its deadline.
+Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterCommand& command,
+                                     std::optional<Duration> timeout = std::nullopt);
+
+// Time for a command to report the state in which its timeout found the cluster.
+inline constexpr Duration kTimeoutGracePeriod = 4s;
+
+// Returns the process's umask.
+uint32_t get_umask();
+
+}  // namespace ridge
