@@ -5,7 +5,16 @@
 namespace ridge {
 
 // Each function is defined in the file of its name, such as local_commands.cc.
+void add_copy_command(CommandLine& command_line);
+void add_layout_commands(CommandLine& command_line);
+void add_listing_commands(CommandLine& command_line);
 void add_local_commands(CommandLine& command_line);
+void add_metadata_commands(CommandLine& command_line);
+void add_mirror_commands(CommandLine& command_line);
+void add_namespace_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_repair_commands(CommandLine& command_line);
+void add_server_commands(CommandLine& command_line);
+void add_status_commands(CommandLine& command_line);
 
 }  // namespace ridge

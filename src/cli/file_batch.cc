@@ -21,8 +21,9 @@ std::string select_config_path(const GlobalOptions& global, const Operand& first
 }
 
 bool is_selected(const Selection& selection, FileType type) {
-  return selection.types == Selection::Types::kAll ||
-         type == (selection.types == Selection::Types::kDirectories ? FileType::kDirectory : FileType::kRegular);
+  if (type == FileType::kRegular) return selection.types != Selection::Types::kDirectories;
+  if (type == FileType::kDirectory) return selection.types != Selection::Types::kRegularFiles;
+  return selection.types == Selection::Types::kAll;
 }
 
 Error make_type_error(const Selection& selection, FileType type) {

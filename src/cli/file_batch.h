@@ -28,6 +28,7 @@ struct Selection {
   enum class Types : uint8_t {
     kRegularFiles,  // Any other operand is an error, and other types below a directory are skipped.
     kDirectories,   // The same.
+    kFilesAndDirectories,  // The same.
     kAll,           // Symbolic links are not followed.
   };
 

@@ -41,6 +41,16 @@ CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name
   });
 }
 
+CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name, const std::string& description,
+                              ClusterCommand body) {
+  const auto timeout = std::make_shared<std::optional<Duration>>();
+  CLI::App& command = command_line.add_command(name, description, [timeout, body = std::move(body)](const GlobalOptions& global) {
+    return run_cluster_command(global, body, *timeout);
+  });
+  add_timeout_option(command, *timeout);
+  return command;
+}
+
 CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count) {
   return add_count_option(command, "-N", count, 1, UINT32_MAX, "Number of data mirrors (default: 1)");
 }
@@ -65,6 +75,18 @@ CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& time
 
 Status check_placement(Session& session, const Policy& policy) {
   return validate_policy(policy, count_usable_domains(*session.get_connection().get_map()));
+}
+
+Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy) {
+  Session& session = batch.get_session();
+  if (batch.get_arguments().is_dry_run) co_return check_placement(session, policy);
+  RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(session.get_credentials(), directory.attributes.inode_id, {.policy = policy}));
+  co_return {};
+}
+
+Status check_server_name(const ClusterMap& map, const std::string& name) {
+  if (std::ranges::count(map.servers, name, &ServerInfo::name) > 0) return {};
+  return make_error(ErrorCode::kNotFound, "there is no storage server '{}'; 'ridge server list' shows the names", name);
 }
 
 std::string format_policy(const Policy& policy) {

@@ -32,6 +32,10 @@ void take_last_path(CLI::App& command, FileArguments& arguments, std::string& de
 CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name, const std::string& description,
                               ClusterCommand body);
 
+// The same, with --timeout.
+CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name, const std::string& description,
+ ClusterCommand body);
+
 CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count);
 CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry);
 // Adds -N, --ec and --sync.
@@ -40,6 +44,9 @@ CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& time
 
 // For --dry-run: fails if the cluster has too few failure domains for the policy.
 Status check_placement(Session& session, const Policy& policy);
+// With --dry-run, it only calls check_placement().
+Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy);
+Status check_server_name(const ClusterMap& map, const std::string& name);
 
 // Returns the options that select the policy, such as "-N 1 --ec 8+2 --sync delayed".
 std::string format_policy(const Policy& policy);

@@ -175,13 +175,7 @@ Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
 }
 
 Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
-  Session& session = batch.get_session();
-  if (arguments.is_dry_run) {
-    RIDGE_CO_TRY(check_placement(session, arguments.policy));
-  } else {
-    RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(
-        session.get_credentials(), directory.attributes.inode_id, {.policy = arguments.policy}));
-  }
+  RIDGE_CO_TRY(co_await set_directory_policy(batch, directory, arguments.policy));
   batch.get_report().add_success(get_file_name(directory), format_policy(arguments.policy),
                                  convert_policy_to_json(arguments.policy));
   co_return {};

@@ -34,7 +34,7 @@ int write_fully(int descriptor, const ByteChain& data, std::optional<uint64_t> o
   return 0;
 }
 
-Output::Output() { tasks_.spawn(write_batches()); }
+Output::Output() : is_terminal_(::isatty(STDOUT_FILENO) != 0) { tasks_.spawn(write_batches()); }
 
 void Output::write(std::string_view text) {
   if (error_number_ != 0) return;
@@ -47,6 +47,11 @@ void Output::write(const ByteChain& data) {
   seal_text();
   pending_data_.append(data);
   changed_.notify_all();
+}
+
+void Output::write_path_line(const std::string& path) {
+  if (is_terminal_ || path.find_first_of("\r\n") != std::string::npos) return write_line(path);
+  write(path + '\n');
 }
 
 Status Output::get_status() const {
@@ -70,7 +75,7 @@ Task<> Output::write_batches() {
     seal_text();
     is_writing_ = true;
     changed_.notify_all();
-    if (::isatty(STDOUT_FILENO) != 0) erase_progress_line();
+    if (is_terminal_) erase_progress_line();
     error_number_ = co_await thread_pool_.run(
         [batch = std::exchange(pending_data_, {})] { return write_fully(STDOUT_FILENO, batch); });
     is_writing_ = false;

@@ -22,6 +22,8 @@ class Output {
   void write(const ByteChain& data);
   // Escapes `text` for a terminal, and adds a newline.
   void write_line(std::string_view text) { write(escape_for_terminal(text) + '\n'); }
+  // For lists that other commands read: unless the output is a terminal, `path` is escaped only if it has a line break.
+  void write_path_line(const std::string& path);
   void write_json(const Json& value) { write(format_json(value) + '\n'); }
 
   // Returns once the unwritten output is below its bound. Every loop that writes must call it.
@@ -29,6 +31,7 @@ class Output {
   // Returns once everything is written.
   Task<> flush();
 
+  bool is_terminal() const { return is_terminal_; }
   Status get_status() const;
   // True if the reader has closed the pipe.
   bool is_pipe_broken() const { return error_number_ == EPIPE; }
@@ -39,6 +42,7 @@ class Output {
 
   ByteChain pending_data_;
   std::string pending_text_;  // Follows `pending_data_`.
+  bool is_terminal_;
   bool is_writing_ = false;
   int error_number_ = 0;
   Condition changed_;

@@ -68,8 +68,12 @@ Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterC
 }
 
 uint32_t get_umask() {
-  const mode_t mask = ::umask(0077);
-  ::umask(mask);
+  // It can only be read by changing it, so it is read once, before helper threads create files.
+  static const mode_t mask = [] {
+    const mode_t previous_mask = ::umask(0077);
+    ::umask(previous_mask);
+    return previous_mask;
+  }();
   return mask;
 }
 

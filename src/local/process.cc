@@ -1,7 +1,6 @@
 #include "local/process.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -42,7 +41,7 @@ Result<std::string> format_record(pid_t pid, const std::string& record_path) {
   if (::stat(std::filesystem::path(record_path).parent_path().c_str(), &directory) != 0) {
     return make_system_error(errno, record_path);
   }
-  return fmt::format("{} {} {} {}\n", pid, fields[kStartTimeIndex], absl::StripAsciiWhitespace(boot_id),
+  return fmt::format("{} {} {} {}\n", pid, fields[kStartTimeIndex], boot_id.substr(0, boot_id.find('\n')),
                      directory.st_ino);
 }
 

@@ -1,0 +1,269 @@
+#include "cli/copy/copier.h"
+
+#include <algorithm>
+
+#include "cli/copy/endpoint.h"
+
+namespace ridge {
+namespace {
+
+// Bounds the file contents in memory. A file that is read in pieces counts as kLargeFileBytes.
+constexpr uint64_t kMaxBufferedBytes = 384 * kMiB;
+constexpr uint64_t kLargeFileBytes = 4 * kChunkSize;
+// Further directories are copied depth first, by the task that found them.
+constexpr uint64_t kMaxConcurrentDirectoryCount = 256;
+constexpr uint32_t kOwnerPermissions = 0700;
+
+// A path in the local file system or the store.
+struct EndpointPath {
+  Endpoint* endpoint = nullptr;
+  std::string path;
+};
+
+// One source, and where it goes.
+struct CopyItem {
+  Endpoint* endpoint = nullptr;
+  CopyNode source;
+  CopyLocation target;
+};
+
+class Copier {
+ public:
+  Copier(FileBatch& batch, const CopyArguments& arguments)
+      : batch_(batch),
+        arguments_(arguments),
+        local_(make_local_endpoint()),
+        store_(make_store_endpoint(batch.get_session(), batch.get_resolver())) {}
+
+  Task<Status> run() {
+    RIDGE_CO_TRY(co_await resolve_destination());
+    RIDGE_CO_TRY(co_await batch_.visit_operands(std::bind_front(&Copier::copy_operand, this)));
+    co_return co_await destination_.endpoint->sync();
+  }
+
+ private:
+  EndpointPath get_endpoint_path(const Operand& operand) const {
+    return operand.has_store_prefix() ? EndpointPath{store_.get(), operand.store_path}
+                                      : EndpointPath{local_.get(), operand.text};
+  }
+
+  // Gives the same result for a path in the store and for that path through a mount.
+  EndpointPath get_underlying_path(const Operand& operand) {
+    return batch_.check_store_operand(operand) ? EndpointPath{store_.get(), operand.store_path} : get_endpoint_path(operand);
+  }
+
+  std::string format_path(const Endpoint* endpoint, std::string_view path) const {
+    return fmt::format("{}{}", endpoint == store_.get() ? kStorePrefix : "", path);
+  }
+
+  Task<Status> resolve_destination() {
+    const Operand operand = co_await batch_.parse_operand(arguments_.destination);
+    destination_ = get_endpoint_path(operand);
+    const Result<CopyNode> node = co_await destination_.endpoint->get_node(destination_.path, SymlinkMode::kFollow);
+    const bool is_directory = node && node->attributes.type == FileType::kDirectory;
+    if (is_directory && !arguments_.is_destination_exact) destination_directory_ = *node;
+    if (!destination_directory_ && (arguments_.paths.size() != 1 || !arguments_.list_path.empty())) {
+      co_return make_error(ErrorCode::kNotDirectory, "the destination of several sources must be a directory: {}",
+                           node ? operand.text : node.error().message);
+    }
+    if (arguments_.is_recursive) co_await find_destination_ancestors(get_underlying_path(operand), is_directory);
+    co_return {};
+  }
+
+  Task<> find_destination_ancestors(EndpointPath destination, bool is_directory) {
+    ancestor_endpoint_ = destination.endpoint;
+    std::string& path = destination.path;
+    if (!is_directory) path = path.substr(0, path.rfind(get_base_name(path))) + ".";
+    for (;; path += "/..") {
+      const Result<CopyNode> node = co_await ancestor_endpoint_->get_node(path, SymlinkMode::kFollow);
+      if (!node || (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back()))) co_return;
+      destination_ancestors_.push_back(*node);
+    }
+  }
+
+  Task<Status> check_not_into_itself(const Operand& operand) {
+    const EndpointPath source = get_underlying_path(operand);
+    if (source.endpoint != ancestor_endpoint_) co_return {};
+    RIDGE_CO_ASSIGN(const CopyNode node, co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));
+    if (std::ranges::none_of(destination_ancestors_, std::bind_front(&CopyNode::is_same_file, &node))) co_return {};
+    co_return make_error(ErrorCode::kRefused, "cannot copy a directory into itself, {}", arguments_.destination);
+  }
+
+  CopyLocation get_operand_target(const std::string& source_path) const {
+    const std::string name = get_base_name(source_path);
+    if (!destination_directory_ || name.empty() || name == "." || name == "..") return {destination_.path};
+    return get_child_location(*destination_directory_, name);
+  }
+
+  static CopyLocation get_child_location(const CopyNode& directory, const std::string& name) {
+    return {join_path(directory.location.path, name), {directory.attributes.inode_id, name}};
+  }
+
+  Task<Status> check_operand(const Operand& operand, const CopyItem& item, bool is_first_with_target) {
+    if (item.source.attributes.type == FileType::kDirectory) {
+      if (!arguments_.is_recursive) co_return make_error(ErrorCode::kIsDirectory, "is a directory; pass -r to copy it");
+      co_return co_await check_not_into_itself(operand);
+    }
+    if (!is_first_with_target) co_return make_error(ErrorCode::kRefused, "an earlier source has the same destination");
+    if (item.target.path.ends_with('/') || (destination_directory_ && operand.text == "-")) {
+      co_return make_error(ErrorCode::kNotDirectory, "the destination {} must name a file, or an existing directory for a "
+                           "source that has a name", arguments_.destination);
+    }
+    co_return {};
+  }
+
+  Task<> copy_operand(Operand operand) {
+    const EndpointPath source = get_endpoint_path(operand);
+    CopyItem item{source.endpoint, {{source.path}}, get_operand_target(source.path)};
+    const bool is_first_with_target = target_names_.insert(item.target.link.name).second;
+    Result<CopyNode> node = co_await source.endpoint->get_node(
+        source.path, arguments_.is_recursive ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
+    if (!node) co_return co_await report_result(item, node.error());
+    item.source = std::move(*node);
+    const Status check = co_await check_operand(operand, item, is_first_with_target);
+    if (!check) co_return co_await report_result(item, check);
+    if (item.source.attributes.type == FileType::kDirectory) {
+      co_await copy_directory(std::move(item), co_await directory_permits_.acquire());
+    } else {
+      co_await copy_file(std::move(item), co_await file_permits_.acquire());
+    }
+  }
+
+  // `path` in JSON is the one in the store.
+  Task<> report_result(const CopyItem& item, Status status, const char* action = "copied to") {
+    const std::string source_text = format_path(item.endpoint, item.source.location.path);
+    const std::string target_text = format_path(destination_.endpoint, item.target.path);
+    const FileName name{destination_.endpoint == store_.get() ? item.target.path : item.source.location.path, source_text};
+    Json fields = batch_.is_json() ? Json{{"source", source_text}, {"destination", target_text}} : Json::object();
+    if (status) {
+      batch_.get_report().add_success(name, fmt::format("{} {}", action, target_text), fields);
+    } else if (!status.has_error_code(ErrorCode::kInterrupted)) {
+      co_await batch_.report_failure(name, add_context(status.error(), "not copied to " + target_text), std::move(fields));
+    }
+  }
+
+  TargetAttributes get_target_attributes(const Attributes& source) const {
+    // The owner is not copied, so the set-user-ID and set-group-ID bits of files are not either.
+    const uint32_t mode = source.mode & (source.type == FileType::kDirectory ? 03777 : 0777);
+    const bool is_stream = source.type != FileType::kRegular && !arguments_.is_recursive;
+    if (arguments_.should_preserve && !is_stream) return {mode, source.modification_time, !arguments_.should_keep_existing};
+    return {(is_stream ? 0666 : mode & 01777) & ~umask_, std::nullopt, !arguments_.should_keep_existing};
+  }
+
+  Task<Status> check_not_same_file(const CopyItem& item) {
+    if (item.endpoint != destination_.endpoint || item.target.path == "-") co_return {};
+    const SymlinkMode mode = item.source.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+    const Result<CopyNode> target = co_await item.endpoint->get_node(item.target.path, mode);
+    if (!target || !target->is_same_file(item.source)) co_return {};
+    co_return make_error(ErrorCode::kRefused, "the source and the destination are the same file");
+  }
+
+  Task<> copy_file(CopyItem item, Semaphore::Permit) {
+    const Attributes& attributes = item.source.attributes;
+    const bool is_special = attributes.type != FileType::kRegular && arguments_.is_recursive && item.source.location.path != "-";
+    const bool is_small = is_special || (attributes.type == FileType::kRegular && attributes.size <= kChunkSize);
+    const Semaphore::Permit memory = co_await memory_permits_.acquire(is_small ? attributes.size : kLargeFileBytes);
+    if (!co_await batch_.wait_for_admission()) co_return;
+    const FileBatch::Job job(batch_);
+    Status status = co_await check_not_same_file(item);
+    if (status && !arguments_.is_dry_run) status = co_await (is_special ? copy_special_file(item) : copy_contents(item));
+    const bool is_skipped = arguments_.should_keep_existing && status.has_error_code(ErrorCode::kAlreadyExists);
+    co_await (is_skipped ? report_result(item, {}, "skipped, to keep") : report_result(item, status));
+  }
+
+  Task<Status> copy_special_file(const CopyItem& item) {
+    std::string symlink_target;
+    if (item.source.attributes.type == FileType::kSymlink) {
+      RIDGE_CO_ASSIGN(symlink_target, co_await item.endpoint->read_symlink(item.source));
+    }
+    co_return co_await destination_.endpoint->make_special_file(
+        item.target, item.source.attributes, std::move(symlink_target), get_target_attributes(item.source.attributes));
+  }
+
+  Task<Status> copy_contents(const CopyItem& item) {
+    RIDGE_CO_ASSIGN(SourceContents contents, co_await item.endpoint->open_source(item.source));
+    batch_.get_report().count_bytes(contents.data.size());
+    if (contents.file != nullptr) {
+      contents.file->set_progress_callback([this](uint64_t byte_count) -> Status {
+        batch_.get_report().count_bytes(byte_count);
+        if (batch_.is_stopping()) return make_error(ErrorCode::kInterrupted, "interrupted");
+        return {};
+      });
+    }
+    co_return co_await destination_.endpoint->write_file(item.target, std::move(contents),
+                                                         get_target_attributes(item.source.attributes));
+  }
+
+  Task<> copy_directory(CopyItem item, Semaphore::Permit) {
+    if (!co_await batch_.wait_for_admission()) co_return;
+    const FileBatch::Job job(batch_);
+    const Status status = co_await copy_directory_contents(item);
+    if (!status || !batch_.is_stopping()) co_await report_result(item, status);
+  }
+
+  Task<Status> copy_directory_contents(const CopyItem& item) {
+    RIDGE_CO_TRY(co_await check_not_same_file(item));
+    const TargetAttributes attributes = get_target_attributes(item.source.attributes);
+    // The directory must be writable while it is filled.
+    Result<CopyNode> target = CopyNode{item.target};
+    bool is_new = false;
+    if (!arguments_.is_dry_run) {
+      target = co_await destination_.endpoint->make_directory(item.target, attributes.mode | kOwnerPermissions);
+      is_new = target.has_value();
+    }
+    if (target.has_error_code(ErrorCode::kAlreadyExists) || target.has_error_code(ErrorCode::kInvalidArgument)) {
+      target = co_await destination_.endpoint->get_node(join_path(item.target.path, ""), SymlinkMode::kFollow);
+    }
+    if (!target) co_return target.error();
+
+    TaskGroup children;
+    const Status listing = co_await item.endpoint->list_directory(
+        item.source, std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), std::ref(children)));
+    co_await children.join();
+    RIDGE_CO_TRY(listing);
+    const bool needs_mode = is_new && (attributes.mode & kOwnerPermissions) != kOwnerPermissions;
+    if (arguments_.is_dry_run || !(needs_mode || arguments_.should_preserve)) co_return {};
+    co_return co_await destination_.endpoint->set_directory_attributes(*target, attributes);
+  }
+
+  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, TaskGroup& children, CopyLocation location,
+                         Result<CopyNode> node) {
+    CopyLocation target = get_child_location(directory, get_base_name(location.path));
+    CopyItem item{endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target)};
+    if (!node) {
+      co_await report_result(item, node.error());
+    } else if (item.source.attributes.type != FileType::kDirectory) {
+      children.spawn(copy_file(std::move(item), co_await file_permits_.acquire()));
+    } else if (directory_permits_.get_available_count() > 0) {
+      children.spawn(copy_directory(std::move(item), co_await directory_permits_.acquire()));
+    } else {
+      co_await copy_directory(std::move(item), {});
+    }
+    co_return !batch_.is_stopping();
+  }
+
+  FileBatch& batch_;
+  const CopyArguments& arguments_;
+  uint32_t umask_ = get_umask();
+  std::unique_ptr<Endpoint> local_;
+  std::unique_ptr<Endpoint> store_;
+
+  EndpointPath destination_;
+  std::optional<CopyNode> destination_directory_;  // Set if the sources are copied into `destination_`.
+  Endpoint* ancestor_endpoint_ = nullptr;
+  std::vector<CopyNode> destination_ancestors_;
+  absl::flat_hash_set<std::string> target_names_;
+
+  Semaphore file_permits_{FileBatch::kMaxConcurrentFileCount};
+  Semaphore directory_permits_{kMaxConcurrentDirectoryCount};
+  Semaphore memory_permits_{kMaxBufferedBytes};
+};
+
+}  // namespace
+
+Task<Status> copy_files(FileBatch& batch, const CopyArguments& arguments) {
+  Copier copier(batch, arguments);
+  co_return co_await copier.run();
+}
+
+}  // namespace ridge

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/copy/source_file.h"
+#include "cli/path_resolver.h"
+
+namespace ridge {
+
+// A name in an Endpoint, which need not exist.
+struct CopyLocation {
+  std::string path;
+  Link link;  // In the store. Its name is empty if only the path is known.
+};
+
+struct CopyNode {
+  CopyLocation location;
+  Attributes attributes;
+  uint64_t device_id = 0;  // With the inode number, it identifies the file within its Endpoint.
+
+  bool is_same_file(const CopyNode& other) const {
+    return device_id == other.device_id && attributes.inode_id == other.attributes.inode_id;
+  }
+};
+
+struct SourceContents {
+  ByteChain data;                    // The whole file, unless `file` is set.
+  std::unique_ptr<SourceFile> file;
+};
+
+struct TargetAttributes {
+  uint32_t mode = 0;                          // Of a new file. The umask has been applied.
+  std::optional<WallTime> modification_time;  // If it is set, an existing file also gets `mode`.
+  bool should_overwrite = true;               // Otherwise an existing name is kAlreadyExists.
+};
+
+// One side of `ridge cp`: the local file system or the store. Calls may run concurrently.
+class Endpoint {
+ public:
+  using NodeVisitor = std::function<Task<bool>(CopyLocation, Result<CopyNode>)>;
+
+  virtual ~Endpoint() = default;
+
+  virtual Task<Result<CopyNode>> get_node(std::string path, SymlinkMode symlink_mode) = 0;
+  // Calls `visitor` for one entry at a time, until it returns false.
+  virtual Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) = 0;
+  virtual Task<Result<std::string>> read_symlink(const CopyNode& symlink) = 0;
+  // A file of at most one chunk is read at once.
+  virtual Task<Result<SourceContents>> open_source(const CopyNode& node) = 0;
+
+  // Follows a symbolic link at `location`. After a failure, a new file does not exist.
+  virtual Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes target) = 0;
+  // Returns kAlreadyExists if the name exists.
+  virtual Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) = 0;
+  // Creates a symbolic link, FIFO, socket or device with the type and device number of `source`.
+  virtual Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
+                                         TargetAttributes target) = 0;
+  virtual Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) = 0;
+  // Makes all changes durable.
+  virtual Task<Status> sync() = 0;
+};
+
+// The local path "-" is standard input or standard output.
+std::unique_ptr<Endpoint> make_local_endpoint();
+std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver);
+
+}  // namespace ridge

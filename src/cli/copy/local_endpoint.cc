@@ -1,0 +1,223 @@
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "cli/copy/endpoint.h"
+#include "cli/copy/local_source.h"
+#include "cli/copy/local_target.h"
+#include "cli/operands.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kThreadCount = 8;
+constexpr size_t kDirectoryPageSize = 256;
+// Up to this many changed files and directories are synced one by one. Past it, one syncfs() is faster, although it
+// also waits for the writes of other programs.
+constexpr size_t kMaxSeparateSyncCount = 64;
+
+struct ListedNode {
+  std::string path;
+  Result<CopyNode> node;
+};
+
+// `name` is relative to the descriptor `directory`.
+Result<CopyNode> read_local_node(int directory, const char* name, const std::string& path, int flags) {
+  struct stat status{};
+  if (::fstatat(directory, name, &status, flags) != 0) return make_system_error(errno, "cannot access " + path);
+  return CopyNode{{path},
+                  {.inode_id = InodeId{status.st_ino},
+                   .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
+                   .mode = status.st_mode & 07777,
+                   .size = static_cast<uint64_t>(status.st_size),
+                   .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
+                   .device_number = status.st_rdev},
+                  status.st_dev};
+}
+
+Result<CopyNode> read_local_node(const std::string& path, SymlinkMode symlink_mode = SymlinkMode::kNoFollow) {
+  return read_local_node(AT_FDCWD, path.c_str(), path, symlink_mode == SymlinkMode::kFollow ? 0 : AT_SYMLINK_NOFOLLOW);
+}
+
+// Opens `stream` in the first call, and closes it after the last page.
+Result<std::vector<ListedNode>> read_directory_page(const std::string& path, std::shared_ptr<DIR>& stream) {
+  if (stream == nullptr) {
+    DIR* const opened = ::opendir(path.c_str());
+    if (opened == nullptr) return make_system_error(errno, "cannot list the directory");
+    stream.reset(opened, ::closedir);
+  }
+  std::vector<ListedNode> nodes;
+  while (nodes.size() < kDirectoryPageSize) {
+    errno = 0;
+    const dirent* entry = ::readdir(stream.get());
+    if (entry == nullptr && errno != 0) return make_system_error(errno, "cannot list the directory");
+    if (entry == nullptr) {
+      stream.reset();
+      break;
+    }
+    const std::string_view name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    const std::string entry_path = join_path(path, name);
+    nodes.push_back({entry_path, read_local_node(::dirfd(stream.get()), entry->d_name, entry_path, AT_SYMLINK_NOFOLLOW)});
+  }
+  return nodes;
+}
+
+// Returns nullopt if the file was written in place.
+Result<std::optional<CopyNode>> finish_target(LocalTarget& target, uint64_t size) {
+  RIDGE_ASSIGN(const std::string path, target.finish(size));
+  if (path.empty()) return std::nullopt;
+  RIDGE_ASSIGN(CopyNode node, read_local_node(path));
+  return node;
+}
+
+Status sync_path(const std::string& path, int (*sync_descriptor)(int)) {
+  const UniqueDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // A mode without read permission leaves only the call that needs no descriptor.
+  if (!descriptor.is_valid() && errno == EACCES) {
+    ::sync();
+  } else if (!descriptor.is_valid() || sync_descriptor(descriptor.get()) != 0) {
+    return make_system_error(errno, "cannot sync " + path);
+  }
+  return {};
+}
+
+class LocalEndpoint final : public Endpoint {
+ public:
+  Task<Result<CopyNode>> get_node(std::string path, SymlinkMode symlink_mode) override {
+    if (path == "-") co_return CopyNode{{path}, {.type = FileType::kFifo, .mode = 0666}};
+    co_return co_await thread_pool_.run([=] { return read_local_node(path, symlink_mode); });
+  }
+
+  Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) override {
+    const auto stream = std::make_shared<std::shared_ptr<DIR>>();
+    do {
+      RIDGE_CO_ASSIGN(std::vector<ListedNode> page, co_await thread_pool_.run([stream, path = directory.location.path] {
+        return read_directory_page(path, *stream);
+      }));
+      for (ListedNode& listed : page) {
+        if (!co_await visitor({std::move(listed.path)}, std::move(listed.node))) co_return {};
+      }
+    } while (*stream != nullptr);
+    co_return {};
+  }
+
+  Task<Result<std::string>> read_symlink(const CopyNode& symlink) override {
+    return thread_pool_.run([path = symlink.location.path]() -> Result<std::string> {
+      std::error_code error;
+      std::string target = std::filesystem::read_symlink(path, error);
+      if (error) return make_system_error(error.value(), "cannot read the symbolic link");
+      return target;
+    });
+  }
+
+  Task<Result<SourceContents>> open_source(const CopyNode& node) override {
+    return thread_pool_.run([this, path = node.location.path] { return open_local_source(path, thread_pool_); });
+  }
+
+  Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes attributes) override {
+    const auto target = std::make_shared<LocalTarget>(std::move(location.path), attributes);
+    const bool is_whole = contents.file == nullptr;
+    if (!is_whole) RIDGE_CO_TRY(co_await write_extents(target, *contents.file));
+    const uint64_t size = is_whole ? contents.data.size() : contents.file->get_size();
+    auto finish = [target, is_whole, size, data = std::move(contents.data)]() -> Result<std::optional<CopyNode>> {
+      if (is_whole) {
+        RIDGE_TRY(target->open());
+        RIDGE_TRY(target->write({0, data}));
+      }
+      return finish_target(*target, size);
+    };
+    RIDGE_CO_ASSIGN(const std::optional<CopyNode> node, co_await thread_pool_.run(std::move(finish)));
+    if (node) record_change(*node);
+    co_return {};
+  }
+
+  Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
+    return change_node([path = location.path, mode]() -> Status {
+      if (::mkdir(path.c_str(), mode) != 0) return make_system_error(errno, "cannot create " + path);
+      return {};
+    }, location.path);
+  }
+
+  Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
+                                 TargetAttributes target) override {
+    RIDGE_CO_TRY(co_await change_node([=] { return make_local_special_file(location.path, source, symlink_target, target); },
+                                      location.path));
+    co_return {};
+  }
+
+  Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) override {
+    const std::string path = directory.location.path;
+    RIDGE_CO_TRY(co_await change_node([=] { return set_local_attributes(path, target); }, path));
+    co_return {};
+  }
+
+  Task<Status> sync() override {
+    std::vector<Task<Status>> syncs;
+    const auto add_sync = [&](const std::string& path, int (*sync_descriptor)(int)) {
+      syncs.push_back(thread_pool_.run([=] { return sync_path(path, sync_descriptor); }));
+    };
+    if (changed_paths_.size() <= kMaxSeparateSyncCount) {
+      for (const std::string& path : changed_paths_) add_sync(path, ::fsync);
+    } else {
+      for (const auto& [device_id, path] : changed_file_systems_) add_sync(path, ::syncfs);
+    }
+    for (const Status& status : co_await when_all(std::move(syncs))) RIDGE_CO_TRY(status);
+    co_return {};
+  }
+
+ private:
+  // Each write overlaps with the read of the next extent.
+  Task<Status> write_extents(std::shared_ptr<LocalTarget> target, SourceFile& source) {
+    Status write_status = co_await thread_pool_.run([target] { return target->open(); });
+    RIDGE_CO_TRY(write_status);
+    TaskGroup writes;
+    while (true) {
+      Result<Extent> extent = co_await source.read_next_extent();
+      co_await writes.join();
+      RIDGE_CO_TRY(write_status);
+      if (!extent) co_return extent.error();
+      if (extent->data.empty()) co_return {};
+      writes.spawn(write_extent(target, std::move(*extent), write_status));
+    }
+  }
+
+  Task<> write_extent(std::shared_ptr<LocalTarget> target, Extent extent, Status& status) {
+    status = co_await thread_pool_.run([target, extent = std::move(extent)] { return target->write(extent); });
+  }
+
+  // Calls `change` on a helper thread, and returns the node at `path`.
+  Task<Result<CopyNode>> change_node(std::function<Status()> change, std::string path) {
+    RIDGE_CO_ASSIGN(CopyNode node, co_await thread_pool_.run([=]() -> Result<CopyNode> {
+      RIDGE_TRY(change());
+      return read_local_node(path);
+    }));
+    record_change(node);
+    co_return node;
+  }
+
+  void record_change(const CopyNode& node) {
+    const bool has_room = changed_paths_.size() <= kMaxSeparateSyncCount;
+    if (!has_room && changed_file_systems_.contains(node.device_id)) return;
+    const std::string& path = node.location.path;
+    const std::string directory = path.substr(0, path.rfind(get_base_name(path))) + ".";
+    changed_file_systems_.try_emplace(node.device_id, directory);
+    changed_paths_.insert(directory);
+    const FileType type = node.attributes.type;
+    if (type == FileType::kRegular || type == FileType::kDirectory) changed_paths_.insert(path);
+  }
+
+  absl::btree_set<std::string> changed_paths_;
+  absl::btree_map<uint64_t, std::string> changed_file_systems_;  // A directory on each, by device id.
+  ThreadPool thread_pool_{kThreadCount};
+};
+
+}  // namespace
+
+std::unique_ptr<Endpoint> make_local_endpoint() { return std::make_unique<LocalEndpoint>(); }
+
+}  // namespace ridge

@@ -1,0 +1,100 @@
+#include "cli/copy/local_source.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+
+#include "runtime/real/unique_descriptor.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kStatBlockSize = 512;
+// A read of a stream returns after this time without input, so that the copy can be interrupted.
+constexpr int kStreamPollTimeoutMs = 100;
+
+Result<ByteChain> read_at_offset(int descriptor, ByteRange range) {
+  const Buffer buffer(range.size());
+  size_t size = 0;
+  while (size < buffer.size()) {
+    const ssize_t count = ::pread(descriptor, buffer.data() + size, buffer.size() - size, static_cast<off_t>(range.begin + size));
+    if (count < 0) return make_system_error(errno, "cannot read the source");
+    if (count == 0) break;
+    size += count;
+  }
+  return ByteChain(buffer.share(0, size));
+}
+
+Result<std::optional<ByteChain>> read_from_stream(int descriptor, size_t max_size) {
+  const Buffer buffer(max_size);
+  size_t size = 0;
+  while (size < max_size) {
+    pollfd request{.fd = descriptor, .events = POLLIN};
+    if (::poll(&request, 1, kStreamPollTimeoutMs) <= 0) {
+      if (size == 0) return std::nullopt;
+      break;
+    }
+    const ssize_t count = ::read(descriptor, buffer.data() + size, max_size - size);
+    if (count == 0) break;
+    if (count < 0 && errno != EAGAIN) return make_system_error(errno, "cannot read the source");
+    size += std::max<ssize_t>(count, 0);
+  }
+  // A short result must not pin the whole buffer.
+  return ByteChain(2 * size < max_size ? Bytes::copy_from({buffer.data(), size}) : buffer.share(0, size));
+}
+
+Result<std::optional<ByteRange>> seek_local_data(int descriptor, uint64_t offset) {
+  const off_t begin = ::lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
+  const off_t end = begin < 0 ? begin : ::lseek(descriptor, begin, SEEK_HOLE);
+  if (end >= 0) return ByteRange{static_cast<uint64_t>(begin), static_cast<uint64_t>(end)};
+  if (errno == ENXIO) return std::nullopt;
+  return make_system_error(errno, "cannot seek in the source");
+}
+
+class LocalSourceFile final : public SourceFile {
+ public:
+  LocalSourceFile(UniqueDescriptor descriptor, std::optional<uint64_t> size, bool is_sparse, ThreadPool& thread_pool)
+      : SourceFile(size, is_sparse),
+        descriptor_(std::make_shared<UniqueDescriptor>(std::move(descriptor))),
+        thread_pool_(thread_pool) {}
+
+ private:
+  Task<Result<std::optional<ByteChain>>> read_bytes(ByteRange range) override {
+    return thread_pool_.run(
+        [descriptor = descriptor_, range, is_stream = is_stream()]() -> Result<std::optional<ByteChain>> {
+          if (is_stream) return read_from_stream(descriptor->get(), range.size());
+          RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range));
+          return data;
+        });
+  }
+
+  Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) override {
+    return thread_pool_.run([descriptor = descriptor_, offset] { return seek_local_data(descriptor->get(), offset); });
+  }
+
+  std::shared_ptr<UniqueDescriptor> descriptor_;
+  ThreadPool& thread_pool_;
+};
+
+}  // namespace
+
+Result<SourceContents> open_local_source(const std::string& path, ThreadPool& thread_pool) {
+  // O_NONBLOCK keeps open() from waiting for the writer of a FIFO.
+  UniqueDescriptor descriptor(path == "-" ? ::dup(STDIN_FILENO)
+                                          : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  struct stat attributes{};
+  if (!descriptor.is_valid() || ::fstat(descriptor.get(), &attributes) != 0) {
+    return make_system_error(errno, "cannot open the source");
+  }
+  std::optional<uint64_t> size;
+  if (S_ISREG(attributes.st_mode) && (path != "-" || ::lseek(descriptor.get(), 0, SEEK_CUR) == 0)) size = attributes.st_size;
+  if (size && *size <= kChunkSize) {
+    RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor.get(), {0, *size + 1}));
+    if (data.size() <= *size) return SourceContents{std::move(data)};
+    size.reset();  // It is growing, or is in a file system such as /proc that reports no sizes.
+  }
+  const bool is_sparse = size && attributes.st_blocks * kStatBlockSize < *size;
+  return SourceContents{.file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool)};
+}
+
+}  // namespace ridge

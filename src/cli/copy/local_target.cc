@@ -1,0 +1,163 @@
+#include "cli/copy/local_target.h"
+
+#include <absl/random/random.h>
+#include <absl/time/time.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kHoleGranularity = 64 * kKiB;
+
+std::string make_temporary_path(const std::string& path) {
+  thread_local absl::BitGen random;
+  return fmt::format("{}.ridge-partial-{:016x}", path.substr(0, path.rfind('/') + 1), random());
+}
+
+Error make_write_error(int error_number, const std::string& path) {
+  return make_system_error(error_number, "cannot write " + path);
+}
+
+Status set_modification_time(const std::string& path, std::optional<WallTime> time) {
+  if (!time) return {};
+  const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT}, absl::ToTimespec(absl::FromUnixNanos(time->time_since_epoch().count()))};
+  if (::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0) return make_write_error(errno, path);
+  return {};
+}
+
+bool is_all_zeros(std::string_view bytes) {
+  return bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+// Returns the ranges of `data` that remain without its blocks of zeros.
+RangeList find_nonzero_ranges(const ByteChain& data) {
+  RangeList ranges;
+  uint64_t offset = 0;
+  for (const Bytes& slice : data.get_slices()) {
+    for (size_t index = 0; index < slice.size(); index += kHoleGranularity) {
+      const std::string_view block = slice.view().substr(index, kHoleGranularity);
+      if (!is_all_zeros(block)) append_range(ranges, {offset, offset + block.size()});
+      offset += block.size();
+    }
+  }
+  return ranges;
+}
+
+// True for names of open descriptors, which must not be replaced even if they lead to a regular file.
+bool is_descriptor_path(std::string_view path) {
+  return path == "-" || path == "/dev/stdout" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
+}
+
+}  // namespace
+
+LocalTarget::~LocalTarget() {
+  if (!temporary_path_.empty()) ::unlink(temporary_path_.c_str());
+}
+
+Status LocalTarget::open_in_place() {
+  descriptor_ = UniqueDescriptor(path_ == "-" ? ::dup(STDOUT_FILENO)
+                                              : ::open(path_.c_str(), O_WRONLY | O_TRUNC | O_NOCTTY | O_CLOEXEC));
+  if (!descriptor_.is_valid()) return make_write_error(errno, path_);
+  return {};
+}
+
+Status LocalTarget::open() {
+  if (is_descriptor_path(path_)) return open_in_place();
+  struct stat existing{};
+  const bool does_exist = ::lstat(path_.c_str(), &existing) == 0;
+  if (does_exist && !target_.should_overwrite) return make_write_error(EEXIST, path_);
+  if (does_exist && S_ISLNK(existing.st_mode)) {
+    std::error_code error;
+    const std::string target_path = std::filesystem::canonical(path_, error);
+    if (error) return make_system_error(error.value(), "cannot follow the symbolic link " + path_);
+    path_ = target_path;
+    return open();
+  }
+  if (does_exist && !S_ISREG(existing.st_mode)) return open_in_place();
+  if (does_exist && ::eaccess(path_.c_str(), W_OK) != 0) return make_write_error(errno, path_);
+
+  const std::string temporary_path = make_temporary_path(path_);
+  descriptor_ = UniqueDescriptor(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, does_exist ? 0600 : target_.mode));
+  if (!descriptor_.is_valid()) return make_write_error(errno, path_);
+  temporary_path_ = temporary_path;
+  if (!does_exist) return {};
+  // The replacement keeps the mode, and the owner and group as far as this user may assign them.
+  if (::fchown(descriptor_.get(), existing.st_uid, existing.st_gid) != 0 && errno != EPERM) return make_write_error(errno, path_);
+  if (::fchmod(descriptor_.get(), existing.st_mode & 0777) != 0) return make_write_error(errno, path_);
+  return {};
+}
+
+Status LocalTarget::write_in_place(uint64_t offset, const ByteChain& data) {
+  int error_number = 0;
+  while (written_end_ < offset && error_number == 0) {
+    ByteChain zeros;
+    zeros.append_zeros(std::min(offset - written_end_, kChunkSize));
+    written_end_ += zeros.size();
+    error_number = write_fully(descriptor_.get(), zeros);
+  }
+  if (error_number == 0) error_number = write_fully(descriptor_.get(), data);
+  if (error_number != 0) return make_write_error(error_number, path_);
+  written_end_ += data.size();
+  return {};
+}
+
+Status LocalTarget::write(const Extent& extent) {
+  if (temporary_path_.empty()) return write_in_place(extent.offset, extent.data);
+  for (const ByteRange range : find_nonzero_ranges(extent.data)) {
+    const int error_number =
+        write_fully(descriptor_.get(), extent.data.slice(range.begin, range.size()), extent.offset + range.begin);
+    if (error_number != 0) return make_write_error(error_number, path_);
+    written_end_ = extent.offset + range.end;
+  }
+  // Starts the write-back now, so that it overlaps with the rest of the copy instead of delaying the final sync.
+  if (extent.data.size() >= kMiB) {
+    ::sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.data.size()),
+                      SYNC_FILE_RANGE_WRITE);
+  }
+  return {};
+}
+
+Result<std::string> LocalTarget::finish(uint64_t size) {
+  if (temporary_path_.empty()) {
+    RIDGE_TRY(write_in_place(size, {}));
+    // Pipes, terminals and most devices have nothing to sync, and report EINVAL.
+    if (::fsync(descriptor_.get()) != 0 && errno != EINVAL) return make_write_error(errno, path_);
+    return std::string();
+  }
+  if ((written_end_ < size && ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) ||
+      ::close(descriptor_.release()) != 0) {
+    return make_write_error(errno, path_);
+  }
+  if (target_.modification_time) RIDGE_TRY(set_local_attributes(temporary_path_, target_));
+  if (::rename(temporary_path_.c_str(), path_.c_str()) != 0) return make_write_error(errno, path_);
+  temporary_path_.clear();
+  return path_;
+}
+
+Status make_local_special_file(const std::string& path, const Attributes& source, const std::string& symlink_target,
+                               const TargetAttributes& target) {
+  const bool is_symlink = source.type == FileType::kSymlink;
+  const auto create = [&] {
+    return (is_symlink ? ::symlink(symlink_target.c_str(), path.c_str())
+                       : ::mknod(path.c_str(), get_stat_mode(source.type, target.mode), source.device_number)) == 0;
+  };
+  if (!create() && (errno != EEXIST || !target.should_overwrite || ::unlink(path.c_str()) != 0 || !create())) {
+    return make_write_error(errno, path);
+  }
+  if (is_symlink || !target.modification_time) return set_modification_time(path, target.modification_time);
+  return set_local_attributes(path, target);
+}
+
+Status set_local_attributes(const std::string& path, const TargetAttributes& target) {
+  RIDGE_TRY(set_modification_time(path, target.modification_time));
+  if (::chmod(path.c_str(), target.mode) != 0) return make_write_error(errno, path);
+  return {};
+}
+
+}  // namespace ridge

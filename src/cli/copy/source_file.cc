@@ -1,0 +1,46 @@
+#include "cli/copy/source_file.h"
+
+#include "layout/chunk.h"
+
+namespace ridge {
+
+// The result is empty, and begins at the size, if no data follows.
+Task<Result<ByteRange>> SourceFile::find_data(uint64_t offset) {
+  const ByteRange remainder{offset, size_.value_or(UINT64_MAX)};
+  if (!is_sparse_ || remainder.empty()) co_return remainder;
+  if (offset < hole_offset_ || offset >= data_range_.end) {
+    RIDGE_CO_ASSIGN(const std::optional<ByteRange> data_range, co_await seek_data(offset));
+    hole_offset_ = offset;
+    data_range_ = data_range.value_or(ByteRange{*size_, *size_});
+  }
+  co_return intersect_range(data_range_, remainder);
+}
+
+Task<Result<ByteChain>> SourceFile::read_and_report(ByteRange range) {
+  std::optional<ByteChain> data;
+  while (!data) {
+    RIDGE_CO_ASSIGN(data, co_await read_bytes(range));
+    RIDGE_CO_TRY(report_progress_(data ? data->size() : 0));
+  }
+  if (size_ && data->size() < range.size()) {
+    co_return make_error(ErrorCode::kConflict, "the source shrank below {} bytes while it was copied", range.end);
+  }
+  co_return std::move(*data);
+}
+
+Task<Result<Extent>> SourceFile::read_next_extent() {
+  RIDGE_CO_ASSIGN(ByteRange range, co_await find_data(next_offset_));
+  if (range.empty()) co_return Extent{get_size(), {}};
+  range = intersect_range(range, get_chunk_range(range.begin / kChunkSize));
+  RIDGE_CO_ASSIGN(ByteChain data, co_await read_and_report(range));
+  next_offset_ = range.begin + data.size();
+  co_return Extent{range.begin, std::move(data)};
+}
+
+Task<Result<ByteChain>> SourceFile::read_range(ByteRange range) {
+  RIDGE_CO_ASSIGN(const ByteRange data_range, co_await find_data(range.begin));
+  if (intersect_range(data_range, range).empty()) co_return ByteChain();
+  co_return co_await read_and_report(range);
+}
+
+}  // namespace ridge

@@ -1,0 +1,205 @@
+#include "cli/copy/endpoint.h"
+#include "cli/operands.h"
+
+namespace ridge {
+namespace {
+
+// A stream that ends within this size is stored atomically with one put.
+constexpr uint64_t kMaxBufferedStreamBytes = 4 * kChunkSize;
+
+class StoreSourceFile final : public SourceFile {
+ public:
+  StoreSourceFile(OpenFile file, const Attributes& attributes)
+      : SourceFile(attributes.size, attributes.stored_chunk_count < divide_rounding_up(attributes.size, kChunkSize)),
+        file_(std::move(file)),
+        generation_(attributes.data_generation) {}
+
+ private:
+  Task<Result<std::optional<ByteChain>>> read_bytes(ByteRange range) override {
+    RIDGE_CO_ASSIGN(ByteChain data, co_await file_.read(range.begin, range.size()));
+    RIDGE_CO_TRY(check_generation());
+    co_return std::move(data);
+  }
+
+  Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) override {
+    RIDGE_CO_ASSIGN(const std::optional<uint64_t> begin, co_await file_.seek(offset, SeekTarget::kData));
+    std::optional<uint64_t> end;
+    if (begin) {
+      RIDGE_CO_ASSIGN(end, co_await file_.seek(*begin, SeekTarget::kHole));
+    }
+    RIDGE_CO_TRY(check_generation());
+    co_return end ? std::optional(ByteRange{*begin, *end}) : std::nullopt;
+  }
+
+  Status check_generation() const {
+    const uint64_t generation = file_.get_cached_attributes().data_generation;
+    if (generation == generation_) return {};
+    return make_error(ErrorCode::kConflict, "the source changed from generation {} to {} while it was copied",
+                      generation_, generation);
+  }
+
+  OpenFile file_;
+  uint64_t generation_;
+};
+
+class StoreEndpoint final : public Endpoint {
+ public:
+  StoreEndpoint(Session& session, PathResolver& resolver)
+      : client_(session.get_client()),
+        names_(session.get_namespace()),
+        credentials_(session.get_credentials()),
+        resolver_(resolver) {}
+
+  Task<Result<CopyNode>> get_node(std::string path, SymlinkMode symlink_mode) override {
+    RIDGE_CO_ASSIGN(StoreEntry entry, co_await resolver_.resolve_entry(path, symlink_mode));
+    if (entry.attributes.type == FileType::kDirectory) client_.add_policy_hint(entry.attributes);
+    co_return CopyNode{{std::move(path), std::move(entry.link)}, entry.attributes};
+  }
+
+  Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) override {
+    const InodeId directory_id = directory.attributes.inode_id;
+    for (DirectoryCursor cursor = 0; cursor != kEndCursor;) {
+      RIDGE_CO_ASSIGN(const DirectoryPage page,
+                      co_await names_.read_directory(credentials_, directory_id, cursor, /*should_include_attributes=*/true));
+      for (const DirectoryEntry& entry : page.entries) {
+        const CopyLocation location{join_path(directory.location.path, entry.name), {directory_id, entry.name}};
+        if (!co_await visitor(location, CopyNode{location, *entry.attributes})) co_return {};
+      }
+      cursor = page.next_cursor;
+    }
+    co_return {};
+  }
+
+  Task<Result<std::string>> read_symlink(const CopyNode& symlink) override {
+    RIDGE_CO_ASSIGN(InodeReply reply, co_await names_.get_inode(credentials_, symlink.attributes.inode_id));
+    co_return std::move(reply.symlink_target);
+  }
+
+  Task<Result<SourceContents>> open_source(const CopyNode& node) override {
+    if (node.attributes.size <= kChunkSize) {
+      Result<FileContents> contents = co_await client_.get_file(credentials_, node.location.link, {0, kChunkSize});
+      if (contents && contents->attributes.size <= kChunkSize) co_return SourceContents{std::move(contents->data)};
+      if (!contents && !contents.has_error_code(ErrorCode::kSymlinkLoop)) co_return contents.error();
+    }
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file(credentials_, node.attributes.inode_id, O_RDONLY));
+    const Attributes attributes = file.get_cached_attributes();
+    co_return SourceContents{.file = std::make_unique<StoreSourceFile>(std::move(file), attributes)};
+  }
+
+  Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes target) override {
+    RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
+    if (contents.file != nullptr && contents.file->is_stream()) RIDGE_CO_TRY(co_await buffer_stream(contents));
+    Result<Attributes> attributes = co_await store_contents(link, contents, target);
+    if (attributes.has_error_code(ErrorCode::kSymlinkLoop)) {
+      RIDGE_CO_ASSIGN(link, co_await resolve_parent(names_, credentials_, location.path, SymlinkMode::kFollow));
+      attributes = co_await store_contents(link, contents, target);
+    }
+    if (!attributes) co_return attributes.error();
+    const bool is_preserved = attributes->mode == target.mode && attributes->modification_time == target.modification_time;
+    if (!target.modification_time || is_preserved) co_return {};
+    co_return co_await set_attributes(attributes->inode_id, target);
+  }
+
+  Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
+    RIDGE_CO_ASSIGN(const Link link, co_await resolve_location(location));
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await names_.make_directory(credentials_, link.directory_id, link.name, mode));
+    client_.add_policy_hint(reply.attributes);
+    co_return CopyNode{std::move(location), reply.attributes};
+  }
+
+  Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
+                                 TargetAttributes target) override {
+    RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
+    RIDGE_CO_TRY(co_await names_.create({.header = {.credentials = credentials_},
+                                         .directory_id = link.directory_id,
+                                         .name = std::move(link.name),
+                                         .create_mode = target.should_overwrite ? CreateMode::kReplace : CreateMode::kExclusive,
+                                         .type = source.type,
+                                         .mode = source.type == FileType::kSymlink ? 0777 : target.mode,
+                                         .symlink_target = std::move(symlink_target),
+                                         .device_number = source.device_number,
+                                         .modification_time = target.modification_time}));
+    co_return {};
+  }
+
+  Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) override {
+    return set_attributes(directory.attributes.inode_id, target);
+  }
+
+  // Each change is durable when its request returns.
+  Task<Status> sync() override { co_return {}; }
+
+ private:
+  Task<Result<Link>> resolve_location(const CopyLocation& location) {
+    if (!location.link.name.empty()) co_return location.link;
+    co_return co_await resolver_.resolve_link(location.path);
+  }
+
+  Task<Status> set_attributes(InodeId inode_id, TargetAttributes target) {
+    AttributeChange change{.mode = target.mode};
+    if (target.modification_time) change.modification_time = TimeChange{target.modification_time};
+    RIDGE_CO_TRY(co_await client_.set_attributes(credentials_, inode_id, change));
+    co_return {};
+  }
+
+  // Moves the start of the stream to `contents.data`, and resets `contents.file` if that is all of it.
+  static Task<Status> buffer_stream(SourceContents& contents) {
+    while (contents.data.size() < kMaxBufferedStreamBytes) {
+      RIDGE_CO_ASSIGN(const Extent extent, co_await contents.file->read_next_extent());
+      contents.data.append(extent.data);
+      if (!extent.data.empty()) continue;
+      contents.file.reset();
+      break;
+    }
+    co_return {};
+  }
+
+  Task<Result<Attributes>> store_contents(const Link& link, SourceContents& contents, const TargetAttributes& target) {
+    const PutOptions options{.create_mode = target.should_overwrite ? CreateMode::kOpenExisting : CreateMode::kExclusive,
+                             .mode = target.mode,
+                             .modification_time = target.modification_time};
+    SourceFile* const source = contents.file.get();
+    if (source == nullptr) co_return co_await client_.put_file(credentials_, link, contents.data, options);
+
+    // A put is atomic and keeps an existing inode, but needs the size, and stores holes inside chunks as zeros.
+    const Result<InodeReply> existing = co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
+    if (!existing && !existing.has_error_code(ErrorCode::kNotFound)) co_return existing.error();
+    if (existing && !target.should_overwrite) co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
+    if (!source->is_stream() && (existing || !source->is_sparse())) {
+      const FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
+      co_return co_await client_.put_file(credentials_, link, file_source, options);
+    }
+    RIDGE_CO_ASSIGN(OpenFile file, co_await (existing ? client_.open_file(credentials_, link, O_WRONLY | O_TRUNC)
+                                                      : client_.create_unnamed_file(credentials_, link, options)));
+    RIDGE_CO_TRY(co_await write_extents(file, contents));
+    if (!existing) RIDGE_CO_TRY(co_await file.publish());
+    RIDGE_CO_TRY(co_await file.close());
+    co_return file.get_cached_attributes();
+  }
+
+  static Task<Status> write_extents(OpenFile& file, SourceContents& contents) {
+    uint64_t written_end = contents.data.size();
+    if (written_end > 0) RIDGE_CO_TRY(co_await file.write(0, std::move(contents.data)));
+    while (true) {
+      RIDGE_CO_ASSIGN(Extent extent, co_await contents.file->read_next_extent());
+      if (extent.data.empty()) break;
+      written_end = extent.offset + extent.data.size();
+      RIDGE_CO_TRY(co_await file.write(extent.offset, std::move(extent.data)));
+    }
+    if (written_end == contents.file->get_size()) co_return {};
+    co_return co_await file.truncate(contents.file->get_size());
+  }
+
+  Client& client_;
+  NamespaceClient& names_;
+  const Credentials& credentials_;
+  PathResolver& resolver_;
+};
+
+}  // namespace
+
+std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver) {
+  return std::make_unique<StoreEndpoint>(session, resolver);
+}
+
+}  // namespace ridge

@@ -1,0 +1,173 @@
+// Commands on metadata nodes and their replicas.
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/file_command.h"
+#include "cli/progress.h"
+#include "cli/table.h"
+#include "cluster/health.h"
+#include "config/client_config.h"
+#include "root/format.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kHealthPollInterval = 100ms;
+
+struct OverrideArguments {
+  std::string node_name;
+  std::optional<uint32_t> shard_id;
+  bool should_force_sole_voter = false;
+  bool is_data_loss_accepted = false;
+};
+
+struct ReplicaReport {
+  std::string node_name;
+  Address address;
+  GroupStatus group;
+};
+
+Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
+  const std::shared_ptr<const ClusterMap> map = context.session.get_connection().get_map();
+  std::vector<Json> rows;
+  for (const MetaNodeInfo& node : map->meta_nodes) {
+    const auto has_replica = [&](const ShardInfo& shard) { return std::ranges::count(shard.replicas, node.id) > 0; };
+    rows.push_back({{"name", node.name},
+                    {"id", node.id},
+                    {"state", node.is_removed ? "removed" : node.is_up ? "up" : "down"},
+                    {"address", format_address(node.address)},
+                    {"replica_count", std::ranges::count_if(map->shards, has_replica)}});
+  }
+  context.output.write(format_rows(rows, context.is_json));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
+  std::string cause;
+  const ProgressLine progress([&] { return escape_for_terminal(cause); });
+  while (true) {
+    const Status health = co_await check_metadata_health(context.session.get_connection());
+    if (health) break;
+    cause = health.error().message;
+    if (health.has_error_code(ErrorCode::kPermissionDenied)) co_return health.error();
+    if (get_time() >= context.deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", cause);
+    co_await sleep_for(kHealthPollInterval);
+  }
+  if (context.is_json) context.output.write_json({{"result", "ok"}});
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> run_metadata_remove(std::shared_ptr<std::string> name, ClusterContext context) {
+  ClusterConnection& connection = context.session.get_connection();
+  RIDGE_CO_ASSIGN(const MapEpochReply reply, co_await connection.call_shard(kRootShard, RemoveMetaNodeRequest{*name}));
+  RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
+  co_return co_await run_metadata_wait(context);
+}
+
+Task<Result<std::vector<ReplicaReport>>> query_node(RpcClient& client, Address address) {
+  std::vector<ReplicaReport> replicas;
+  for (uint32_t thread_index = 0, thread_count = 1; thread_index < thread_count; ++thread_index, ++address.port) {
+    RIDGE_CO_ASSIGN(GetReplicaStatusReply reply, co_await client.call(address, kNodeRoute, GetReplicaStatusRequest{}));
+    thread_count = std::min(reply.thread_count, kMaxMetaThreadCount);
+    for (GroupStatus& group : reply.groups) replicas.push_back({reply.name, address, std::move(group)});
+  }
+  co_return replicas;
+}
+
+// Asks the nodes of the client configuration directly, so it works without a leader. Fails if none answers.
+Task<Result<std::vector<ReplicaReport>>> query_replicas(RpcClient& client, const ConnectionOptions& options) {
+  std::vector<Task<Result<std::vector<ReplicaReport>>>> queries;
+  queries.reserve(options.meta_addresses.size());
+  for (const Address& address : options.meta_addresses) queries.push_back(query_node(client, address));
+  std::vector<ReplicaReport> replicas;
+  bool has_answer = false;
+  for (auto& result : co_await when_all(std::move(queries))) {
+    has_answer |= result.has_value();
+    if (result) std::ranges::move(*result, std::back_inserter(replicas));
+    if (!result) print_error(result.error().message);
+  }
+  if (!has_answer) co_return make_error(ErrorCode::kUnreachable, "no metadata node answers");
+  std::ranges::stable_sort(replicas, {}, [](const ReplicaReport& replica) { return replica.group.shard_id; });
+  co_return replicas;
+}
+
+Json convert_replica_to_json(const ReplicaReport& replica) {
+  constexpr std::array kRoleNames = {"recovering", "learner", "follower", "leader"};
+  const GroupStatus& group = replica.group;
+  std::vector<std::string> awaited_addresses;
+  awaited_addresses.reserve(group.awaited_members.size());
+  for (const GroupMember& member : group.awaited_members) awaited_addresses.push_back(format_address(member.address));
+  return {{"shard", group.shard_id},
+          {"node", replica.node_name},
+          {"role", to_integer(group.role) < kRoleNames.size() ? kRoleNames[to_integer(group.role)] : "unknown"},
+          {"term", group.term},
+          {"last_index", group.last_index},
+          {"commit_index", group.commit_index},
+          {"voter_count", group.voters.size()},
+          {"waiting_for", awaited_addresses}};
+}
+
+Task<Result<ExitCode>> print_replicas(const GlobalOptions& global) {
+  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  RpcClient client(options.key, options.transport);
+  RIDGE_CO_ASSIGN(const std::vector<ReplicaReport> replicas, co_await query_replicas(client, options));
+  std::vector<Json> rows;
+  std::ranges::transform(replicas, std::back_inserter(rows), convert_replica_to_json);
+  RIDGE_CO_TRY(print_text(format_rows(rows, global.is_json)));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> override_replicas(const GlobalOptions& global, const OverrideArguments& arguments) {
+  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  RpcClient client(options.key, options.transport);
+  RIDGE_CO_ASSIGN(const std::vector<ReplicaReport> replicas, co_await query_replicas(client, options));
+  const auto has_leader = [&](ShardId shard_id) {
+    return std::ranges::any_of(replicas, [&](const ReplicaReport& replica) {
+      return replica.group.shard_id == shard_id && replica.group.leader_id != MetaNodeId{};
+    });
+  };
+  std::vector<ShardId> shard_ids;
+  for (const ReplicaReport& replica : replicas) {
+    const ShardId shard_id = replica.group.shard_id;
+    const bool is_selected = replica.node_name == arguments.node_name && arguments.shard_id.value_or(to_integer(shard_id)) == to_integer(shard_id);
+    if (!is_selected || has_leader(shard_id)) continue;
+    RIDGE_CO_TRY(co_await client.call(replica.address, kNodeRoute, OverrideReplicaRequest{shard_id, arguments.should_force_sole_voter}));
+    shard_ids.push_back(shard_id);
+  }
+  if (shard_ids.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has no such replica without a leader; see 'ridge metadata replicas'", arguments.node_name);
+  }
+  RIDGE_CO_TRY(print_text(format_fields({{"node", arguments.node_name}, {"overridden_shards", shard_ids}}, global.is_json)));
+  co_return ExitCode::kSuccess;
+}
+
+void add_override_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<OverrideArguments>();
+  CLI::App& command = command_line.add_command(
+      "metadata override", "Let a node's replicas without a leader vote although safety cannot be proven",
+      [arguments](const GlobalOptions& global) { return RealRuntime().run(override_replicas(global, *arguments)); });
+  command.add_option("NODE", arguments->node_name, "A surviving metadata node")->required();
+  add_count_option(command, "--shard", arguments->shard_id, 0, kMaxShardCount, "Only this shard; 0 is the root group");
+  command.add_flag("--sole-voter", arguments->should_force_sole_voter,
+                   "Make the node the only voter, after a majority was destroyed; use it on one node only");
+  command.add_flag("--accept-data-loss", arguments->is_data_loss_accepted, "Confirm that acknowledged changes may be lost")->required();
+}
+
+}  // namespace
+
+void add_metadata_commands(CommandLine& command_line) {
+  command_line.add_group("metadata", "Inspect and repair the metadata service");
+  add_cluster_command(command_line, "metadata list", "List the metadata nodes", run_metadata_list);
+  add_waiting_command(command_line, "metadata wait", "Wait until every replica of every shard has caught up", run_metadata_wait);
+  const auto name = std::make_shared<std::string>();
+  add_waiting_command(command_line, "metadata remove", "Move a node's replicas to other nodes; stop the node afterwards",
+                      std::bind_front(run_metadata_remove, name))
+      .add_option("NODE", *name, "Metadata node")->required();
+  command_line.add_command("metadata replicas", "Show each replica, and the nodes that it waits for; needs no leader",
+                           [](const GlobalOptions& global) { return RealRuntime().run(print_replicas(global)); });
+  add_override_command(command_line);
+}
+
+}  // namespace ridge

@@ -1,0 +1,158 @@
+// repair, lost, scrub and fsck.
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/file_command.h"
+#include "cli/layout_format.h"
+#include "cli/progress.h"
+#include "cli/server_summary.h"
+#include "cli/table.h"
+#include "cli/wait_report.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kMinScrubPollInterval = 20ms;
+constexpr Duration kMaxScrubPollInterval = 1s;
+
+struct ScrubState {
+  uint64_t target_count = 0;  // Without failed targets.
+  uint64_t pending_target_count = 0;
+  uint64_t scrubbing_target_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t damaged_blob_count = 0;
+};
+
+Task<Result<ExitCode>> run_lost_list(ClusterContext context) {
+  const auto print_file = [&](const LostFile& file) {
+    const char* state = file.is_lost ? "lost" : "unavailable";
+    if (context.is_json) {
+      return context.output.write_json({{"path", file.path},
+                                        {"state", state},
+                                        {"ranges", convert_ranges_to_json(file.ranges)},
+                                        {"reason", file.reason},
+                                        {"inode", file.inode_id}});
+    }
+    const std::string name = file.path.empty() ? fmt::format("unlinked inode {}", file.inode_id) : "ridge:" + file.path;
+    context.output.write_line(fmt::format("{}: {} {}: {}", name, state, format_ranges(file.ranges), file.reason));
+  };
+  RIDGE_CO_TRY(co_await list_lost_files(context.session.get_namespace(), context.session.get_connection(), print_file));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
+  FileAdmin& admin = batch.get_session().get_file_admin();
+  RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(entry.attributes.inode_id));
+  const bool is_damaged = report.is_lost || !report.unavailable_ranges.empty();
+  if (!is_damaged && batch.get_arguments().is_recursive) co_return {};
+  if (!batch.get_arguments().is_dry_run) {
+    RIDGE_CO_TRY(co_await admin.restore_file(entry.attributes.inode_id));
+  } else if (!is_damaged || !report.layout.retained_snapshot) {
+    co_return make_error(ErrorCode::kRefused, "{}", is_damaged ? "it has no earlier protected contents" : "no bytes are lost");
+  }
+  batch.get_report().add_success(get_file_name(entry), "restored the last protected contents");
+  co_return {};
+}
+
+Task<Status> run_lost_restore(FileBatch& batch, const FileArguments& arguments) {
+  return batch.visit_entries({.is_recursive = arguments.is_recursive, .should_visit_inode_once = true},
+                             std::bind_front(restore_file, std::ref(batch)));
+}
+
+Task<Result<ScrubState>> fetch_scrub_state(ClusterConnection& connection) {
+  RIDGE_CO_ASSIGN(const GetClusterStatusReply status, co_await fetch_cluster_status(connection));
+  ScrubState state;
+  for (size_t index = 0; index < status.targets.size(); ++index) {
+    if (status.map.targets.at(index).state == TargetState::kFailed) continue;
+    const TargetStatus& target = status.targets[index].status;
+    ++state.target_count;
+    state.pending_target_count += target.completed_scrub_sequence < status.settings.scrub_sequence;
+    state.scrubbing_target_count += target.is_scrubbing;
+    state.scrubbed_bytes += target.scrubbed_bytes;
+    state.damaged_blob_count += target.damaged_blob_count;
+  }
+  co_return state;
+}
+
+Json convert_scrub_state_to_json(const ScrubState& state) {
+  return {{"running", state.pending_target_count + state.scrubbing_target_count > 0},
+          {"target_count", state.target_count},
+          {"pending_target_count", state.pending_target_count},
+          {"scrubbed_bytes", state.scrubbed_bytes},
+          {"damaged_blob_count", state.damaged_blob_count}};
+}
+
+Task<Result<ExitCode>> run_scrub_start(ClusterContext context) {
+  RIDGE_CO_ASSIGN(const StartScrubReply reply, co_await context.session.get_connection().call_shard(kRootShard, StartScrubRequest{}));
+  if (context.is_json) context.output.write_json({{"result", "ok"}, {"scrub_sequence", reply.scrub_sequence}});
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> run_scrub_status(ClusterContext context) {
+  RIDGE_CO_ASSIGN(const ScrubState state, co_await fetch_scrub_state(context.session.get_connection()));
+  context.output.write(format_fields(convert_scrub_state_to_json(state), context.is_json));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ScrubState>> wait_for_scrub_pass(ClusterContext context) {
+  ScrubState state;
+  const auto describe = [&] {
+    return fmt::format("{} of {} targets pending, {} scrubbed, {} damaged blobs", state.pending_target_count,
+                       state.target_count, format_size(state.scrubbed_bytes), state.damaged_blob_count);
+  };
+  const ProgressLine progress(describe);
+  for (Backoff backoff(kMinScrubPollInterval, kMaxScrubPollInterval);; co_await backoff.wait()) {
+    RIDGE_CO_ASSIGN(state, co_await fetch_scrub_state(context.session.get_connection()));
+    if (state.pending_target_count == 0) co_return state;
+    if (get_time() >= context.deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe());
+  }
+}
+
+// Also waits for the repair of what the pass found.
+Task<Result<ExitCode>> run_scrub_wait(ClusterContext context) {
+  RIDGE_CO_ASSIGN(const ScrubState state, co_await wait_for_scrub_pass(context));
+  context.output.write(format_fields(convert_scrub_state_to_json(state), context.is_json));
+  context.is_json = false;
+  co_return co_await run_cluster_wait(wait_for_repair, context);
+}
+
+Task<Result<ExitCode>> run_fsck(std::shared_ptr<bool> is_quick, ClusterContext context) {
+  const ProgressLine progress([] { return "checking"; });
+  RIDGE_CO_ASSIGN(const CheckReport report,
+                  co_await check_cluster(context.session.get_namespace(), context.session.get_connection(), !*is_quick));
+  if (context.is_json) {
+    context.output.write_json({{"file_count", report.file_count},
+                               {"blob_count", report.blob_count},
+                               {"violation_count", report.violation_count},
+                               {"violations", report.violations}});
+  } else {
+    for (const std::string& violation : report.violations) context.output.write_line(violation);
+    context.output.write_line(fmt::format("checked {} files and {} blobs: {} violations", report.file_count, report.blob_count, report.violation_count));
+  }
+  co_return report.violation_count == 0 ? ExitCode::kSuccess : ExitCode::kFailure;
+}
+
+}  // namespace
+
+void add_repair_commands(CommandLine& command_line) {
+  command_line.add_group("repair", "Repair after lost servers and disks");
+  add_waiting_command(command_line, "repair wait", "Wait until every lost or drained blob is on another server",
+                      std::bind_front(run_cluster_wait, wait_for_repair));
+
+  command_line.add_group("lost", "Files with bytes that cannot be read");
+  add_cluster_command(command_line, "lost list", "List the lost and the unavailable files", run_lost_list);
+  add_file_command(command_line, "lost restore", "Return damaged files to their last protected contents", {.is_mutating = true},
+                   std::make_shared<FileArguments>(), run_lost_restore);
+
+  command_line.add_group("scrub", "Check the blobs on every disk against their checksums");
+  add_cluster_command(command_line, "scrub start", "Start a pass on every target", run_scrub_start);
+  add_cluster_command(command_line, "scrub status", "Show the running or the last pass", run_scrub_status);
+  add_waiting_command(command_line, "scrub wait", "Wait for the pass, and for the repair of what it found", run_scrub_wait);
+
+  const auto is_quick = std::make_shared<bool>(false);
+  add_cluster_command(command_line, "fsck", "Check every invariant against the disks", std::bind_front(run_fsck, is_quick))
+      .add_flag("--quick", *is_quick, "Check that blobs exist, without reading them");
+}
+
+}  // namespace ridge

@@ -1,0 +1,129 @@
+// server and rebalance.
+
+#include "admin/cluster_admin.h"
+#include "cli/commands.h"
+#include "cli/file_command.h"
+#include "cli/progress.h"
+#include "cli/server_summary.h"
+#include "cli/table.h"
+
+namespace ridge {
+namespace {
+
+struct ServerArguments {
+  std::vector<std::string> names;
+  uint32_t target_id = 0;
+  bool should_list_targets = false;
+};
+
+Json describe_storage(Json row, const StorageSummary& summary) {
+  row.update({{"state", summary.get_state()},
+              {"draining", summary.is_draining},
+              {"blob_count", summary.blob_count},
+              {"stored_bytes", summary.stored_bytes},
+              {"available_bytes", summary.available_bytes},
+              {"capacity_bytes", summary.capacity_bytes}});
+  return row;
+}
+
+std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
+  std::vector<Json> rows;
+  for (size_t index = 0; index < status.targets.size(); ++index) {
+    const TargetInfo& target = status.map.targets.at(index);
+    const TargetReport& report = status.targets[index];
+    StorageSummary summary;
+    summary.add_target(target, report);
+    Json row = describe_storage({{"name", get_server_name(status.map, target.id)}, {"target_id", target.id}}, summary);
+    row.update({{"address", format_address(target.address)},
+                {"directory", report.directory},
+                {"write_failure", report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
+  std::vector<Json> rows;
+  for (const StorageSummary& summary : summarize_servers(status)) {
+    const ServerInfo& server = status.map.servers[rows.size()];
+    rows.push_back(describe_storage({{"name", server.name},
+                                     {"failure_domain", server.domain_name},
+                                     {"target_count", summary.up_target_count + summary.down_target_count}},
+                                    summary));
+  }
+  return rows;
+}
+
+Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
+  RIDGE_CO_ASSIGN(const GetClusterStatusReply status, co_await fetch_cluster_status(context.session.get_connection()));
+  std::vector<Json> rows = arguments->should_list_targets ? list_target_rows(status) : list_server_rows(status);
+  for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(status.map, name));
+  const auto get_name = [](const Json& row) -> const std::string& { return row["name"].get_ref<const std::string&>(); };
+  if (!arguments->names.empty()) {
+    std::erase_if(rows, [&](const Json& row) { return std::ranges::count(arguments->names, get_name(row)) == 0; });
+  }
+  std::ranges::stable_sort(rows, [&](const Json& left, const Json& right) {
+    return ::strverscmp(get_name(left).c_str(), get_name(right).c_str()) < 0;
+  });
+  context.output.write(format_rows(rows, context.is_json));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
+  ClusterConnection& connection = context.session.get_connection();
+  for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
+  for (const std::string& name : arguments->names) {
+    RIDGE_CO_TRY(co_await connection.call_shard(kRootShard, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
+  }
+  if (context.is_json) {
+    context.output.write_json({{"result", "ok"}, {"servers", arguments->names}});
+  } else if (action != ServerAction::kEnable) {
+    context.output.write_line("'ridge repair wait' returns once the blobs are on other servers");
+  }
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> run_rebalance(std::shared_ptr<RebalanceOptions> options, ClusterContext context) {
+  const ProgressLine progress([] { return "moving blobs"; });
+  RIDGE_CO_ASSIGN(const RebalanceResult result, co_await rebalance_targets(context.session.get_connection(), *options));
+  context.output.write(format_fields({{"overfull_target_count", result.overfull_target_count},
+                                      {"excess_bytes", result.excess_bytes},
+                                      {"moved_bytes", result.moved_bytes}},
+                                     context.is_json));
+  co_return ExitCode::kSuccess;
+}
+
+void add_rebalance_command(CommandLine& command_line) {
+  const auto options = std::make_shared<RebalanceOptions>();
+  CLI::App& command = add_cluster_command(command_line, "rebalance", "Move blobs off the targets that are fuller than the mean",
+                                          std::bind_front(run_rebalance, options));
+  const auto parse_percentage = [](std::string_view text) -> Result<double> {
+    RIDGE_ASSIGN(const uint32_t percentage, parse_count(text, 1, 100));
+    return percentage / 100.0;
+  };
+  add_parsed_option(command, "--tolerance", options->tolerance, parse_percentage,
+                    "How far above the mean fill a target may be (default: 10)")->type_name("PERCENT");
+  command.add_flag("--dry-run", options->is_dry_run, "Report, but move nothing");
+}
+
+}  // namespace
+
+void add_server_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<ServerArguments>();
+  command_line.add_group("server", "Inspect and retire storage servers");
+  CLI::App& list = add_cluster_command(command_line, "server list", "List the servers", std::bind_front(run_server_list, arguments));
+  list.add_option("NODE", arguments->names, "Only these servers");
+  list.add_flag("--targets", arguments->should_list_targets, "One line for each target");
+
+  const auto add_action = [&](const std::string& name, const char* description, ServerAction action) {
+    CLI::App& command = add_cluster_command(command_line, "server " + name, description, std::bind_front(change_servers, action, arguments));
+    command.add_option("NODE", arguments->names, "Servers")->required();
+    add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX, "Only the target with this id");
+  };
+  add_action("drain", "Move all blobs to other servers, in the background", ServerAction::kDrain);
+  add_action("fail", "Declare servers lost now, without the failure delay", ServerAction::kFail);
+  add_action("enable", "Undo drain and fail", ServerAction::kEnable);
+  add_rebalance_command(command_line);
+}
+
+}  // namespace ridge

@@ -1,0 +1,49 @@
+#include "cli/wait_report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/progress.h"
+
+namespace ridge {
+namespace {
+
+std::string describe_pending_work(const WaitResult& result, const ClusterConnection& connection) {
+  std::string text = fmt::format("{} files pending", result.pending_file_count);
+  if (!result.pending_server_names.empty()) {
+    text += fmt::format("; unreachable: {}", fmt::join(result.pending_server_names, " "));
+  }
+  return connection.get_settings().is_resync_paused ? text + "; resync is paused" : text;
+}
+
+}  // namespace
+
+Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context) {
+  ClusterConnection& connection = context.session.get_connection();
+  WaitResult result;
+  {
+    const ProgressLine progress([&] { return describe_pending_work(result, connection); });
+    const auto store_progress = [&](const WaitResult& latest) { result = latest; };
+    RIDGE_CO_ASSIGN(result, co_await wait(connection, {context.deadline, store_progress}));
+  }
+  const bool is_pending = result.outcome == WaitOutcome::kPending;
+  const bool is_protected = result.outcome == WaitOutcome::kProtected;
+  if (context.is_json) {
+    context.output.write_json({{"result", is_protected ? "ok" : is_pending ? "timeout" : "error"},
+                               {"pending_file_count", result.pending_file_count},
+                               {"lost_file_count", result.lost_file_count},
+                               {"unplaceable_file_count", result.unplaceable_file_count},
+                               {"pending_servers", result.pending_server_names}});
+  }
+  if (is_protected) co_return ExitCode::kSuccess;
+  if (is_pending) co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe_pending_work(result, connection));
+  if (result.lost_file_count > 0) print_error(fmt::format("{} files are lost; see 'ridge lost list'", result.lost_file_count));
+  if (result.unplaceable_file_count > 0) {
+    print_error(fmt::format("{} files cannot be placed: too few failure domains are up, or they have no space; see "
+                            "'ridge server list'", result.unplaceable_file_count));
+  }
+  co_return ExitCode::kSomeFilesFailed;
+}
+
+}  // namespace ridge
