@@ -3,7 +3,10 @@ find_package(nlohmann_json REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 
 ridge_add_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json
+  ridge_admin
+  ridge_client
   ridge_config
+  ridge_local
 )
 
 add_executable(ridge main.cc)

@@ -8,11 +8,14 @@ void add_copy_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<CopyArguments>();
   CLI::App& command = add_file_command(command_line, "cp", "Copy files into, out of and within the store",
                                        {.is_mutating = true, .is_quiet = true}, arguments, copy_files);
-  command.get_option("PATH")->description("SOURCE... DESTINATION: ridge:/path, a local path, or - for stdin or stdout");
+  command.get_option("PATH")->description(
+      "SOURCE... DESTINATION: ridge:/path, a local path, or - for stdin or stdout");
   command.add_flag("-p,--preserve", arguments->should_preserve, "Preserve modes and modification times");
-  command.add_flag_callback("-a,--archive", [arguments] { arguments->is_recursive = arguments->should_preserve = true; },
-                            "The same as -r -p");
-  command.add_flag("-n,--no-clobber", arguments->should_keep_existing, "Skip files that exist at the destination");
+  command.add_flag_callback(
+      "-a,--archive", [arguments] { arguments->is_recursive = arguments->should_preserve = true; },
+      "The same as -r -p");
+  command.add_flag("-n,--no-clobber", arguments->should_keep_existing,
+                   "Skip files that exist at the destination");
   command.add_flag("-T,--no-target-directory", arguments->is_destination_exact,
                    "Copy SOURCE to DESTINATION itself, even if that is a directory");
   take_last_path(command, *arguments, arguments->destination);

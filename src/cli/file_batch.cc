@@ -13,7 +13,8 @@
 namespace ridge {
 namespace {
 
-// Without --config and RIDGE_CONFIG, the configuration of the first operand's mount applies if it is readable.
+// Without --config and RIDGE_CONFIG, the configuration of the first operand's mount applies if it is
+// readable.
 std::string select_config_path(const GlobalOptions& global, const Operand& first_operand) {
   const char* variable = std::getenv(kConfigVariable);
   if (!global.config_path.empty() || (variable != nullptr && *variable != '\0')) return global.config_path;
@@ -28,7 +29,8 @@ bool is_selected(const Selection& selection, FileType type) {
 
 Error make_type_error(const Selection& selection, FileType type) {
   if (selection.types == Selection::Types::kDirectories) return {ErrorCode::kNotDirectory, "not a directory"};
-  if (type == FileType::kDirectory) return {ErrorCode::kIsDirectory, "is a directory; pass -r for the files below it"};
+  if (type == FileType::kDirectory)
+    return {ErrorCode::kIsDirectory, "is a directory; pass -r for the files below it"};
   return {ErrorCode::kInvalidArgument, "not a regular file"};
 }
 
@@ -40,7 +42,8 @@ FileBatch::Job::~Job() {
   if (--batch_.job_count_ == 0) batch_.state_changed_.notify_all();
 }
 
-FileBatch::FileBatch(const GlobalOptions& global, const FileArguments& arguments, const FileCommandOptions& options)
+FileBatch::FileBatch(const GlobalOptions& global, const FileArguments& arguments,
+                     const FileCommandOptions& options)
     : global_(global),
       arguments_(arguments),
       options_(options),
@@ -99,8 +102,8 @@ Task<> FileBatch::handle_signals() {
     print_error(fmt::format("waiting for {} files in progress; interrupt again to exit now", job_count_));
   }
   co_await get_real_runtime().wait_for_termination_signal();
-  print_error(fmt::format("interrupted again: {}; the outcome of {} files is unknown", report_.format_counts(),
-                          job_count_));
+  print_error(fmt::format("interrupted again: {}; the outcome of {} files is unknown",
+                          report_.format_counts(), job_count_));
   // A helper thread may be blocked in a system call, so the process cannot wait for it.
   std::_Exit(static_cast<int>(ExitCode::kFailure));
 }
@@ -122,7 +125,8 @@ Task<ExitCode> FileBatch::finish() {
     co_return ExitCode::kSomeFilesFailed;
   }
   if (options_.is_mutating && session_ != nullptr) {
-    print_error(fmt::format("{}; {}, and the other files are unchanged", stop_cause_->message, report_.format_counts()));
+    print_error(fmt::format("{}; {}, and the other files are unchanged", stop_cause_->message,
+                            report_.format_counts()));
   } else if (!output_.is_pipe_broken()) {
     print_error(stop_cause_->message);
   }
@@ -143,7 +147,8 @@ Task<bool> FileBatch::wait_for_admission() {
 Task<> FileBatch::report_failure(FileName name, Error error, Json fields) {
   report_.add_failure(name, error, fields);
   if (error.code == ErrorCode::kUnauthenticated) stop(error);
-  if (is_stopping() || (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable)) co_return;
+  if (is_stopping() || (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable))
+    co_return;
   if (const Status status = co_await session_->check_reachability(); !status) stop(status.error());
 }
 
@@ -156,13 +161,16 @@ Task<> FileBatch::run_job(FileName name, Task<Status> task) {
 
 Status FileBatch::check_store_operand(const Operand& operand) {
   if (operand.store_path.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "not inside a RidgeFS mount; a path in the store begins with 'ridge:/'");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not inside a RidgeFS mount; a path in the store begins with 'ridge:/'");
   }
   const std::string& config_path = operand.mount_config_path;
   if (config_path.empty() || checked_mount_config_paths_.contains(config_path)) return {};
   const Result<ConnectionOptions> mount_options = load_client_config(config_path);
-  if (mount_options && mount_options->key.identity.cluster_id != session_->get_connection().get_map()->cluster_id) {
-    return make_error(ErrorCode::kInvalidArgument, "the mount belongs to another cluster; pass --config {}", config_path);
+  if (mount_options &&
+      mount_options->key.identity.cluster_id != session_->get_connection().get_map()->cluster_id) {
+    return make_error(ErrorCode::kInvalidArgument, "the mount belongs to another cluster; pass --config {}",
+                      config_path);
   }
   checked_mount_config_paths_.insert(config_path);
   return {};
@@ -170,7 +178,8 @@ Status FileBatch::check_store_operand(const Operand& operand) {
 
 Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operand, SymlinkMode symlink_mode) {
   const Status check = check_store_operand(operand);
-  Result<StoreEntry> entry = check ? co_await resolver_->resolve_entry(operand.store_path, symlink_mode) : check.error();
+  Result<StoreEntry> entry =
+      check ? co_await resolver_->resolve_entry(operand.store_path, symlink_mode) : check.error();
   if (!entry) {
     co_await report_failure(get_file_name(operand), entry.error());
     co_return std::nullopt;
@@ -198,8 +207,10 @@ Task<Status> FileBatch::visit_entries(Selection selection, EntryVisitor visitor)
 }
 
 Task<> FileBatch::visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor) {
-  const SymlinkMode mode = selection.types == Selection::Types::kAll ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
-  if (const auto entry = co_await resolve_operand(operand, mode)) co_await visit_tree(*entry, selection, visitor);
+  const SymlinkMode mode =
+      selection.types == Selection::Types::kAll ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+  if (const auto entry = co_await resolve_operand(operand, mode))
+    co_await visit_tree(*entry, selection, visitor);
 }
 
 Task<> FileBatch::visit_entry(StoreEntry entry, const EntryVisitor& visitor) {
@@ -211,13 +222,15 @@ Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection,
   const FileType type = root.attributes.type;
   const bool should_walk = selection.is_recursive && type == FileType::kDirectory;
   const bool should_visit_root = is_selected(selection, type) && !should_skip_root;
-  if (!should_walk && !should_visit_root) co_await report_failure(get_file_name(root), make_type_error(selection, type));
+  if (!should_walk && !should_visit_root)
+    co_await report_failure(get_file_name(root), make_type_error(selection, type));
   if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
   if (should_walk) co_await walk_directory(root, selection, visitor);
   if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);
 }
 
-Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor) {
+Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& selection,
+                                 const EntryVisitor& visitor) {
   const auto get_text = [&](std::string_view path) {
     path.remove_prefix(std::min(path.size(), root.path.size()));
     if (path.starts_with('/')) path.remove_prefix(1);
@@ -225,26 +238,32 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
   };
   const auto visit = [&](const TreeEntry& found) {
     const DirectoryEntry& entry = found.entry;
-    const Attributes attributes = entry.attributes.value_or(Attributes{.inode_id = entry.inode_id, .type = entry.type});
+    const Attributes attributes =
+        entry.attributes.value_or(Attributes{.inode_id = entry.inode_id, .type = entry.type});
     const bool is_tracked = selection.should_visit_inode_once && attributes.link_count > 1;
-    if (!is_selected(selection, entry.type) || (is_tracked && !visited_hard_link_ids_.insert(entry.inode_id).second)) {
+    if (!is_selected(selection, entry.type) ||
+        (is_tracked && !visited_hard_link_ids_.insert(entry.inode_id).second)) {
       return skip_entry();
     }
-    return visit_entry({found.path, get_text(found.path), {found.directory_id, entry.name}, attributes}, visitor);
+    return visit_entry({found.path, get_text(found.path), {found.directory_id, entry.name}, attributes},
+                       visitor);
   };
   TreeVisitor tree_visitor{
-      .visit_entry = [&](const TreeEntry& found) {
-        return selection.is_postorder && found.entry.type == FileType::kDirectory ? skip_entry() : visit(found);
-      },
-      .report_error = [&](const std::string& path, const Error& error) {
-        report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
-      },
+      .visit_entry =
+          [&](const TreeEntry& found) {
+            return selection.is_postorder && found.entry.type == FileType::kDirectory ? skip_entry()
+                                                                                      : visit(found);
+          },
+      .report_error =
+          [&](const std::string& path, const Error& error) {
+            report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
+          },
       .should_include_attributes = selection.needs_attributes || selection.should_visit_inode_once,
       .max_concurrent_visit_count = kMaxConcurrentFileCount};
   if (selection.is_postorder) tree_visitor.leave_directory = visit;
   const Semaphore::Permit permit = co_await walk_permits_.acquire();
-  co_await walk_tree(session_->get_namespace(), session_->get_credentials(), root.attributes.inode_id, root.path,
-                     std::move(tree_visitor));
+  co_await walk_tree(session_->get_namespace(), session_->get_credentials(), root.attributes.inode_id,
+                     root.path, std::move(tree_visitor));
 }
 
 }  // namespace ridge

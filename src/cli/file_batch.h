@@ -1,7 +1,7 @@
 #pragma once
 
-// The shared implementation of commands on files: streaming operands, concurrency, per-file results, progress,
-// interruption and exit codes.
+// The shared implementation of commands on files: streaming operands, concurrency, per-file results,
+// progress, interruption and exit codes.
 
 #include <absl/container/flat_hash_set.h>
 
@@ -26,10 +26,10 @@ struct FileCommandOptions {
 // Which entries a command visits.
 struct Selection {
   enum class Types : uint8_t {
-    kRegularFiles,  // Any other operand is an error, and other types below a directory are skipped.
-    kDirectories,   // The same.
+    kRegularFiles,         // Any other operand is an error, and other types below a directory are skipped.
+    kDirectories,          // The same.
     kFilesAndDirectories,  // The same.
-    kAll,           // Symbolic links are not followed.
+    kAll,                  // Symbolic links are not followed.
   };
 
   Types types = Types::kRegularFiles;

@@ -17,7 +17,9 @@ Result<SyncMode> parse_sync_mode(std::string_view text) {
 void add_file_options(CLI::App& command, FileArguments& arguments, const FileCommandOptions& options) {
   command.add_option("PATH", arguments.paths, "ridge:/path, or a path inside a mount");
   command.add_flag("-r,-R,--recursive", arguments.is_recursive, "Include everything below directories");
-  command.add_option("--files-from", arguments.list_path, "Read further PATHs from FILE, one per line; - is stdin")
+  command
+      .add_option("--files-from", arguments.list_path,
+                  "Read further PATHs from FILE, one per line; - is stdin")
       ->type_name("FILE");
   command.add_flag("-0,--null", arguments.is_nul_separated, "PATHs are separated by NUL bytes");
   if (options.is_mutating) command.add_flag("--dry-run", arguments.is_dry_run, "Report, but change nothing");
@@ -34,19 +36,20 @@ void take_last_path(CLI::App& command, FileArguments& arguments, std::string& de
   });
 }
 
-CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name, const std::string& description,
-                              ClusterCommand body) {
+CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name,
+                              const std::string& description, ClusterCommand body) {
   return command_line.add_command(name, description, [body = std::move(body)](const GlobalOptions& global) {
     return run_cluster_command(global, body);
   });
 }
 
-CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name, const std::string& description,
-                              ClusterCommand body) {
+CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name,
+                              const std::string& description, ClusterCommand body) {
   const auto timeout = std::make_shared<std::optional<Duration>>();
-  CLI::App& command = command_line.add_command(name, description, [timeout, body = std::move(body)](const GlobalOptions& global) {
-    return run_cluster_command(global, body, *timeout);
-  });
+  CLI::App& command = command_line.add_command(
+      name, description, [timeout, body = std::move(body)](const GlobalOptions& global) {
+        return run_cluster_command(global, body, *timeout);
+      });
   add_timeout_option(command, *timeout);
   return command;
 }
@@ -56,7 +59,8 @@ CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count) {
 }
 
 CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry) {
-  return add_parsed_option(command, "--ec", geometry, parse_geometry, "Parity: K data units and P parity units")
+  return add_parsed_option(command, "--ec", geometry, parse_geometry,
+                           "Parity: K data units and P parity units")
       ->type_name("K+P");
 }
 
@@ -80,18 +84,21 @@ Status check_placement(Session& session, const Policy& policy) {
 Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy) {
   Session& session = batch.get_session();
   if (batch.get_arguments().is_dry_run) co_return check_placement(session, policy);
-  RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(session.get_credentials(), directory.attributes.inode_id, {.policy = policy}));
+  RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(
+      session.get_credentials(), directory.attributes.inode_id, {.policy = policy}));
   co_return {};
 }
 
 Status check_server_name(const ClusterMap& map, const std::string& name) {
   if (std::ranges::count(map.servers, name, &ServerInfo::name) > 0) return {};
-  return make_error(ErrorCode::kNotFound, "there is no storage server '{}'; 'ridge server list' shows the names", name);
+  return make_error(ErrorCode::kNotFound,
+                    "there is no storage server '{}'; 'ridge server list' shows the names", name);
 }
 
 std::string format_policy(const Policy& policy) {
   const std::string parity = policy.geometry.has_parity() ? " --ec " + format_geometry(policy.geometry) : "";
-  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, parity, format_sync_mode(policy.sync_mode));
+  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, parity,
+                     format_sync_mode(policy.sync_mode));
 }
 
 Json convert_policy_to_json(const Policy& policy) {

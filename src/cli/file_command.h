@@ -19,7 +19,8 @@ CLI::App& add_file_command(CommandLine& command_line, const std::string& name, c
                            const FileCommandOptions& options, std::shared_ptr<Arguments> arguments,
                            Task<Status> (*body)(FileBatch&, const Arguments&)) {
   CLI::App& command = command_line.add_command(name, description, [=](const GlobalOptions& global) {
-    return FileBatch::run(global, *arguments, options, [&](FileBatch& batch) { return body(batch, *arguments); });
+    return FileBatch::run(global, *arguments, options,
+                          [&](FileBatch& batch) { return body(batch, *arguments); });
   });
   add_file_options(command, *arguments, options);
   return command;
@@ -29,12 +30,12 @@ CLI::App& add_file_command(CommandLine& command_line, const std::string& name, c
 void take_last_path(CLI::App& command, FileArguments& arguments, std::string& destination);
 
 // Adds a command that calls body(context) with a connection.
-CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name, const std::string& description,
-                              ClusterCommand body);
+CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name,
+                              const std::string& description, ClusterCommand body);
 
 // The same, with --timeout.
-CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name, const std::string& description,
- ClusterCommand body);
+CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name,
+                              const std::string& description, ClusterCommand body);
 
 CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count);
 CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry);

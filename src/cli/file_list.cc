@@ -19,11 +19,13 @@ Status FileListParser::parse_block(std::string_view block, std::vector<std::stri
     entry_ += block.substr(0, end);
     if (entry_.find('\0') != std::string::npos) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "line {} has a NUL byte; pass -0 for NUL separators, or convert UTF-16 to UTF-8", entry_number_);
+                        "line {} has a NUL byte; pass -0 for NUL separators, or convert UTF-16 to UTF-8",
+                        entry_number_);
     }
     if (entry_.size() > kMaxEntryLength) {
-      return make_error(ErrorCode::kNameTooLong, "entry {} is longer than {} bytes; expected paths separated by {}",
-                        entry_number_, kMaxEntryLength, separator_ == '\n' ? "newlines" : "NUL bytes");
+      return make_error(ErrorCode::kNameTooLong,
+                        "entry {} is longer than {} bytes; expected paths separated by {}", entry_number_,
+                        kMaxEntryLength, separator_ == '\n' ? "newlines" : "NUL bytes");
     }
     if (end == std::string_view::npos) return {};
     finish_entry(paths);

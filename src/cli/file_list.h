@@ -14,8 +14,8 @@ class FileListParser {
  public:
   explicit FileListParser(bool is_nul_separated) : separator_(is_nul_separated ? '\0' : '\n') {}
 
-  // Appends the entries that `block` completes to `paths`. An empty block marks the end of the input. Fails if
-  // an entry is longer than any path, or the separator is evidently the other one.
+  // Appends the entries that `block` completes to `paths`. An empty block marks the end of the input. Fails
+  // if an entry is longer than any path, or the separator is evidently the other one.
   Status parse_block(std::string_view block, std::vector<std::string>& paths);
 
  private:

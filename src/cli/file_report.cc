@@ -4,7 +4,8 @@
 
 namespace ridge {
 
-void FileReport::write_result(FileName name, const char* result, std::string_view reason, const Json& fields) {
+void FileReport::write_result(FileName name, const char* result, std::string_view reason,
+                              const Json& fields) {
   Json object = {{"path", name.path}, {"result", result}, {"reason", reason}};
   object.update(fields);
   if (options_.is_dry_run) object["dry_run"] = true;
@@ -15,7 +16,8 @@ void FileReport::add_success(FileName name, std::string_view description, const 
   ++success_count_;
   if (options_.is_json) return write_result(name, "ok", "", fields);
   if (options_.is_quiet && !options_.is_dry_run) return;
-  output_.write_line(fmt::format("{}: {}{}", name.text, description, options_.is_dry_run ? " (dry run)" : ""));
+  output_.write_line(
+      fmt::format("{}: {}{}", name.text, description, options_.is_dry_run ? " (dry run)" : ""));
 }
 
 void FileReport::add_object(const Json& object, std::string_view line) {
@@ -39,9 +41,12 @@ std::string FileReport::format_counts() const {
 
 std::string FileReport::format_progress() const {
   const double elapsed_s = to_seconds(get_time() - start_time_);
-  const auto get_rate = [&](uint64_t count) { return static_cast<uint64_t>(static_cast<double>(count) / elapsed_s); };
+  const auto get_rate = [&](uint64_t count) {
+    return static_cast<uint64_t>(static_cast<double>(count) / elapsed_s);
+  };
   std::string text = fmt::format("{} ({} files/s)", format_counts(), get_rate(success_count_));
-  if (byte_count_ > 0) text += fmt::format(", {} ({}/s)", format_size(byte_count_), format_size(get_rate(byte_count_)));
+  if (byte_count_ > 0)
+    text += fmt::format(", {} ({}/s)", format_size(byte_count_), format_size(get_rate(byte_count_)));
   return text;
 }
 

@@ -17,10 +17,11 @@ std::vector<std::string> list_flags(const Mirror& mirror) {
 // `report` may be null.
 Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, const MirrorReport* report) {
   const bool is_parity = mirror.kind == MirrorKind::kParity;
-  Json object = {{"id", to_integer(mirror.id)},
-                 {"kind", is_parity ? "parity" : "data"},
-                 {"state", format_mirror_state(report != nullptr ? report->state : get_mirror_state(layout, mirror))},
-                 {"current", report != nullptr ? report->is_current : is_mirror_current(layout, mirror)}};
+  Json object = {
+      {"id", to_integer(mirror.id)},
+      {"kind", is_parity ? "parity" : "data"},
+      {"state", format_mirror_state(report != nullptr ? report->state : get_mirror_state(layout, mirror))},
+      {"current", report != nullptr ? report->is_current : is_mirror_current(layout, mirror)}};
   if (report != nullptr) object["degraded"] = report->is_degraded;
   object["generation"] = mirror.generation;
   object["flags"] = list_flags(mirror);
@@ -35,14 +36,16 @@ Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, cons
 
 std::string format_mirror(const MirrorReport& report) {
   const Mirror& mirror = report.mirror;
-  const std::string kind = mirror.kind == MirrorKind::kData
-                               ? "data"
-                               : fmt::format("parity {} of {}", format_geometry(mirror.geometry), mirror.source_mirror_id);
+  const std::string kind =
+      mirror.kind == MirrorKind::kData
+          ? "data"
+          : fmt::format("parity {} of {}", format_geometry(mirror.geometry), mirror.source_mirror_id);
   std::vector<std::string> notes = list_flags(mirror);
   if (report.state == MirrorState::kNoSync) notes.emplace_back(report.is_current ? "current" : "out of date");
   if (report.is_degraded) notes.emplace_back("degraded");
-  return fmt::format("  mirror {}  {:16} {:8} generation {}{}  {}\n", mirror.id, kind, format_mirror_state(report.state),
-                     mirror.generation, notes.empty() ? "" : fmt::format(" ({})", fmt::join(notes, ", ")),
+  return fmt::format("  mirror {}  {:16} {:8} generation {}{}  {}\n", mirror.id, kind,
+                     format_mirror_state(report.state), mirror.generation,
+                     notes.empty() ? "" : fmt::format(" ({})", fmt::join(notes, ", ")),
                      fmt::join(report.server_names, " "));
 }
 
@@ -56,7 +59,8 @@ Json convert_ranges_to_json(const RangeList& ranges) {
 
 Json convert_mirrors_to_json(const FileLayout& layout) {
   Json mirrors = Json::array();
-  for (const Mirror& mirror : layout.mirrors) mirrors.push_back(convert_mirror_to_json(layout, mirror, nullptr));
+  for (const Mirror& mirror : layout.mirrors)
+    mirrors.push_back(convert_mirror_to_json(layout, mirror, nullptr));
   return mirrors;
 }
 
@@ -71,19 +75,23 @@ Json convert_layout_to_json(std::string_view path, const LayoutReport& report) {
                  {"protected", report.is_protected},
                  {"sync", layout.sync_mode == SyncMode::kImmediate ? "immediate" : "delayed"}};
   if (!report.lost_ranges.empty()) object["lost_ranges"] = convert_ranges_to_json(report.lost_ranges);
-  if (!report.unavailable_ranges.empty()) object["unavailable_ranges"] = convert_ranges_to_json(report.unavailable_ranges);
+  if (!report.unavailable_ranges.empty())
+    object["unavailable_ranges"] = convert_ranges_to_json(report.unavailable_ranges);
   Json& mirrors = object["mirrors"] = Json::array();
-  for (const MirrorReport& mirror : report.mirrors) mirrors.push_back(convert_mirror_to_json(layout, mirror.mirror, &mirror));
+  for (const MirrorReport& mirror : report.mirrors)
+    mirrors.push_back(convert_mirror_to_json(layout, mirror.mirror, &mirror));
   return object;
 }
 
 std::string format_layout(std::string_view name, const LayoutReport& report) {
   const FileLayout& layout = report.layout;
-  std::string text = fmt::format("{}: {} bytes, generation {}, layout version {}, {}, fault tolerance {}\n",
-                                 escape_for_terminal(name), layout.size, layout.data_generation, layout.layout_version,
-                                 report.is_protected ? "protected" : "unprotected", report.fault_tolerance);
+  std::string text =
+      fmt::format("{}: {} bytes, generation {}, layout version {}, {}, fault tolerance {}\n",
+                  escape_for_terminal(name), layout.size, layout.data_generation, layout.layout_version,
+                  report.is_protected ? "protected" : "unprotected", report.fault_tolerance);
   if (!report.lost_ranges.empty()) text += fmt::format("  lost: {}\n", format_ranges(report.lost_ranges));
-  if (!report.unavailable_ranges.empty()) text += fmt::format("  unavailable: {}\n", format_ranges(report.unavailable_ranges));
+  if (!report.unavailable_ranges.empty())
+    text += fmt::format("  unavailable: {}\n", format_ranges(report.unavailable_ranges));
   for (const MirrorReport& mirror : report.mirrors) text += format_mirror(mirror);
   return text;
 }

@@ -28,23 +28,32 @@ struct TypeName {
 
 TypeName get_type_name(FileType type) {
   switch (type) {
-    case FileType::kRegular: return {"file", '-'};
-    case FileType::kDirectory: return {"directory", 'd'};
-    case FileType::kSymlink: return {"symlink", 'l'};
-    case FileType::kFifo: return {"fifo", 'p'};
-    case FileType::kSocket: return {"socket", 's'};
-    case FileType::kCharacterDevice: return {"character-device", 'c'};
-    case FileType::kBlockDevice: return {"block-device", 'b'};
+    case FileType::kRegular:
+      return {"file", '-'};
+    case FileType::kDirectory:
+      return {"directory", 'd'};
+    case FileType::kSymlink:
+      return {"symlink", 'l'};
+    case FileType::kFifo:
+      return {"fifo", 'p'};
+    case FileType::kSocket:
+      return {"socket", 's'};
+    case FileType::kCharacterDevice:
+      return {"character-device", 'c'};
+    case FileType::kBlockDevice:
+      return {"block-device", 'b'};
   }
   return {"unknown", '?'};
 }
 
 std::string format_mode(const Attributes& attributes) {
   std::string text(1, get_type_name(attributes.type).letter);
-  for (int index = 0; index < 9; ++index) text += (attributes.mode & (0400 >> index)) != 0 ? "rwx"[index % 3] : '-';
+  for (int index = 0; index < 9; ++index)
+    text += (attributes.mode & (0400 >> index)) != 0 ? "rwx"[index % 3] : '-';
   for (int index = 0; index < 3; ++index) {
     char& execute_letter = text[3 * index + 3];
-    if ((attributes.mode & (04000 >> index)) != 0) execute_letter = (execute_letter == 'x' ? "sst" : "SST")[index];
+    if ((attributes.mode & (04000 >> index)) != 0)
+      execute_letter = (execute_letter == 'x' ? "sst" : "SST")[index];
   }
   return text;
 }
@@ -55,13 +64,16 @@ std::string format_time(WallTime time, const char* format, absl::TimeZone zone) 
 
 Task<Result<std::string>> read_symlink_target(Session& session, const Attributes& attributes) {
   if (attributes.type != FileType::kSymlink) co_return std::string();
-  RIDGE_CO_ASSIGN(InodeReply reply, co_await session.get_namespace().get_inode(session.get_credentials(), attributes.inode_id));
+  RIDGE_CO_ASSIGN(InodeReply reply,
+                  co_await session.get_namespace().get_inode(session.get_credentials(), attributes.inode_id));
   co_return std::move(reply.symlink_target);
 }
 
 Json convert_entry_to_json(const StoreEntry& entry, const std::string& symlink_target) {
   const Attributes& attributes = entry.attributes;
-  const auto format_utc = [](WallTime time) { return format_time(time, "%Y-%m-%dT%H:%M:%E9SZ", absl::UTCTimeZone()); };
+  const auto format_utc = [](WallTime time) {
+    return format_time(time, "%Y-%m-%dT%H:%M:%E9SZ", absl::UTCTimeZone());
+  };
   Json object = {{"path", entry.path},
                  {"name", get_base_name(entry.path)},
                  {"type", get_type_name(attributes.type).name},
@@ -79,7 +91,8 @@ Json convert_entry_to_json(const StoreEntry& entry, const std::string& symlink_t
 }
 
 Task<Status> print_attributes(FileBatch& batch, const StoreEntry& entry) {
-  RIDGE_CO_ASSIGN(const std::string target, co_await read_symlink_target(batch.get_session(), entry.attributes));
+  RIDGE_CO_ASSIGN(const std::string target,
+                  co_await read_symlink_target(batch.get_session(), entry.attributes));
   batch.get_output().write(format_fields(convert_entry_to_json(entry, target), batch.is_json()));
   if (!batch.is_json() && (batch.get_arguments().paths.size() != 1 || batch.get_arguments().is_recursive)) {
     batch.get_output().write("\n");
@@ -105,8 +118,10 @@ class Lister {
     if (entry->attributes.type != FileType::kDirectory || arguments_.should_list_directory_itself) {
       co_await batch_.run_job(get_file_name(*entry), list_entry(*entry));
     } else if (arguments_.is_recursive) {
-      const Selection selection{.types = Selection::Types::kAll, .is_recursive = true, .needs_attributes = needs_attributes_};
-      co_await batch_.visit_tree(*entry, selection, std::bind_front(&Lister::list_entry, this), /*should_skip_root=*/true);
+      const Selection selection{
+          .types = Selection::Types::kAll, .is_recursive = true, .needs_attributes = needs_attributes_};
+      co_await batch_.visit_tree(*entry, selection, std::bind_front(&Lister::list_entry, this),
+                                 /*should_skip_root=*/true);
     } else {
       co_await batch_.run_job(get_file_name(*entry), list_directory(*entry));
     }
@@ -114,7 +129,8 @@ class Lister {
 
   void print_sorted_lines() {
     std::ranges::sort(lines_);
-    for (const Line& line : std::exchange(lines_, {})) batch_.get_output().write_line(line.prefix + line.name + line.suffix);
+    for (const Line& line : std::exchange(lines_, {}))
+      batch_.get_output().write_line(line.prefix + line.name + line.suffix);
   }
 
  private:
@@ -130,9 +146,9 @@ class Lister {
     Session& session = batch_.get_session();
     const bool is_only_operand = arguments_.paths.size() == 1 && arguments_.list_path.empty();
     for (DirectoryCursor cursor = 0; cursor != kEndCursor && co_await batch_.wait_for_admission();) {
-      RIDGE_CO_ASSIGN(const DirectoryPage page,
-                      co_await session.get_namespace().read_directory(session.get_credentials(), directory.attributes.inode_id,
-                                                                      cursor, needs_attributes_, kMaxDirectoryPageSize));
+      RIDGE_CO_ASSIGN(const DirectoryPage page, co_await session.get_namespace().read_directory(
+                                                    session.get_credentials(), directory.attributes.inode_id,
+                                                    cursor, needs_attributes_, kMaxDirectoryPageSize));
       std::vector<StoreEntry> entries;
       std::vector<Task<Status>> tasks;
       entries.reserve(page.entries.size());
@@ -161,7 +177,8 @@ class Lister {
       batch_.get_output().write_json(convert_entry_to_json(entry, target));
       co_return {};
     }
-    Line& line = lines_.emplace_back(Line{.name = entry.text, .suffix = target.empty() ? "" : " -> " + target});
+    Line& line =
+        lines_.emplace_back(Line{.name = entry.text, .suffix = target.empty() ? "" : " -> " + target});
     if (arguments_.is_long) {
       line.prefix = fmt::format("{} {:3} {:5} {:5} {:13} {} ", format_mode(attributes), attributes.link_count,
                                 attributes.user_id, attributes.group_id, attributes.size,
@@ -197,7 +214,8 @@ class Concatenator {
     std::optional<Result<FileContents>> start;
     if (entry && entry->attributes.type == FileType::kRegular && entry->attributes.size <= kPrefetchBytes) {
       Session& session = batch_.get_session();
-      start = co_await session.get_client().get_file(session.get_credentials(), entry->link, {0, kPrefetchBytes});
+      start =
+          co_await session.get_client().get_file(session.get_credentials(), entry->link, {0, kPrefetchBytes});
     }
     co_await previous_finished->wait();
     if (start && *start && (*start)->attributes.size <= kPrefetchBytes) {
@@ -221,8 +239,8 @@ class Concatenator {
   Task<Status> stream_file(const StoreEntry& entry) {
     const Semaphore::Permit permit = co_await output_mutex_.acquire();
     Session& session = batch_.get_session();
-    RIDGE_CO_ASSIGN(OpenFile file,
-                    co_await session.get_client().open_file(session.get_credentials(), entry.attributes.inode_id, O_RDONLY));
+    RIDGE_CO_ASSIGN(OpenFile file, co_await session.get_client().open_file(
+                                       session.get_credentials(), entry.attributes.inode_id, O_RDONLY));
     for (uint64_t offset = 0; co_await batch_.wait_for_admission(); offset += kChunkSize) {
       RIDGE_CO_ASSIGN(const ByteChain data, co_await file.read(offset, kChunkSize));
       write_data(data);
@@ -239,7 +257,8 @@ class Concatenator {
 
 Task<Status> run_cat(FileBatch& batch, const FileArguments&) {
   Concatenator concatenator(batch);
-  co_return co_await batch.visit_operands(std::bind_front(&Concatenator::print_operand, &concatenator), kPrefetchedFileCount);
+  co_return co_await batch.visit_operands(std::bind_front(&Concatenator::print_operand, &concatenator),
+                                          kPrefetchedFileCount);
 }
 
 }  // namespace
@@ -248,13 +267,17 @@ void add_listing_commands(CommandLine& command_line) {
   add_file_command(command_line, "cat", "Write files to standard output", {.writes_data = true},
                    std::make_shared<FileArguments>(), run_cat);
   const auto list = std::make_shared<ListArguments>();
-  CLI::App& command = add_file_command(command_line, "ls", "List directories (default: ridge:/)", {}, list, run_list);
-  command.add_flag("-l,--long", list->is_long, "Also print the mode, link count, owner, size and modification time");
-  command.add_flag("-d,--directory", list->should_list_directory_itself, "List directories, not their contents");
+  CLI::App& command =
+      add_file_command(command_line, "ls", "List directories (default: ridge:/)", {}, list, run_list);
+  command.add_flag("-l,--long", list->is_long,
+                   "Also print the mode, link count, owner, size and modification time");
+  command.add_flag("-d,--directory", list->should_list_directory_itself,
+                   "List directories, not their contents");
   command.callback([list] {
     if (list->paths.empty() && list->list_path.empty()) list->paths = {"ridge:/"};
   });
-  add_file_command(command_line, "stat", "Print the attributes of files", {}, std::make_shared<FileArguments>(), run_stat);
+  add_file_command(command_line, "stat", "Print the attributes of files", {},
+                   std::make_shared<FileArguments>(), run_stat);
 }
 
 }  // namespace ridge

@@ -25,10 +25,11 @@ Status start_cluster(const GlobalOptions& global, const LocalArguments& argument
   const size_t storage_count = cluster.get_nodes().size() - meta_count;
   if (global.is_json) {
     return print_text(format_fields(
-        {{"config", cluster.get_config_path()}, {"meta_count", meta_count}, {"storage_count", storage_count}}, true));
+        {{"config", cluster.get_config_path()}, {"meta_count", meta_count}, {"storage_count", storage_count}},
+        true));
   }
-  return print_text(fmt::format("{} metadata nodes and {} storage servers are ready; set RIDGE_CONFIG={}\n", meta_count,
-                                storage_count, escape_for_terminal(cluster.get_config_path())));
+  return print_text(fmt::format("{} metadata nodes and {} storage servers are ready; set RIDGE_CONFIG={}\n",
+                                meta_count, storage_count, escape_for_terminal(cluster.get_config_path())));
 }
 
 Status stop_cluster(const GlobalOptions&, const LocalArguments& arguments) {
@@ -44,7 +45,9 @@ Status list_nodes(const GlobalOptions& global, const LocalArguments& arguments) 
     Json row = {{"name", node.name},
                 {"role", node.role == NodeRole::kMeta ? "meta" : "storage"},
                 {"pid", process ? Json(process->get_pid()) : Json()},
-                {"state", !process ? "stopped" : process->is_paused() ? "paused" : "running"},
+                {"state", !process               ? "stopped"
+                          : process->is_paused() ? "paused"
+                                                 : "running"},
                 {"address", format_address(node.address)},
                 {"data_directory", node.data_directory}};
     if (global.is_json) row["log"] = node.log_path;
@@ -59,8 +62,9 @@ Result<uint64_t> parse_target_capacity(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "the capacity '{}' is below the minimum of 4MiB", text);
 }
 
-CLI::App& add_local_command(CommandLine& command_line, const std::string& name, const std::string& description,
-                            const std::shared_ptr<LocalArguments>& arguments, LocalHandler handler) {
+CLI::App& add_local_command(CommandLine& command_line, const std::string& name,
+                            const std::string& description, const std::shared_ptr<LocalArguments>& arguments,
+                            LocalHandler handler) {
   CLI::App& command = command_line.add_command(
       "local " + name, description, [arguments, handler](const GlobalOptions& global) -> Result<ExitCode> {
         RIDGE_TRY(handler(global, *arguments));
@@ -71,15 +75,16 @@ CLI::App& add_local_command(CommandLine& command_line, const std::string& name, 
 }
 
 void add_up_options(CLI::App& command, LocalClusterOptions& options) {
-  const auto add_count = [&](const char* name, std::optional<uint32_t>& count, uint32_t maximum, const char* help) {
-    add_count_option(command, name, count, 1, maximum, help);
-  };
+  const auto add_count = [&](const char* name, std::optional<uint32_t>& count, uint32_t maximum,
+                             const char* help) { add_count_option(command, name, count, 1, maximum, help); };
   add_count("--storage", options.storage_count, kMaxLocalStorageCount, "Storage servers (default: 12)");
   add_count("--meta", options.meta_count, kMaxLocalMetaCount, "Metadata nodes (default: 3)");
-  add_count("--targets", options.targets_per_server, kMaxLocalTargetsPerServer, "Targets per server (default: 1)");
+  add_count("--targets", options.targets_per_server, kMaxLocalTargetsPerServer,
+            "Targets per server (default: 1)");
   add_count("--meta-threads", options.meta_thread_count, kMaxMetaThreadCount,
             "Threads per metadata node (default: 1 to 4, by the core count)");
-  add_count("--shards", options.shard_count, kMaxShardCount, "Metadata shards (default: two per thread, at least 16)");
+  add_count("--shards", options.shard_count, kMaxShardCount,
+            "Metadata shards (default: two per thread, at least 16)");
   add_parsed_option(command, "--capacity", options.target_capacity_bytes, parse_target_capacity,
                     "Capacity of each target (default: the whole file system)")
       ->type_name("SIZE");
@@ -99,9 +104,10 @@ void add_up_options(CLI::App& command, LocalClusterOptions& options) {
 void add_local_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<LocalArguments>();
   command_line.add_group("local", "Run a cluster on this machine");
-  add_up_options(add_local_command(command_line, "up", "Format or restart the cluster, and write DIR/ridge.toml",
-                                   arguments, start_cluster),
-                 arguments->options);
+  add_up_options(
+      add_local_command(command_line, "up", "Format or restart the cluster, and write DIR/ridge.toml",
+                        arguments, start_cluster),
+      arguments->options);
   add_local_command(command_line, "down", "Stop all nodes and keep their data", arguments, stop_cluster);
   add_local_command(command_line, "list", "List the nodes", arguments, list_nodes);
 

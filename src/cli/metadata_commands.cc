@@ -33,10 +33,14 @@ Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
   const std::shared_ptr<const ClusterMap> map = context.session.get_connection().get_map();
   std::vector<Json> rows;
   for (const MetaNodeInfo& node : map->meta_nodes) {
-    const auto has_replica = [&](const ShardInfo& shard) { return std::ranges::count(shard.replicas, node.id) > 0; };
+    const auto has_replica = [&](const ShardInfo& shard) {
+      return std::ranges::count(shard.replicas, node.id) > 0;
+    };
     rows.push_back({{"name", node.name},
                     {"id", node.id},
-                    {"state", node.is_removed ? "removed" : node.is_up ? "up" : "down"},
+                    {"state", node.is_removed ? "removed"
+                              : node.is_up    ? "up"
+                                              : "down"},
                     {"address", format_address(node.address)},
                     {"replica_count", std::ranges::count_if(map->shards, has_replica)}});
   }
@@ -61,15 +65,18 @@ Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
 
 Task<Result<ExitCode>> run_metadata_remove(std::shared_ptr<std::string> name, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
-  RIDGE_CO_ASSIGN(const MapEpochReply reply, co_await connection.call_shard(kRootShard, RemoveMetaNodeRequest{*name}));
+  RIDGE_CO_ASSIGN(const MapEpochReply reply,
+                  co_await connection.call_shard(kRootShard, RemoveMetaNodeRequest{*name}));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
   co_return co_await run_metadata_wait(context);
 }
 
 Task<Result<std::vector<ReplicaReport>>> query_node(RpcClient& client, Address address) {
   std::vector<ReplicaReport> replicas;
-  for (uint32_t thread_index = 0, thread_count = 1; thread_index < thread_count; ++thread_index, ++address.port) {
-    RIDGE_CO_ASSIGN(GetReplicaStatusReply reply, co_await client.call(address, kNodeRoute, GetReplicaStatusRequest{}));
+  for (uint32_t thread_index = 0, thread_count = 1; thread_index < thread_count;
+       ++thread_index, ++address.port) {
+    RIDGE_CO_ASSIGN(GetReplicaStatusReply reply,
+                    co_await client.call(address, kNodeRoute, GetReplicaStatusRequest{}));
     thread_count = std::min(reply.thread_count, kMaxMetaThreadCount);
     for (GroupStatus& group : reply.groups) replicas.push_back({reply.name, address, std::move(group)});
   }
@@ -98,15 +105,17 @@ Json convert_replica_to_json(const ReplicaReport& replica) {
   const GroupStatus& group = replica.group;
   std::vector<std::string> awaited_addresses;
   awaited_addresses.reserve(group.awaited_members.size());
-  for (const GroupMember& member : group.awaited_members) awaited_addresses.push_back(format_address(member.address));
-  return {{"shard", group.shard_id},
-          {"node", replica.node_name},
-          {"role", to_integer(group.role) < kRoleNames.size() ? kRoleNames[to_integer(group.role)] : "unknown"},
-          {"term", group.term},
-          {"last_index", group.last_index},
-          {"commit_index", group.commit_index},
-          {"voter_count", group.voters.size()},
-          {"waiting_for", awaited_addresses}};
+  for (const GroupMember& member : group.awaited_members)
+    awaited_addresses.push_back(format_address(member.address));
+  return {
+      {"shard", group.shard_id},
+      {"node", replica.node_name},
+      {"role", to_integer(group.role) < kRoleNames.size() ? kRoleNames[to_integer(group.role)] : "unknown"},
+      {"term", group.term},
+      {"last_index", group.last_index},
+      {"commit_index", group.commit_index},
+      {"voter_count", group.voters.size()},
+      {"waiting_for", awaited_addresses}};
 }
 
 Task<Result<ExitCode>> print_replicas(const GlobalOptions& global) {
@@ -131,15 +140,20 @@ Task<Result<ExitCode>> override_replicas(const GlobalOptions& global, const Over
   std::vector<ShardId> shard_ids;
   for (const ReplicaReport& replica : replicas) {
     const ShardId shard_id = replica.group.shard_id;
-    const bool is_selected = replica.node_name == arguments.node_name && arguments.shard_id.value_or(to_integer(shard_id)) == to_integer(shard_id);
+    const bool is_selected = replica.node_name == arguments.node_name &&
+                             arguments.shard_id.value_or(to_integer(shard_id)) == to_integer(shard_id);
     if (!is_selected || has_leader(shard_id)) continue;
-    RIDGE_CO_TRY(co_await client.call(replica.address, kNodeRoute, OverrideReplicaRequest{shard_id, arguments.should_force_sole_voter}));
+    RIDGE_CO_TRY(co_await client.call(replica.address, kNodeRoute,
+                                      OverrideReplicaRequest{shard_id, arguments.should_force_sole_voter}));
     shard_ids.push_back(shard_id);
   }
   if (shard_ids.empty()) {
-    co_return make_error(ErrorCode::kNotFound, "{} has no such replica without a leader; see 'ridge metadata replicas'", arguments.node_name);
+    co_return make_error(ErrorCode::kNotFound,
+                         "{} has no such replica without a leader; see 'ridge metadata replicas'",
+                         arguments.node_name);
   }
-  RIDGE_CO_TRY(print_text(format_fields({{"node", arguments.node_name}, {"overridden_shards", shard_ids}}, global.is_json)));
+  RIDGE_CO_TRY(print_text(
+      format_fields({{"node", arguments.node_name}, {"overridden_shards", shard_ids}}, global.is_json)));
   co_return ExitCode::kSuccess;
 }
 
@@ -147,12 +161,18 @@ void add_override_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<OverrideArguments>();
   CLI::App& command = command_line.add_command(
       "metadata override", "Let a node's replicas without a leader vote although safety cannot be proven",
-      [arguments](const GlobalOptions& global) { return RealRuntime().run(override_replicas(global, *arguments)); });
+      [arguments](const GlobalOptions& global) {
+        return RealRuntime().run(override_replicas(global, *arguments));
+      });
   command.add_option("NODE", arguments->node_name, "A surviving metadata node")->required();
-  add_count_option(command, "--shard", arguments->shard_id, 0, kMaxShardCount, "Only this shard; 0 is the root group");
+  add_count_option(command, "--shard", arguments->shard_id, 0, kMaxShardCount,
+                   "Only this shard; 0 is the root group");
   command.add_flag("--sole-voter", arguments->should_force_sole_voter,
                    "Make the node the only voter, after a majority was destroyed; use it on one node only");
-  command.add_flag("--accept-data-loss", arguments->is_data_loss_accepted, "Confirm that acknowledged changes may be lost")->required();
+  command
+      .add_flag("--accept-data-loss", arguments->is_data_loss_accepted,
+                "Confirm that acknowledged changes may be lost")
+      ->required();
 }
 
 }  // namespace
@@ -160,13 +180,17 @@ void add_override_command(CommandLine& command_line) {
 void add_metadata_commands(CommandLine& command_line) {
   command_line.add_group("metadata", "Inspect and repair the metadata service");
   add_cluster_command(command_line, "metadata list", "List the metadata nodes", run_metadata_list);
-  add_waiting_command(command_line, "metadata wait", "Wait until every replica of every shard has caught up", run_metadata_wait);
+  add_waiting_command(command_line, "metadata wait", "Wait until every replica of every shard has caught up",
+                      run_metadata_wait);
   const auto name = std::make_shared<std::string>();
-  add_waiting_command(command_line, "metadata remove", "Move a node's replicas to other nodes; stop the node afterwards",
+  add_waiting_command(command_line, "metadata remove",
+                      "Move a node's replicas to other nodes; stop the node afterwards",
                       std::bind_front(run_metadata_remove, name))
-      .add_option("NODE", *name, "Metadata node")->required();
-  command_line.add_command("metadata replicas", "Show each replica, and the nodes that it waits for; needs no leader",
-                           [](const GlobalOptions& global) { return RealRuntime().run(print_replicas(global)); });
+      .add_option("NODE", *name, "Metadata node")
+      ->required();
+  command_line.add_command(
+      "metadata replicas", "Show each replica, and the nodes that it waits for; needs no leader",
+      [](const GlobalOptions& global) { return RealRuntime().run(print_replicas(global)); });
   add_override_command(command_line);
 }
 

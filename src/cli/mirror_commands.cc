@@ -41,11 +41,12 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     }
   } else {
-    RIDGE_CO_TRY(co_await session.get_namespace().create({.header = {.credentials = session.get_credentials()},
-                                                          .directory_id = link.directory_id,
-                                                          .name = std::move(link.name),
-                                                          .mode = 0666 & ~get_umask(),
-                                                          .policy = arguments.policy}));
+    RIDGE_CO_TRY(
+        co_await session.get_namespace().create({.header = {.credentials = session.get_credentials()},
+                                                 .directory_id = link.directory_id,
+                                                 .name = std::move(link.name),
+                                                 .mode = 0666 & ~session.get_umask(),
+                                                 .policy = arguments.policy}));
   }
   batch.get_report().add_success(get_file_name(operand), "created with " + format_policy(arguments.policy));
   co_return {};
@@ -60,10 +61,12 @@ Task<Status> run_create(FileBatch& batch, const MirrorArguments& arguments) {
 }
 
 // An empty `description` reports the added mirrors.
-Task<Status> apply_change(FileBatch& batch, const StoreEntry& entry, MirrorChange change, std::string description) {
+Task<Status> apply_change(FileBatch& batch, const StoreEntry& entry, MirrorChange change,
+                          std::string description) {
   change.is_dry_run = batch.get_arguments().is_dry_run;
-  RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
-                  co_await batch.get_session().get_file_admin().change_mirrors(entry.attributes.inode_id, change));
+  RIDGE_CO_ASSIGN(
+      const ChangeMirrorsReply reply,
+      co_await batch.get_session().get_file_admin().change_mirrors(entry.attributes.inode_id, change));
   Json fields = batch.is_json() ? describe_decision(reply) : Json::object();
   if (description.empty()) {
     const std::vector<MirrorId>& ids = reply.added_mirror_ids;
@@ -92,8 +95,10 @@ Task<Status> delete_mirror(FileBatch& batch, const MirrorArguments& arguments, c
 }
 
 Task<Status> set_flags(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
-  return apply_change(batch, entry, {.action = MirrorAction::kSetFlags, .mirror_id = *arguments.mirror_id, .flags = arguments.flags},
-                      fmt::format("set the flags of mirror {}", *arguments.mirror_id));
+  return apply_change(
+      batch, entry,
+      {.action = MirrorAction::kSetFlags, .mirror_id = *arguments.mirror_id, .flags = arguments.flags},
+      fmt::format("set the flags of mirror {}", *arguments.mirror_id));
 }
 
 Task<Status> run_split(FileBatch& batch, const MirrorArguments& arguments) {
@@ -102,7 +107,8 @@ Task<Status> run_split(FileBatch& batch, const MirrorArguments& arguments) {
 
 Task<Status> resync_file(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
   if (!arguments.is_dry_run) {
-    RIDGE_CO_TRY(co_await batch.get_session().get_file_admin().resync_mirrors(entry.attributes.inode_id, arguments.only_mirror_ids));
+    RIDGE_CO_TRY(co_await batch.get_session().get_file_admin().resync_mirrors(entry.attributes.inode_id,
+                                                                              arguments.only_mirror_ids));
   }
   batch.get_report().add_success(get_file_name(entry), "resynced");
   co_return {};
@@ -117,21 +123,23 @@ Task<Status> convert_entry(FileBatch& batch, const MirrorArguments& arguments, c
     RIDGE_CO_ASSIGN(is_changed, co_await batch.get_session().get_file_admin().convert_mirrors(
                                     entry.attributes.inode_id, arguments.policy, arguments.is_dry_run));
   }
-  batch.get_report().add_success(get_file_name(entry), (is_changed ? "converted to " : "already has ") + format_policy(arguments.policy),
-                                 {{"changed", is_changed}});
+  batch.get_report().add_success(
+      get_file_name(entry), (is_changed ? "converted to " : "already has ") + format_policy(arguments.policy),
+      {{"changed", is_changed}});
   co_return {};
 }
 
 Task<Status> run_convert(FileBatch& batch, const MirrorArguments& arguments) {
-  return batch.visit_entries({.types = arguments.is_recursive ? Selection::Types::kFilesAndDirectories : Selection::Types::kRegularFiles,
+  return batch.visit_entries({.types = arguments.is_recursive ? Selection::Types::kFilesAndDirectories
+                                                              : Selection::Types::kRegularFiles,
                               .is_recursive = arguments.is_recursive,
                               .should_visit_inode_once = true},
                              std::bind_front(convert_entry, std::ref(batch), std::cref(arguments)));
 }
 
 Task<Status> verify_file(FileBatch& batch, Semaphore& memory, const StoreEntry& entry) {
-  const Semaphore::Permit permit = co_await memory.acquire(
-      std::clamp(entry.attributes.size, kMaxConcurrentVerifyBytes / kMaxConcurrentVerifyCount, 4 * kChunkSize));
+  const Semaphore::Permit permit = co_await memory.acquire(std::clamp(
+      entry.attributes.size, kMaxConcurrentVerifyBytes / kMaxConcurrentVerifyCount, 4 * kChunkSize));
   RIDGE_CO_ASSIGN(const VerifyReport report,
                   co_await batch.get_session().get_file_admin().verify_mirrors(entry.attributes.inode_id));
   batch.get_report().count_bytes(entry.attributes.size);
@@ -142,18 +150,22 @@ Task<Status> verify_file(FileBatch& batch, Semaphore& memory, const StoreEntry& 
     reasons.push_back(fmt::format("mirror {}: {}", finding.mirror_id, finding.reason));
   }
   if (!reasons.empty()) {
-    batch.get_report().add_failure(get_file_name(entry), make_error(ErrorCode::kCorrupt, "{}", fmt::join(reasons, "; ")), fields);
+    batch.get_report().add_failure(get_file_name(entry),
+                                   make_error(ErrorCode::kCorrupt, "{}", fmt::join(reasons, "; ")), fields);
     co_return {};
   }
-  const std::string skipped = fmt::format("; skipped mirror {} (not current)", fmt::join(report.skipped_mirror_ids, ", "));
-  batch.get_report().add_success(get_file_name(entry), "verified" + (report.skipped_mirror_ids.empty() ? "" : skipped), fields);
+  const std::string skipped =
+      fmt::format("; skipped mirror {} (not current)", fmt::join(report.skipped_mirror_ids, ", "));
+  batch.get_report().add_success(get_file_name(entry),
+                                 "verified" + (report.skipped_mirror_ids.empty() ? "" : skipped), fields);
   co_return {};
 }
 
 Task<Status> run_verify(FileBatch& batch, const MirrorArguments& arguments) {
   Semaphore memory(kMaxConcurrentVerifyBytes);
-  co_return co_await batch.visit_entries({.is_recursive = arguments.is_recursive, .should_visit_inode_once = true},
-                                         std::bind_front(verify_file, std::ref(batch), std::ref(memory)));
+  co_return co_await batch.visit_entries(
+      {.is_recursive = arguments.is_recursive, .should_visit_inode_once = true},
+      std::bind_front(verify_file, std::ref(batch), std::ref(memory)));
 }
 
 Task<Status> write_mirror_data(FileBatch& batch, ByteChain data) {
@@ -164,8 +176,9 @@ Task<Status> write_mirror_data(FileBatch& batch, ByteChain data) {
 }
 
 Task<Status> read_mirror(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
-  return batch.get_session().get_file_admin().read_mirror(entry.attributes.inode_id, *arguments.mirror_id, arguments.should_allow_stale,
-                                                          std::bind_front(write_mirror_data, std::ref(batch)));
+  return batch.get_session().get_file_admin().read_mirror(
+      entry.attributes.inode_id, *arguments.mirror_id, arguments.should_allow_stale,
+      std::bind_front(write_mirror_data, std::ref(batch)));
 }
 
 Result<MirrorId> parse_mirror_id(std::string_view text) {
@@ -173,7 +186,9 @@ Result<MirrorId> parse_mirror_id(std::string_view text) {
   return MirrorId{id};
 }
 
-std::vector<std::string> split_at_commas(std::string_view text) { return absl::StrSplit(std::string(text), ','); }
+std::vector<std::string> split_at_commas(std::string_view text) {
+  return absl::StrSplit(std::string(text), ',');
+}
 
 Result<std::vector<MirrorId>> parse_mirror_ids(std::string_view text) {
   std::vector<MirrorId> ids;
@@ -189,10 +204,12 @@ Result<MirrorFlagChange> parse_flags(std::string_view text) {
     const bool is_set = !item.starts_with('^');
     const std::string name = item.substr(is_set ? 0 : 1);
     if (name != "nosync" && name != "prefer") {
-      return make_error(ErrorCode::kInvalidArgument, "invalid flag '{}': expected nosync, prefer, ^nosync or ^prefer", item);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid flag '{}': expected nosync, prefer, ^nosync or ^prefer", item);
     }
     std::optional<bool>& flag = name == "nosync" ? change.is_nosync : change.is_preferred;
-    if (flag == !is_set) return make_error(ErrorCode::kInvalidArgument, "the flag '{}' is both set and cleared", name);
+    if (flag == !is_set)
+      return make_error(ErrorCode::kInvalidArgument, "the flag '{}' is both set and cleared", name);
     flag = is_set;
   }
   return change;
@@ -205,12 +222,15 @@ class MirrorCommands {
 
   void add_all() {
     command_line_.add_group("mirror", "Change and inspect the mirrors of files");
-    add_policy_options(add("create", "Create empty files with a layout", kMutation, run_create), arguments_->policy);
+    add_policy_options(add("create", "Create empty files with a layout", kMutation, run_create),
+                       arguments_->policy);
     add_extend();
     add_split();
-    add_id_option(add("delete", "Delete a mirror, and its parity", kMutation, visit_files<delete_mirror>))->required();
+    add_id_option(add("delete", "Delete a mirror, and its parity", kMutation, visit_files<delete_mirror>))
+        ->required();
     add_set();
-    add_parsed_option(add("resync", "Resync now, even while background resync is paused", kMutation, visit_files<resync_file>),
+    add_parsed_option(add("resync", "Resync now, even while background resync is paused", kMutation,
+                          visit_files<resync_file>),
                       "--only", arguments_->only_mirror_ids, parse_mirror_ids, "Resync only these mirrors")
         ->type_name("ID,...");
     add("verify", "Read every blob of the current mirrors, and recompute parity", {}, run_verify);
@@ -225,7 +245,8 @@ class MirrorCommands {
   }
 
   CLI::Option* add_id_option(CLI::App& command) {
-    return add_parsed_option(command, "--mirror-id", arguments_->mirror_id, parse_mirror_id, "Mirror id, as in 'ridge layout'")
+    return add_parsed_option(command, "--mirror-id", arguments_->mirror_id, parse_mirror_id,
+                             "Mirror id, as in 'ridge layout'")
         ->type_name("ID");
   }
 
@@ -235,19 +256,26 @@ class MirrorCommands {
   }
 
   void add_extend() {
-    CLI::App& command = add("extend", "Add data mirrors, or parity; the copy is made in the background", kMutation,
-                            visit_files<extend_file>);
+    CLI::App& command = add("extend", "Add data mirrors, or parity; the copy is made in the background",
+                            kMutation, visit_files<extend_file>);
     CLI::Option* count = add_mirror_count_option(command, arguments_->policy.data_mirror_count);
     CLI::Option* total = add_count_option(command, "--total", arguments_->total_count, 1, UINT32_MAX,
-                                          "Add data mirrors until there are this many")->excludes(count);
+                                          "Add data mirrors until there are this many")
+                             ->excludes(count);
     CLI::Option* geometry = add_geometry_option(command, arguments_->policy.geometry);
-    add_id_option(command)->description("Add parity to this data mirror")->excludes(count)->excludes(total)->needs(geometry);
+    add_id_option(command)
+        ->description("Add parity to this data mirror")
+        ->excludes(count)
+        ->excludes(total)
+        ->needs(geometry);
   }
 
   void add_split() {
-    CLI::App& command = add("split", "Move a data mirror, and its parity, to a new file", kMutation, run_split);
+    CLI::App& command =
+        add("split", "Move a data mirror, and its parity, to a new file", kMutation, run_split);
     add_id_option(command)->required();
-    command.add_option("-f,--file", arguments_->new_path, "Name of the new file (default: PATH.mirror~ID)")->type_name("NEW_PATH");
+    command.add_option("-f,--file", arguments_->new_path, "Name of the new file (default: PATH.mirror~ID)")
+        ->type_name("NEW_PATH");
     command.callback([arguments = arguments_] {
       if (!arguments->new_path.empty()) require_one_path(*arguments, "-f");
     });
@@ -257,19 +285,23 @@ class MirrorCommands {
     CLI::App& command = add("set", "Set or clear the flags of a mirror", kMutation, visit_files<set_flags>);
     add_id_option(command)->required();
     add_parsed_option(command, "--flags", arguments_->flags, parse_flags, "^ clears a flag")
-        ->type_name("[^]nosync,[^]prefer")->required();
+        ->type_name("[^]nosync,[^]prefer")
+        ->required();
   }
 
   void add_read() {
-    CLI::App& command = add("read", "Write one mirror's contents to standard output", {.writes_data = true}, visit_files<read_mirror>);
+    CLI::App& command = add("read", "Write one mirror's contents to standard output", {.writes_data = true},
+                            visit_files<read_mirror>);
     add_id_option(command)->required();
-    command.add_flag("--allow-stale", arguments_->should_allow_stale, "Also read a mirror that is not current");
+    command.add_flag("--allow-stale", arguments_->should_allow_stale,
+                     "Also read a mirror that is not current");
     command.callback([arguments = arguments_] { require_one_path(*arguments, "mirror read"); });
   }
 
   void add_convert() {
-    CLI::App& command = add("convert", "Replace the mirrors of files without leaving them unprotected; -r also sets the policy",
-                            kMutation, run_convert);
+    CLI::App& command = add(
+        "convert", "Replace the mirrors of files without leaving them unprotected; -r also sets the policy",
+        kMutation, run_convert);
     add_policy_options(command, arguments_->policy);
     // The default of one mirror without parity would silently remove all redundancy.
     command.callback([&command] {

@@ -8,7 +8,10 @@ namespace {
 class MirrorSplitter {
  public:
   MirrorSplitter(FileBatch& batch, MirrorId mirror_id, std::string new_path)
-      : batch_(batch), mirror_id_(mirror_id), new_path_(std::move(new_path)), suffix_(fmt::format(".mirror~{}", mirror_id)) {}
+      : batch_(batch),
+        mirror_id_(mirror_id),
+        new_path_(std::move(new_path)),
+        suffix_(fmt::format(".mirror~{}", mirror_id)) {}
 
   Task<Status> split_file(const StoreEntry& entry) {
     if (co_await is_created_by_command(entry)) co_return {};
@@ -34,7 +37,8 @@ class MirrorSplitter {
       fields = describe_decision(*reply);
       fields["new_path"] = new_path;
     }
-    batch_.get_report().add_success(get_file_name(entry), fmt::format("split mirror {} into ridge:{}", mirror_id_, new_path), fields);
+    batch_.get_report().add_success(
+        get_file_name(entry), fmt::format("split mirror {} into ridge:{}", mirror_id_, new_path), fields);
     co_return {};
   }
 
@@ -64,11 +68,13 @@ Task<Status> split_mirrors(FileBatch& batch, MirrorId mirror_id, const std::stri
   Operand new_file;
   if (!new_path.empty()) {
     new_file = co_await batch.parse_operand(new_path);
-    if (const Status check = batch.check_store_operand(new_file); !check) co_return add_context(check.error(), "-f " + new_path);
+    if (const Status check = batch.check_store_operand(new_file); !check)
+      co_return add_context(check.error(), "-f " + new_path);
   }
   MirrorSplitter splitter(batch, mirror_id, new_file.store_path);
-  co_return co_await batch.visit_entries({.is_recursive = batch.get_arguments().is_recursive, .should_visit_inode_once = true},
-                                         std::bind_front(&MirrorSplitter::split_file, &splitter));
+  co_return co_await batch.visit_entries(
+      {.is_recursive = batch.get_arguments().is_recursive, .should_visit_inode_once = true},
+      std::bind_front(&MirrorSplitter::split_file, &splitter));
 }
 
 Json describe_decision(const ChangeMirrorsReply& reply) {

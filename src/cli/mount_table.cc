@@ -58,7 +58,8 @@ std::optional<MountedPath> MountTable::translate_path(std::string_view canonical
     const bool contains_path = canonical_path.starts_with(mount.mount_point) &&
                                (canonical_path.size() == length || canonical_path[length] == '/');
     // Of two mounts on one mount point, the later one is visible.
-    if (contains_path && (innermost == nullptr || length >= innermost->mount_point.size())) innermost = &mount;
+    if (contains_path && (innermost == nullptr || length >= innermost->mount_point.size()))
+      innermost = &mount;
   }
   if (innermost == nullptr || !innermost->is_ridge) return std::nullopt;
   std::string store_path = innermost->root;

@@ -15,8 +15,8 @@ struct MountedPath {
   std::string store_path;   // Absolute, without "ridge:".
 };
 
-// The mounts of this process's namespace. `ridge mount` uses the type "fuse.ridge", and the path of its client
-// configuration as the source.
+// The mounts of this process's namespace. `ridge mount` uses the type "fuse.ridge", and the path of its
+// client configuration as the source.
 class MountTable {
  public:
   static Result<MountTable> load();

@@ -28,18 +28,22 @@ struct PolicyArguments : FileArguments {
 Task<Status> make_directory(FileBatch& batch, const MkdirArguments& arguments, const Operand& operand) {
   RIDGE_CO_TRY(batch.check_store_operand(operand));
   Session& session = batch.get_session();
-  const uint32_t mode = 0777 & ~get_umask();
+  const uint32_t mode = 0777 & ~session.get_umask();
   if (arguments.is_dry_run) {
-    const Result<StoreEntry> entry = co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kFollow);
+    const Result<StoreEntry> entry =
+        co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kFollow);
     if (entry && (!arguments.should_create_parents || entry->attributes.type != FileType::kDirectory)) {
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     }
-    if (!arguments.should_create_parents) RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
+    if (!arguments.should_create_parents)
+      RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
   } else if (arguments.should_create_parents) {
-    RIDGE_CO_TRY(co_await make_directories(session.get_namespace(), session.get_credentials(), operand.store_path, mode));
+    RIDGE_CO_TRY(co_await make_directories(session.get_namespace(), session.get_credentials(),
+                                           operand.store_path, mode));
   } else {
     RIDGE_CO_ASSIGN(const Link link, co_await batch.get_resolver().resolve_link(operand.store_path));
-    RIDGE_CO_TRY(co_await session.get_namespace().make_directory(session.get_credentials(), link.directory_id, link.name, mode));
+    RIDGE_CO_TRY(co_await session.get_namespace().make_directory(session.get_credentials(), link.directory_id,
+                                                                 link.name, mode));
   }
   batch.get_report().add_success(get_file_name(operand), "created");
   co_return {};
@@ -56,7 +60,8 @@ class DirectoryMaker {
     const std::string parent_path = path.substr(0, path.rfind(name));
     const std::string own_path = parent_path + name + "/";
     const auto parent = pending_directories_.find(parent_path);
-    const std::shared_ptr<Event> parent_finished = parent == pending_directories_.end() ? nullptr : parent->second;
+    const std::shared_ptr<Event> parent_finished =
+        parent == pending_directories_.end() ? nullptr : parent->second;
     const auto finished = pending_directories_[own_path] = std::make_shared<Event>();
     if (parent_finished != nullptr) co_await parent_finished->wait();
     co_await batch_.run_job(get_file_name(operand), make_directory(batch_, arguments_, operand));
@@ -77,8 +82,12 @@ Task<Status> run_mkdir(FileBatch& batch, const MkdirArguments& arguments) {
 
 class Mover {
  public:
-  Mover(FileBatch& batch, const MoveArguments& arguments, Operand destination, std::optional<InodeId> directory_id)
-      : batch_(batch), arguments_(arguments), destination_(std::move(destination)), directory_id_(directory_id) {}
+  Mover(FileBatch& batch, const MoveArguments& arguments, Operand destination,
+        std::optional<InodeId> directory_id)
+      : batch_(batch),
+        arguments_(arguments),
+        destination_(std::move(destination)),
+        directory_id_(directory_id) {}
 
   Task<> move_operand(Operand source) {
     const bool is_first = !directory_id_ || moved_names_.insert(get_base_name(source.store_path)).second;
@@ -90,7 +99,8 @@ class Mover {
     RIDGE_CO_TRY(batch_.check_store_operand(source));
     PathResolver& resolver = batch_.get_resolver();
     RIDGE_CO_ASSIGN(const Link link, co_await resolver.resolve_link(source.store_path));
-    const std::string new_path = directory_id_ ? join_path(destination_.store_path, link.name) : destination_.store_path;
+    const std::string new_path =
+        directory_id_ ? join_path(destination_.store_path, link.name) : destination_.store_path;
     if (!is_first_with_name) {
       co_return make_error(ErrorCode::kRefused, "an earlier source is also moved to {}", new_path);
     }
@@ -106,7 +116,8 @@ class Mover {
       const RenameMode mode = arguments_.should_keep_existing ? RenameMode::kNoReplace : RenameMode::kReplace;
       RIDGE_CO_TRY(co_await session.get_namespace().rename(session.get_credentials(), link, new_link, mode));
     }
-    batch_.get_report().add_success(get_file_name(source), "moved to ridge:" + new_path, {{"new_path", new_path}});
+    batch_.get_report().add_success(get_file_name(source), "moved to ridge:" + new_path,
+                                    {{"new_path", new_path}});
     co_return {};
   }
 
@@ -122,13 +133,15 @@ Task<Status> run_move(FileBatch& batch, const MoveArguments& arguments) {
   if (const Status check = batch.check_store_operand(destination); !check) {
     co_return add_context(check.error(), destination.text);
   }
-  const Result<StoreEntry> directory =
-      co_await batch.get_resolver().resolve_entry(join_path(destination.store_path, ""), SymlinkMode::kFollow);
-  const bool is_absent = directory.has_error_code(ErrorCode::kNotFound) || directory.has_error_code(ErrorCode::kNotDirectory);
+  const Result<StoreEntry> directory = co_await batch.get_resolver().resolve_entry(
+      join_path(destination.store_path, ""), SymlinkMode::kFollow);
+  const bool is_absent =
+      directory.has_error_code(ErrorCode::kNotFound) || directory.has_error_code(ErrorCode::kNotDirectory);
   if (!directory && (!is_absent || arguments.paths.size() != 1 || !arguments.list_path.empty())) {
     co_return add_context(directory.error(), "cannot move into " + destination.text);
   }
-  Mover mover(batch, arguments, destination, directory ? std::optional(directory->attributes.inode_id) : std::nullopt);
+  Mover mover(batch, arguments, destination,
+              directory ? std::optional(directory->attributes.inode_id) : std::nullopt);
   co_return co_await batch.visit_operands(std::bind_front(&Mover::move_operand, &mover));
 }
 
@@ -140,8 +153,8 @@ Task<Status> remove_entry(FileBatch& batch, const RemoveArguments& arguments, co
   if (!arguments.is_dry_run) {
     Session& session = batch.get_session();
     const auto remove = is_directory ? &NamespaceClient::remove_directory : &NamespaceClient::unlink;
-    const Status status =
-        co_await (session.get_namespace().*remove)(session.get_credentials(), entry.link.directory_id, entry.link.name);
+    const Status status = co_await (session.get_namespace().*remove)(
+        session.get_credentials(), entry.link.directory_id, entry.link.name);
     if (arguments.should_ignore_missing && status.has_error_code(ErrorCode::kNotFound)) co_return {};
     RIDGE_CO_TRY(status);
   }
@@ -155,8 +168,10 @@ Task<Result<StoreEntry>> resolve_removable_entry(FileBatch& batch, const Operand
   RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
   const bool has_slash = operand.store_path.ends_with('/');
   const std::string path = operand.store_path.substr(0, operand.store_path.size() - has_slash);
-  RIDGE_CO_ASSIGN(StoreEntry entry, co_await batch.get_resolver().resolve_entry(path, SymlinkMode::kNoFollow));
-  if (has_slash && entry.attributes.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory, "not a directory");
+  RIDGE_CO_ASSIGN(StoreEntry entry,
+                  co_await batch.get_resolver().resolve_entry(path, SymlinkMode::kNoFollow));
+  if (has_slash && entry.attributes.type != FileType::kDirectory)
+    co_return make_error(ErrorCode::kNotDirectory, "not a directory");
   entry.text = operand.text;
   co_return entry;
 }
@@ -165,9 +180,9 @@ Task<> remove_operand(FileBatch& batch, const RemoveArguments& arguments, Operan
   const Result<StoreEntry> entry = co_await resolve_removable_entry(batch, operand);
   if (arguments.should_ignore_missing && entry.has_error_code(ErrorCode::kNotFound)) co_return;
   if (!entry) co_return co_await batch.report_failure(get_file_name(operand), entry.error());
-  co_await batch.visit_tree(*entry,
-                            {.types = Selection::Types::kAll, .is_recursive = arguments.is_recursive, .is_postorder = true},
-                            std::bind_front(remove_entry, std::ref(batch), std::cref(arguments)));
+  co_await batch.visit_tree(
+      *entry, {.types = Selection::Types::kAll, .is_recursive = arguments.is_recursive, .is_postorder = true},
+      std::bind_front(remove_entry, std::ref(batch), std::cref(arguments)));
 }
 
 Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
@@ -182,8 +197,9 @@ Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, cons
 }
 
 Task<Status> run_policy_set(FileBatch& batch, const PolicyArguments& arguments) {
-  return batch.visit_entries({.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive},
-                             std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
+  return batch.visit_entries(
+      {.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive},
+      std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
 }
 
 Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
@@ -195,15 +211,17 @@ Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
 }
 
 Task<Status> run_policy_get(FileBatch& batch, const FileArguments& arguments) {
-  return batch.visit_entries(
-      {.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive, .needs_attributes = true},
-      std::bind_front(print_policy, std::ref(batch)));
+  return batch.visit_entries({.types = Selection::Types::kDirectories,
+                              .is_recursive = arguments.is_recursive,
+                              .needs_attributes = true},
+                             std::bind_front(print_policy, std::ref(batch)));
 }
 
 void add_move_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<MoveArguments>();
-  CLI::App& command = add_file_command(command_line, "mv", "Rename SOURCE to DESTINATION, or move SOURCEs into it",
-                                       kQuietMutation, arguments, run_move);
+  CLI::App& command =
+      add_file_command(command_line, "mv", "Rename SOURCE to DESTINATION, or move SOURCEs into it",
+                       kQuietMutation, arguments, run_move);
   command.add_flag("-n,--no-clobber", arguments->should_keep_existing, "Refuse to replace an existing name");
   take_last_path(command, *arguments, arguments->destination);
 }
@@ -213,7 +231,8 @@ void add_move_command(CommandLine& command_line) {
 void add_namespace_commands(CommandLine& command_line) {
   const auto mkdir = std::make_shared<MkdirArguments>();
   add_file_command(command_line, "mkdir", "Create directories", kQuietMutation, mkdir, run_mkdir)
-      .add_flag("-p,--parents", mkdir->should_create_parents, "Create missing parents, and accept existing directories");
+      .add_flag("-p,--parents", mkdir->should_create_parents,
+                "Create missing parents, and accept existing directories");
   add_move_command(command_line);
   const auto remove = std::make_shared<RemoveArguments>();
   add_file_command(command_line, "rm", "Remove files", kQuietMutation, remove, run_remove)
@@ -221,10 +240,12 @@ void add_namespace_commands(CommandLine& command_line) {
 
   command_line.add_group("policy", "The layout that new files in a directory inherit");
   const auto policy = std::make_shared<PolicyArguments>();
-  add_policy_options(add_file_command(command_line, "policy set", "Set the policy; existing files keep their layouts",
-                                      kQuietMutation, policy, run_policy_set),
-                     policy->policy);
-  add_file_command(command_line, "policy get", "Print the policy", {}, std::make_shared<FileArguments>(), run_policy_get);
+  add_policy_options(
+      add_file_command(command_line, "policy set", "Set the policy; existing files keep their layouts",
+                       kQuietMutation, policy, run_policy_set),
+      policy->policy);
+  add_file_command(command_line, "policy get", "Print the policy", {}, std::make_shared<FileArguments>(),
+                   run_policy_get);
 }
 
 }  // namespace ridge

@@ -89,7 +89,8 @@ Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& argu
     config.node.meta_addresses.push_back(*address);
   }
   config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);
-  if (const auto format = complete_format(config.format); !format) return report_usage_error(format.error().message);
+  if (const auto format = complete_format(config.format); !format)
+    return report_usage_error(format.error().message);
 
   std::error_code error;
   std::filesystem::create_directories(arguments.directory, error);
@@ -104,11 +105,11 @@ Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& argu
                       {"secret_file", directory + "/" + kSecretFileName}};
   RIDGE_TRY(print_text(format_fields(paths, global.is_json)));
   if (global.is_json) return ExitCode::kSuccess;
-  RIDGE_TRY(print_text(
-      "\nCopy node.toml and cluster.secret to /etc/ridge on each server. Then:\n"
-      "  on metadata host N, once:  ridge meta --name meta-N --data DIRECTORY --format\n"
-      "  on metadata host N:        ridge meta --name meta-N --data DIRECTORY\n"
-      "  on each storage host:      ridge storage --target DIRECTORY [--target DIRECTORY ...]\n"));
+  RIDGE_TRY(
+      print_text("\nCopy node.toml and cluster.secret to /etc/ridge on each server. Then:\n"
+                 "  on metadata host N, once:  ridge meta --name meta-N --data DIRECTORY --format\n"
+                 "  on metadata host N:        ridge meta --name meta-N --data DIRECTORY\n"
+                 "  on each storage host:      ridge storage --target DIRECTORY [--target DIRECTORY ...]\n"));
   return ExitCode::kSuccess;
 }
 
@@ -120,7 +121,9 @@ Result<ExitCode> run_key_create(const GlobalOptions& global, const KeyArguments&
   RIDGE_ASSIGN(const NodeConfig config, load_selected_node_config(global));
   RealRuntime runtime;
   const Runtime::Scope scope(runtime);
-  const Identity identity{.role = is_user ? Role::kUser : arguments.role == "mount" ? Role::kMount : Role::kAdmin,
+  const Identity identity{.role = is_user                     ? Role::kUser
+                                  : arguments.role == "mount" ? Role::kMount
+                                                              : Role::kAdmin,
                           .user_id = arguments.user_id.value_or(0),
                           .group_ids = arguments.group_ids,
                           .name = arguments.name.empty() ? arguments.role : arguments.name};
@@ -137,26 +140,32 @@ Result<ExitCode> run_key_create(const GlobalOptions& global, const KeyArguments&
 }
 
 void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16_t default_port) {
-  command.get_option("--config")->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  command.get_option("--config")
+      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
   command.add_option("--name", arguments.name, "Name of this node, unique in the cluster");
-  add_parsed_option(command, "--address", arguments.address,
-                    [default_port](std::string_view text) { return parse_node_address(text, default_port); },
-                    "Where peers reach this node; thread i uses PORT + i")
+  add_parsed_option(
+      command, "--address", arguments.address,
+      [default_port](std::string_view text) { return parse_node_address(text, default_port); },
+      "Where peers reach this node; thread i uses PORT + i")
       ->type_name("HOST[:PORT]");
-  command.add_option("--listen-host", arguments.listen_host, "Host to listen on (default: that of --address)");
+  command.add_option("--listen-host", arguments.listen_host,
+                     "Host to listen on (default: that of --address)");
 }
 
 void add_server_processes(CommandLine& command_line) {
   const auto arguments = std::make_shared<NodeArguments>();
-  CLI::App& meta = command_line.add_command("meta", "Run a metadata node", bind_arguments(run_meta, arguments));
+  CLI::App& meta =
+      command_line.add_command("meta", "Run a metadata node", bind_arguments(run_meta, arguments));
   add_common_node_options(meta, *arguments, kDefaultMetaPort);
   meta.add_option("--data", arguments->data_directory, "Data directory")->type_name("DIR");
   meta.add_flag("--format", arguments->should_format,
                 "Format the data directory for a new cluster, and exit; never use it to replace a lost disk");
 
-  CLI::App& storage = command_line.add_command("storage", "Run a storage server", bind_arguments(run_storage, arguments));
+  CLI::App& storage =
+      command_line.add_command("storage", "Run a storage server", bind_arguments(run_storage, arguments));
   add_common_node_options(storage, *arguments, kDefaultStoragePort);
-  storage.add_option("--target", arguments->target_directories, "Directory on one disk; repeat it for each disk")
+  storage
+      .add_option("--target", arguments->target_directories, "Directory on one disk; repeat it for each disk")
       ->type_name("DIR");
   storage.add_option("--failure-domain", arguments->failure_domain, "Host or rack (default: the name)");
   add_parsed_option(storage, "--capacity", arguments->target_capacity_bytes, parse_size,
@@ -167,20 +176,25 @@ void add_server_processes(CommandLine& command_line) {
 void add_init_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<InitArguments>();
   ClusterFormat& format = arguments->format;
-  CLI::App& command = command_line.add_command("init", "Write the secret and the configuration of a new cluster",
-                                               bind_arguments(run_init, arguments));
+  CLI::App& command = command_line.add_command(
+      "init", "Write the secret and the configuration of a new cluster", bind_arguments(run_init, arguments));
   command.add_option("DIR", arguments->directory, "Output directory")->required();
   command.add_option("--meta", arguments->meta_addresses, "Metadata nodes, separated by commas")
-      ->type_name("HOST[:PORT]")->delimiter(',')->allow_extra_args(false)->required();
+      ->type_name("HOST[:PORT]")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
   add_count_option(command, "--domains", format.domain_count, 1, UINT32_MAX,
-                   "Failure domains (storage hosts or racks); it selects the default policy")->required();
+                   "Failure domains (storage hosts or racks); it selects the default policy")
+      ->required();
   add_count_option(command, "--meta-threads", format.thread_count, 1, kMaxMetaThreadCount,
                    "Threads per metadata node (default: 4)");
   add_count_option(command, "--shards", format.shard_count, 1, kMaxShardCount,
                    "Metadata shards (default: two per thread, at least 16)");
   add_count_option(command, "--replicas", format.replica_count, 1, UINT8_MAX,
                    "Replicas per shard (default: 5 with five or more nodes, otherwise 3)");
-  command.add_flag("--no-tls", arguments->is_tls_disabled, "Do not encrypt traffic; only for a trusted network");
+  command.add_flag("--no-tls", arguments->is_tls_disabled,
+                   "Do not encrypt traffic; only for a trusted network");
 }
 
 void add_key_commands(CommandLine& command_line) {
@@ -188,14 +202,17 @@ void add_key_commands(CommandLine& command_line) {
   command_line.add_group("key", "Manage client keys");
   CLI::App& command = command_line.add_command("key create", "Write a client configuration with a new key",
                                                bind_arguments(run_key_create, arguments));
-  command.get_option("--config")->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  command.get_option("--config")
+      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
   command.add_option("FILE", arguments->output_path, "Output file, which must not exist")->required();
   command.add_option("--role", arguments->role, "admin; mount (may act as any user); or user")
-      ->check(CLI::IsMember({"admin", "mount", "user"}))->required();
+      ->check(CLI::IsMember({"admin", "mount", "user"}))
+      ->required();
   command.add_option("--name", arguments->name, "Name of the key's holder, for logs");
   add_count_option(command, "--uid", arguments->user_id, 0, UINT32_MAX, "User id of a user key");
   command.add_option("--gid", arguments->group_ids, "Group ids of a user key, the primary one first")
-      ->delimiter(',')->allow_extra_args(false);
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 }  // namespace

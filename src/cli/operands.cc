@@ -46,7 +46,8 @@ class OperandReader::BlockingReader {
     if (!list_path_.empty()) {
       RIDGE_ASSIGN(batch.is_last, read_list_block());
     }
-    for (std::string& path : std::exchange(paths_, {})) batch.operands.push_back(parse_operand(std::move(path)));
+    for (std::string& path : std::exchange(paths_, {}))
+      batch.operands.push_back(parse_operand(std::move(path)));
     return batch;
   }
 
@@ -68,8 +69,9 @@ class OperandReader::BlockingReader {
     const std::string context = "--files-from " + list_path_;
     if (!list_.is_valid()) {
       // O_NONBLOCK keeps open() from waiting for the writer of a FIFO.
-      list_ = UniqueDescriptor(list_path_ == "-" ? ::dup(STDIN_FILENO)
-                                                 : ::open(list_path_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+      list_ =
+          UniqueDescriptor(list_path_ == "-" ? ::dup(STDIN_FILENO)
+                                             : ::open(list_path_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
       if (!list_.is_valid()) return make_system_error(errno, context);
     }
     pollfd request{.fd = list_.get(), .events = POLLIN};
@@ -78,7 +80,8 @@ class OperandReader::BlockingReader {
     const ssize_t size = ::read(list_.get(), block.data(), block.size());
     if (size < 0) return errno == EAGAIN ? Result<bool>(false) : make_system_error(errno, context);
     block.resize(size);
-    if (const Status status = parser_.parse_block(block, paths_); !status) return add_context(status.error(), context);
+    if (const Status status = parser_.parse_block(block, paths_); !status)
+      return add_context(status.error(), context);
     return size == 0;
   }
 
@@ -100,12 +103,14 @@ class OperandReader::BlockingReader {
     return mount_table_->translate_path(resolve_local_path(path));
   }
 
-  // Returns an empty string after an error. Each lookup inside a mount is a round trip, so results are cached.
+  // Returns an empty string after an error. Each lookup inside a mount is a round trip, so results are
+  // cached.
   const std::string& resolve_local_path(const std::string& path) {
     if (canonical_paths_.size() >= kMaxCachedDirectoryCount) canonical_paths_.clear();
     const auto [entry, is_new] = canonical_paths_.try_emplace(path);
     std::error_code error;
-    if (is_new) entry->second = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
+    if (is_new)
+      entry->second = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
     return entry->second;
   }
 
@@ -117,7 +122,8 @@ class OperandReader::BlockingReader {
   absl::flat_hash_map<std::string, std::string> canonical_paths_;
 };
 
-OperandReader::OperandReader(const FileArguments& arguments) : reader_(std::make_shared<BlockingReader>(arguments)) {}
+OperandReader::OperandReader(const FileArguments& arguments)
+    : reader_(std::make_shared<BlockingReader>(arguments)) {}
 
 Task<Result<std::optional<Operand>>> OperandReader::peek_operand() {
   while (operands_.empty() && !is_at_end_) {

@@ -18,8 +18,9 @@ constexpr size_t kMaxPendingBytes = kMiB;
 int write_fully(int descriptor, const ByteChain& data, std::optional<uint64_t> offset) {
   for (const Bytes& slice : data.get_slices()) {
     for (std::string_view rest = slice.view(); !rest.empty();) {
-      const ssize_t count = offset ? ::pwrite(descriptor, rest.data(), rest.size(), static_cast<off_t>(*offset))
-                                   : ::write(descriptor, rest.data(), rest.size());
+      const ssize_t count = offset
+                                ? ::pwrite(descriptor, rest.data(), rest.size(), static_cast<off_t>(*offset))
+                                : ::write(descriptor, rest.data(), rest.size());
       if (count >= 0) {
         rest.remove_prefix(count);
         if (offset) *offset += count;

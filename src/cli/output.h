@@ -22,7 +22,8 @@ class Output {
   void write(const ByteChain& data);
   // Escapes `text` for a terminal, and adds a newline.
   void write_line(std::string_view text) { write(escape_for_terminal(text) + '\n'); }
-  // For lists that other commands read: unless the output is a terminal, `path` is escaped only if it has a line break.
+  // For lists that other commands read: unless the output is a terminal, `path` is escaped only if it has a
+  // line break.
   void write_path_line(const std::string& path);
   void write_json(const Json& value) { write(format_json(value) + '\n'); }
 

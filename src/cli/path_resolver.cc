@@ -56,8 +56,8 @@ Task<Result<StoreEntry>> PathResolver::resolve_entry(std::string path, SymlinkMo
     RIDGE_CO_ASSIGN(const InodeReply reply,
                     co_await names.lookup(credentials, entry.link.directory_id, entry.link.name));
     entry.attributes = reply.attributes;
-    needs_full_resolution =
-        reply.attributes.type == FileType::kSymlink && (must_be_directory || symlink_mode == SymlinkMode::kFollow);
+    needs_full_resolution = reply.attributes.type == FileType::kSymlink &&
+                            (must_be_directory || symlink_mode == SymlinkMode::kFollow);
   }
   if (needs_full_resolution) {
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await resolve_path(names, credentials, path));

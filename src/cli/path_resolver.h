@@ -19,8 +19,8 @@ struct StoreEntry {
   Attributes attributes;
 };
 
-// Resolves absolute paths. The inode numbers of parent directories are cached for a second, so a list of files costs
-// one lookup for each file. Last components are never cached.
+// Resolves absolute paths. The inode numbers of parent directories are cached for a second, so a list of
+// files costs one lookup for each file. Last components are never cached.
 class PathResolver {
  public:
   explicit PathResolver(Session& session) : session_(session) {}

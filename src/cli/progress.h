@@ -7,8 +7,8 @@
 
 namespace ridge {
 
-// Shows the result of `describe` on one line of stderr while it exists, if stderr is a terminal. A command that
-// ends within a second shows nothing.
+// Shows the result of `describe` on one line of stderr while it exists, if stderr is a terminal. A command
+// that ends within a second shows nothing.
 class ProgressLine {
  public:
   explicit ProgressLine(std::function<std::string()> describe);

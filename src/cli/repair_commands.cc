@@ -34,10 +34,13 @@ Task<Result<ExitCode>> run_lost_list(ClusterContext context) {
                                         {"reason", file.reason},
                                         {"inode", file.inode_id}});
     }
-    const std::string name = file.path.empty() ? fmt::format("unlinked inode {}", file.inode_id) : "ridge:" + file.path;
-    context.output.write_line(fmt::format("{}: {} {}: {}", name, state, format_ranges(file.ranges), file.reason));
+    const std::string name =
+        file.path.empty() ? fmt::format("unlinked inode {}", file.inode_id) : "ridge:" + file.path;
+    context.output.write_line(
+        fmt::format("{}: {} {}: {}", name, state, format_ranges(file.ranges), file.reason));
   };
-  RIDGE_CO_TRY(co_await list_lost_files(context.session.get_namespace(), context.session.get_connection(), print_file));
+  RIDGE_CO_TRY(co_await list_lost_files(context.session.get_namespace(), context.session.get_connection(),
+                                        print_file));
   co_return ExitCode::kSuccess;
 }
 
@@ -49,7 +52,8 @@ Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
   if (!batch.get_arguments().is_dry_run) {
     RIDGE_CO_TRY(co_await admin.restore_file(entry.attributes.inode_id));
   } else if (!is_damaged || !report.layout.retained_snapshot) {
-    co_return make_error(ErrorCode::kRefused, "{}", is_damaged ? "it has no earlier protected contents" : "no bytes are lost");
+    co_return make_error(ErrorCode::kRefused, "{}",
+                         is_damaged ? "it has no earlier protected contents" : "no bytes are lost");
   }
   batch.get_report().add_success(get_file_name(entry), "restored the last protected contents");
   co_return {};
@@ -84,8 +88,10 @@ Json convert_scrub_state_to_json(const ScrubState& state) {
 }
 
 Task<Result<ExitCode>> run_scrub_start(ClusterContext context) {
-  RIDGE_CO_ASSIGN(const StartScrubReply reply, co_await context.session.get_connection().call_shard(kRootShard, StartScrubRequest{}));
-  if (context.is_json) context.output.write_json({{"result", "ok"}, {"scrub_sequence", reply.scrub_sequence}});
+  RIDGE_CO_ASSIGN(const StartScrubReply reply,
+                  co_await context.session.get_connection().call_shard(kRootShard, StartScrubRequest{}));
+  if (context.is_json)
+    context.output.write_json({{"result", "ok"}, {"scrub_sequence", reply.scrub_sequence}});
   co_return ExitCode::kSuccess;
 }
 
@@ -119,8 +125,9 @@ Task<Result<ExitCode>> run_scrub_wait(ClusterContext context) {
 
 Task<Result<ExitCode>> run_fsck(std::shared_ptr<bool> is_quick, ClusterContext context) {
   const ProgressLine progress([] { return "checking"; });
-  RIDGE_CO_ASSIGN(const CheckReport report,
-                  co_await check_cluster(context.session.get_namespace(), context.session.get_connection(), !*is_quick));
+  RIDGE_CO_ASSIGN(
+      const CheckReport report,
+      co_await check_cluster(context.session.get_namespace(), context.session.get_connection(), !*is_quick));
   if (context.is_json) {
     context.output.write_json({{"file_count", report.file_count},
                                {"blob_count", report.blob_count},
@@ -128,7 +135,8 @@ Task<Result<ExitCode>> run_fsck(std::shared_ptr<bool> is_quick, ClusterContext c
                                {"violations", report.violations}});
   } else {
     for (const std::string& violation : report.violations) context.output.write_line(violation);
-    context.output.write_line(fmt::format("checked {} files and {} blobs: {} violations", report.file_count, report.blob_count, report.violation_count));
+    context.output.write_line(fmt::format("checked {} files and {} blobs: {} violations", report.file_count,
+                                          report.blob_count, report.violation_count));
   }
   co_return report.violation_count == 0 ? ExitCode::kSuccess : ExitCode::kFailure;
 }
@@ -137,21 +145,24 @@ Task<Result<ExitCode>> run_fsck(std::shared_ptr<bool> is_quick, ClusterContext c
 
 void add_repair_commands(CommandLine& command_line) {
   command_line.add_group("repair", "Repair after lost servers and disks");
-  add_waiting_command(command_line, "repair wait", "Wait until every lost or drained blob is on another server",
+  add_waiting_command(command_line, "repair wait",
+                      "Wait until every lost or drained blob is on another server",
                       std::bind_front(run_cluster_wait, wait_for_repair));
 
   command_line.add_group("lost", "Files with bytes that cannot be read");
   add_cluster_command(command_line, "lost list", "List the lost and the unavailable files", run_lost_list);
-  add_file_command(command_line, "lost restore", "Return damaged files to their last protected contents", {.is_mutating = true},
-                   std::make_shared<FileArguments>(), run_lost_restore);
+  add_file_command(command_line, "lost restore", "Return damaged files to their last protected contents",
+                   {.is_mutating = true}, std::make_shared<FileArguments>(), run_lost_restore);
 
   command_line.add_group("scrub", "Check the blobs on every disk against their checksums");
   add_cluster_command(command_line, "scrub start", "Start a pass on every target", run_scrub_start);
   add_cluster_command(command_line, "scrub status", "Show the running or the last pass", run_scrub_status);
-  add_waiting_command(command_line, "scrub wait", "Wait for the pass, and for the repair of what it found", run_scrub_wait);
+  add_waiting_command(command_line, "scrub wait", "Wait for the pass, and for the repair of what it found",
+                      run_scrub_wait);
 
   const auto is_quick = std::make_shared<bool>(false);
-  add_cluster_command(command_line, "fsck", "Check every invariant against the disks", std::bind_front(run_fsck, is_quick))
+  add_cluster_command(command_line, "fsck", "Check every invariant against the disks",
+                      std::bind_front(run_fsck, is_quick))
       .add_flag("--quick", *is_quick, "Check that blobs exist, without reading them");
 }
 

@@ -33,10 +33,12 @@ std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
     const TargetReport& report = status.targets[index];
     StorageSummary summary;
     summary.add_target(target, report);
-    Json row = describe_storage({{"name", get_server_name(status.map, target.id)}, {"target_id", target.id}}, summary);
+    Json row = describe_storage({{"name", get_server_name(status.map, target.id)}, {"target_id", target.id}},
+                                summary);
     row.update({{"address", format_address(target.address)},
                 {"directory", report.directory},
-                {"write_failure", report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
+                {"write_failure",
+                 report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
     rows.push_back(std::move(row));
   }
   return rows;
@@ -55,12 +57,17 @@ std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
 }
 
 Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply status, co_await fetch_cluster_status(context.session.get_connection()));
-  std::vector<Json> rows = arguments->should_list_targets ? list_target_rows(status) : list_server_rows(status);
+  RIDGE_CO_ASSIGN(const GetClusterStatusReply status,
+                  co_await fetch_cluster_status(context.session.get_connection()));
+  std::vector<Json> rows =
+      arguments->should_list_targets ? list_target_rows(status) : list_server_rows(status);
   for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(status.map, name));
-  const auto get_name = [](const Json& row) -> const std::string& { return row["name"].get_ref<const std::string&>(); };
+  const auto get_name = [](const Json& row) -> const std::string& {
+    return row["name"].get_ref<const std::string&>();
+  };
   if (!arguments->names.empty()) {
-    std::erase_if(rows, [&](const Json& row) { return std::ranges::count(arguments->names, get_name(row)) == 0; });
+    std::erase_if(rows,
+                  [&](const Json& row) { return std::ranges::count(arguments->names, get_name(row)) == 0; });
   }
   std::ranges::stable_sort(rows, [&](const Json& left, const Json& right) {
     return ::strverscmp(get_name(left).c_str(), get_name(right).c_str()) < 0;
@@ -69,11 +76,14 @@ Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> argument
   co_return ExitCode::kSuccess;
 }
 
-Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
+Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<ServerArguments> arguments,
+                                      ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
-  for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
+  for (const std::string& name : arguments->names)
+    RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
   for (const std::string& name : arguments->names) {
-    RIDGE_CO_TRY(co_await connection.call_shard(kRootShard, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
+    RIDGE_CO_TRY(co_await connection.call_shard(
+        kRootShard, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
   }
   if (context.is_json) {
     context.output.write_json({{"result", "ok"}, {"servers", arguments->names}});
@@ -85,7 +95,8 @@ Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<Serve
 
 Task<Result<ExitCode>> run_rebalance(std::shared_ptr<RebalanceOptions> options, ClusterContext context) {
   const ProgressLine progress([] { return "moving blobs"; });
-  RIDGE_CO_ASSIGN(const RebalanceResult result, co_await rebalance_targets(context.session.get_connection(), *options));
+  RIDGE_CO_ASSIGN(const RebalanceResult result,
+                  co_await rebalance_targets(context.session.get_connection(), *options));
   context.output.write(format_fields({{"overfull_target_count", result.overfull_target_count},
                                       {"excess_bytes", result.excess_bytes},
                                       {"moved_bytes", result.moved_bytes}},
@@ -95,14 +106,16 @@ Task<Result<ExitCode>> run_rebalance(std::shared_ptr<RebalanceOptions> options, 
 
 void add_rebalance_command(CommandLine& command_line) {
   const auto options = std::make_shared<RebalanceOptions>();
-  CLI::App& command = add_cluster_command(command_line, "rebalance", "Move blobs off the targets that are fuller than the mean",
+  CLI::App& command = add_cluster_command(command_line, "rebalance",
+                                          "Move blobs off the targets that are fuller than the mean",
                                           std::bind_front(run_rebalance, options));
   const auto parse_percentage = [](std::string_view text) -> Result<double> {
     RIDGE_ASSIGN(const uint32_t percentage, parse_count(text, 1, 100));
     return percentage / 100.0;
   };
   add_parsed_option(command, "--tolerance", options->tolerance, parse_percentage,
-                    "How far above the mean fill a target may be (default: 10)")->type_name("PERCENT");
+                    "How far above the mean fill a target may be (default: 10)")
+      ->type_name("PERCENT");
   command.add_flag("--dry-run", options->is_dry_run, "Report, but move nothing");
 }
 
@@ -111,14 +124,17 @@ void add_rebalance_command(CommandLine& command_line) {
 void add_server_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<ServerArguments>();
   command_line.add_group("server", "Inspect and retire storage servers");
-  CLI::App& list = add_cluster_command(command_line, "server list", "List the servers", std::bind_front(run_server_list, arguments));
+  CLI::App& list = add_cluster_command(command_line, "server list", "List the servers",
+                                       std::bind_front(run_server_list, arguments));
   list.add_option("NODE", arguments->names, "Only these servers");
   list.add_flag("--targets", arguments->should_list_targets, "One line for each target");
 
   const auto add_action = [&](const std::string& name, const char* description, ServerAction action) {
-    CLI::App& command = add_cluster_command(command_line, "server " + name, description, std::bind_front(change_servers, action, arguments));
+    CLI::App& command = add_cluster_command(command_line, "server " + name, description,
+                                            std::bind_front(change_servers, action, arguments));
     command.add_option("NODE", arguments->names, "Servers")->required();
-    add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX, "Only the target with this id");
+    add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX,
+                     "Only the target with this id");
   };
   add_action("drain", "Move all blobs to other servers, in the background", ServerAction::kDrain);
   add_action("fail", "Declare servers lost now, without the failure delay", ServerAction::kFail);

@@ -1,8 +1,6 @@
 #include "cli/session.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
+#include "client/process_identity.h"
 #include "config/client_config.h"
 #include "config/quantities.h"
 #include "runtime/real/real_runtime.h"
@@ -10,16 +8,14 @@
 namespace ridge {
 namespace {
 
-Credentials get_process_credentials(Role role) {
-  Credentials credentials{.user_id = ::geteuid(), .group_id = ::getegid(), .is_prechecked = role >= Role::kAdmin};
-  std::vector<uint32_t>& group_ids = credentials.supplementary_group_ids;
-  group_ids.resize(std::max(::getgroups(0, nullptr), 0));
-  group_ids.resize(std::max(::getgroups(static_cast<int>(group_ids.size()), group_ids.data()), 0));
+Credentials get_command_credentials(Role role) {
+  Credentials credentials = get_process_credentials();
+  credentials.is_prechecked = role >= Role::kAdmin;
   return credentials;
 }
 
-Task<Result<ExitCode>> connect_and_run(const GlobalOptions& global, const ClusterCommand& command, Output& output,
-                                       TimePoint deadline) {
+Task<Result<ExitCode>> connect_and_run(const GlobalOptions& global, const ClusterCommand& command,
+                                       Output& output, TimePoint deadline) {
   RIDGE_CO_ASSIGN(const std::unique_ptr<Session> session, co_await Session::connect(global.config_path));
   Result<ExitCode> result = co_await command({*session, output, global.is_json, deadline});
   RIDGE_CO_TRY(co_await session->get_client().close());
@@ -35,7 +31,8 @@ Task<Result<ExitCode>> run_with_output(const GlobalOptions& global, const Cluste
       timeout ? co_await with_timeout(*timeout + kTimeoutGracePeriod, std::move(task)) : co_await task;
   co_await output.flush();
   if (!result) {
-    co_return make_error(ErrorCode::kTimeout, "timeout after {}: the cluster is unreachable or does not answer",
+    co_return make_error(ErrorCode::kTimeout,
+                         "timeout after {}: the cluster is unreachable or does not answer",
                          format_duration(*timeout));
   }
   RIDGE_CO_TRY(output.get_status());
@@ -53,28 +50,21 @@ Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path)
 Session::Session(std::unique_ptr<Client> client, const ConnectionOptions& options)
     : client_(std::move(client)),
       connect_timeout_(options.connect_timeout),
-      credentials_(get_process_credentials(options.key.identity.role)),
+      credentials_(get_command_credentials(options.key.identity.role)),
+      umask_(get_process_umask()),
       file_admin_(client_->get_shard_caller(), credentials_) {}
 
 Task<Status> Session::check_reachability() {
-  const std::optional<Status> status = co_await with_timeout(connect_timeout_, get_connection().refresh_map());
-  co_return status.value_or(make_error(ErrorCode::kUnreachable, "the metadata nodes are unreachable or have no leader"));
+  const std::optional<Status> status =
+      co_await with_timeout(connect_timeout_, get_connection().refresh_map());
+  co_return status.value_or(
+      make_error(ErrorCode::kUnreachable, "the metadata nodes are unreachable or have no leader"));
 }
 
 Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterCommand& command,
                                      std::optional<Duration> timeout) {
   RealRuntime runtime;
   return runtime.run(run_with_output(global, command, timeout));
-}
-
-uint32_t get_umask() {
-  // It can only be read by changing it, so it is read once, before helper threads create files.
-  static const mode_t mask = [] {
-    const mode_t previous_mask = ::umask(0077);
-    ::umask(previous_mask);
-    return previous_mask;
-  }();
-  return mask;
 }
 
 }  // namespace ridge

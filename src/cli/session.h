@@ -11,7 +11,8 @@
 
 namespace ridge {
 
-// A command's connection to the cluster, as the user who runs it. With an admin key, permissions are not checked.
+// A command's connection to the cluster, as the user who runs it. With an admin key, permissions are not
+// checked.
 class Session {
  public:
   // `config_path` is an argument of load_client_config().
@@ -22,6 +23,7 @@ class Session {
   ClusterConnection& get_connection() { return client_->get_connection(); }
   FileAdmin& get_file_admin() { return file_admin_; }
   const Credentials& get_credentials() const { return credentials_; }
+  uint32_t get_umask() const { return umask_; }
 
   // Succeeds if the root group answers within the connect timeout.
   Task<Status> check_reachability();
@@ -32,6 +34,7 @@ class Session {
   std::unique_ptr<Client> client_;
   Duration connect_timeout_;
   Credentials credentials_;
+  uint32_t umask_;
   FileAdmin file_admin_;
 };
 
@@ -45,15 +48,12 @@ struct ClusterContext {
 
 using ClusterCommand = std::function<Task<Result<ExitCode>>(ClusterContext)>;
 
-// Connects, runs `command` and flushes its output. With a `timeout`, it cancels a command that is still running a
-// little after its deadline.
+// Connects, runs `command` and flushes its output. With a `timeout`, it cancels a command that is still
+// running a little after its deadline.
 Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterCommand& command,
                                      std::optional<Duration> timeout = std::nullopt);
 
 // Time for a command to report the state in which its timeout found the cluster.
 inline constexpr Duration kTimeoutGracePeriod = 4s;
-
-// Returns the process's umask.
-uint32_t get_umask();
 
 }  // namespace ridge

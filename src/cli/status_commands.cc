@@ -18,9 +18,11 @@ struct WaitArguments : FileArguments {
   std::optional<Duration> timeout;
 };
 
-uint64_t get_queue_length(const FileCounts& counts) { return counts.exposed_queue_length + counts.redundant_queue_length; }
+uint64_t get_queue_length(const FileCounts& counts) {
+  return counts.exposed_queue_length + counts.redundant_queue_length;
+}
 
-std::string summarize_safety(const ShardStatus& status) {
+std::string summarize_safety(const ShardStatus& status, bool is_resync_paused) {
   const FileCounts& counts = status.counts;
   std::vector<std::string> problems;
   const auto add_problem = [&](uint64_t file_count, std::string_view description) {
@@ -32,32 +34,34 @@ std::string summarize_safety(const ShardStatus& status) {
   add_problem(counts.degraded_file_count, "degraded");
   if (problems.empty()) return fmt::format("all {} files are protected", counts.file_count);
   return fmt::format("of {} files, {}{}", counts.file_count, fmt::join(problems, ", "),
-                     status.is_resync_paused ? "; resync is paused" : "");
+                     is_resync_paused ? "; resync is paused" : "");
 }
 
-Task<Result<Json>> describe_resync(ClusterConnection& connection, const ShardStatus& status) {
+// Adds its members to `object`.
+Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object) {
   const uint64_t queue_length = get_queue_length(status.counts);
-  Json object = {{"resync_paused", status.is_resync_paused},
-                 {"queued_file_count", queue_length},
+  object.update({{"queued_file_count", queue_length},
                  {"unplaceable_file_count", status.counts.unplaceable_file_count},
                  {"repairing_file_count", status.counts.repairing_file_count},
                  {"oldest_queued_age_s", to_seconds(status.oldest_queue_age)},
                  {"resync_bytes_per_second", 0},
                  {"resync_time_left_s", queue_length == 0 ? Json(0) : Json()},
                  {"resync_written_bytes", status.statistics.written_bytes},
-                 {"repaired_bytes", status.statistics.repaired_bytes}};
-  if (queue_length == 0 || status.is_resync_paused) co_return object;
+                 {"repaired_bytes", status.statistics.repaired_bytes}});
+  if (queue_length == 0 || connection.get_settings().is_resync_paused) co_return {};
   const TimePoint start_time = get_time();
   co_await sleep_for(kRateSampleInterval);
   RIDGE_CO_ASSIGN(const ShardStatus later, co_await get_file_status(connection, StatusDetail::kCounters));
   const double elapsed_s = to_seconds(get_time() - start_time);
   // The statistics of a shard restart with each leader, so they can fall.
-  const uint64_t written_bytes = std::max(later.statistics.written_bytes, status.statistics.written_bytes) - status.statistics.written_bytes;
+  const uint64_t written_bytes = std::max(later.statistics.written_bytes, status.statistics.written_bytes) -
+                                 status.statistics.written_bytes;
   object["resync_bytes_per_second"] = static_cast<uint64_t>(static_cast<double>(written_bytes) / elapsed_s);
   if (const uint64_t later_length = get_queue_length(later.counts); later_length < queue_length) {
-    object["resync_time_left_s"] = elapsed_s * static_cast<double>(queue_length) / static_cast<double>(queue_length - later_length);
+    object["resync_time_left_s"] =
+        elapsed_s * static_cast<double>(queue_length) / static_cast<double>(queue_length - later_length);
   }
-  co_return object;
+  co_return {};
 }
 
 Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts) {
@@ -90,24 +94,26 @@ Task<Result<ExitCode>> run_status(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster, co_await fetch_cluster_status(connection));
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
-  RIDGE_CO_ASSIGN(const Json resync, co_await describe_resync(connection, status));
   const FileCounts& counts = status.counts;
-  Json object = {{"summary", summarize_safety(status)},
-                 {"file_count", counts.file_count},
-                 {"stale_file_count", counts.stale_file_count},
-                 {"unprotected_file_count", counts.unprotected_file_count},
-                 {"unprotected_bytes", counts.unprotected_bytes},
-                 {"degraded_file_count", counts.degraded_file_count},
-                 {"unavailable_file_count", status.outage_counts.unavailable_file_count},
-                 {"lost_file_count", counts.lost_file_count},
-                 {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0}};
-  object.update(resync);
+  Json object = {
+      {"summary", summarize_safety(status, cluster.settings.is_resync_paused)},
+      {"file_count", counts.file_count},
+      {"stale_file_count", counts.stale_file_count},
+      {"unprotected_file_count", counts.unprotected_file_count},
+      {"unprotected_bytes", counts.unprotected_bytes},
+      {"degraded_file_count", counts.degraded_file_count},
+      {"unavailable_file_count", status.outage_counts.unavailable_file_count},
+      {"lost_file_count", counts.lost_file_count},
+      {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0},
+      {"resync_paused", cluster.settings.is_resync_paused}};
+  RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
   object.update(describe_space(cluster, counts));
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
   // Scripts read the status through a pipe, so only a terminal gets the text form.
   const bool is_text = !context.is_json && context.output.is_terminal();
-  context.output.write(is_text || context.is_json ? format_fields(object, context.is_json) : object.dump(2) + '\n');
+  context.output.write(is_text || context.is_json ? format_fields(object, context.is_json)
+                                                  : object.dump(2) + '\n');
   co_return ExitCode::kSuccess;
 }
 
@@ -124,10 +130,9 @@ Task<Result<ExitCode>> run_df(ClusterContext context) {
 Task<Result<ExitCode>> run_resync_status(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection, StatusDetail::kCounters));
-  RIDGE_CO_ASSIGN(Json resync, co_await describe_resync(connection, status));
-  resync.erase("resync_paused");
-  Json object = {{"paused", status.is_resync_paused}, {"stale_file_count", status.counts.stale_file_count}};
-  object.update(resync);
+  Json object = {{"paused", connection.get_settings().is_resync_paused},
+                 {"stale_file_count", status.counts.stale_file_count}};
+  RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
   object["exposed_file_count"] = status.counts.exposed_queue_length;
   object["retrying_file_count"] = status.counts.retrying_file_count;
   object["running_task_count"] = status.running_task_count;
@@ -143,8 +148,8 @@ Task<Result<ExitCode>> change_resync(bool is_paused, ClusterContext context) {
 }
 
 Task<Status> wait_for_file(FileBatch& batch, const StoreEntry& entry) {
-  const Result<WaitOutcome> outcome =
-      co_await batch.get_session().get_file_admin().wait_for_resync(entry.attributes.inode_id, batch.get_deadline());
+  const Result<WaitOutcome> outcome = co_await batch.get_session().get_file_admin().wait_for_resync(
+      entry.attributes.inode_id, batch.get_deadline());
   if (outcome.has_error_code(ErrorCode::kStaleHandle)) co_return {};  // It was removed meanwhile.
   if (!outcome) co_return outcome.error();
   switch (*outcome) {
@@ -157,7 +162,8 @@ Task<Status> wait_for_file(FileBatch& batch, const StoreEntry& entry) {
     case WaitOutcome::kLost:
       co_return make_error(ErrorCode::kDataUnavailable, "some bytes are lost; see 'ridge lost list'");
     case WaitOutcome::kUnplaceable:
-      co_return make_error(ErrorCode::kNoSpace, "cannot be placed: too few failure domains are up, or they have no space");
+      co_return make_error(ErrorCode::kNoSpace,
+                           "cannot be placed: too few failure domains are up, or they have no space");
   }
   co_return {};
 }
@@ -180,12 +186,15 @@ void add_status_commands(CommandLine& command_line) {
   add_cluster_command(command_line, "df", "Show used and available space", run_df);
 
   command_line.add_group("resync", "Control background resync");
-  add_cluster_command(command_line, "resync pause", "Pause background resync; repair continues", std::bind_front(change_resync, true));
-  add_cluster_command(command_line, "resync resume", "Resume background resync", std::bind_front(change_resync, false));
+  add_cluster_command(command_line, "resync pause", "Pause background resync; repair continues",
+                      std::bind_front(change_resync, true));
+  add_cluster_command(command_line, "resync resume", "Resume background resync",
+                      std::bind_front(change_resync, false));
   add_cluster_command(command_line, "resync status", "Show the backlog and the rate", run_resync_status);
   const auto arguments = std::make_shared<WaitArguments>();
   CLI::App& wait = command_line.add_command(
-      "resync wait", "Wait until all that was saved, in the cluster or below PATHs, is protected", bind_arguments(run_resync_wait, arguments));
+      "resync wait", "Wait until all that was saved, in the cluster or below PATHs, is protected",
+      bind_arguments(run_resync_wait, arguments));
   add_file_options(wait, *arguments, {.is_quiet = true});
   add_timeout_option(wait, arguments->timeout);
 }

@@ -32,7 +32,8 @@ std::string_view get_label(std::string_view key) {
 std::string align_columns(const std::vector<std::vector<std::string>>& lines) {
   std::vector<size_t> widths(lines.front().size());
   for (const std::vector<std::string>& cells : lines) {
-    for (size_t index = 0; index < cells.size(); ++index) widths[index] = std::max(widths[index], cells[index].size());
+    for (size_t index = 0; index < cells.size(); ++index)
+      widths[index] = std::max(widths[index], cells[index].size());
   }
   std::string text;
   for (const std::vector<std::string>& cells : lines) {

@@ -30,18 +30,24 @@ Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context
   const bool is_pending = result.outcome == WaitOutcome::kPending;
   const bool is_protected = result.outcome == WaitOutcome::kProtected;
   if (context.is_json) {
-    context.output.write_json({{"result", is_protected ? "ok" : is_pending ? "timeout" : "error"},
+    context.output.write_json({{"result", is_protected ? "ok"
+                                          : is_pending ? "timeout"
+                                                       : "error"},
                                {"pending_file_count", result.pending_file_count},
                                {"lost_file_count", result.lost_file_count},
                                {"unplaceable_file_count", result.unplaceable_file_count},
                                {"pending_servers", result.pending_server_names}});
   }
   if (is_protected) co_return ExitCode::kSuccess;
-  if (is_pending) co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe_pending_work(result, connection));
-  if (result.lost_file_count > 0) print_error(fmt::format("{} files are lost; see 'ridge lost list'", result.lost_file_count));
+  if (is_pending)
+    co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe_pending_work(result, connection));
+  if (result.lost_file_count > 0)
+    print_error(fmt::format("{} files are lost; see 'ridge lost list'", result.lost_file_count));
   if (result.unplaceable_file_count > 0) {
-    print_error(fmt::format("{} files cannot be placed: too few failure domains are up, or they have no space; see "
-                            "'ridge server list'", result.unplaceable_file_count));
+    print_error(
+        fmt::format("{} files cannot be placed: too few failure domains are up, or they have no space; see "
+                    "'ridge server list'",
+                    result.unplaceable_file_count));
   }
   co_return ExitCode::kSomeFilesFailed;
 }

@@ -7,7 +7,8 @@ namespace ridge {
 
 using ClusterWait = Task<Result<WaitResult>> (*)(ClusterConnection&, WaitOptions);
 
-// Runs wait_for_resync() or wait_for_repair() with a progress line, prints the outcome and returns its exit code.
+// Runs wait_for_resync() or wait_for_repair() with a progress line, prints the outcome and returns its exit
+// code.
 Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context);
 
 }  // namespace ridge

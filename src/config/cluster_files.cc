@@ -13,8 +13,9 @@ namespace {
 
 std::string format_node_config(const NodeConfig& config) {
   const NodeConfig defaults;
-  std::string text = fmt::format("# RidgeFS configuration of metadata nodes and storage servers.\nmeta = {}\nsecret_file = {}\n",
-                                 quote_addresses(config.node.meta_addresses), quote_setting(kSecretFileName));
+  std::string text = fmt::format(
+      "# RidgeFS configuration of metadata nodes and storage servers.\nmeta = {}\nsecret_file = {}\n",
+      quote_addresses(config.node.meta_addresses), quote_setting(kSecretFileName));
   const auto add_duration = [&](std::string_view key, Duration value, Duration default_value) {
     if (value != default_value) text += fmt::format("{} = {}\n", key, quote_setting(format_duration(value)));
   };
@@ -31,8 +32,9 @@ std::string format_node_config(const NodeConfig& config) {
   add_integer("target_capacity", config.target.capacity_bytes, defaults.target.capacity_bytes);
   add_integer("target_cache_size", config.target.cache_bytes, defaults.target.cache_bytes);
   add_integer("max_backlog_size", config.target.max_backlog_bytes, defaults.target.max_backlog_bytes);
-  text += fmt::format("\n# Only 'ridge meta --format' uses these.\ndomain_count = {}\nmeta_thread_count = {}\n",
-                      config.format.domain_count, config.format.thread_count);
+  text +=
+      fmt::format("\n# Only 'ridge meta --format' uses these.\ndomain_count = {}\nmeta_thread_count = {}\n",
+                  config.format.domain_count, config.format.thread_count);
   add_integer("shard_count", config.format.shard_count, defaults.format.shard_count);
   add_integer("replica_count", config.format.replica_count, defaults.format.replica_count);
   return text;

@@ -50,7 +50,8 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_size("max_backlog_size", config.target.max_backlog_bytes);
   reader.read_duration("scrub_interval", config.target.scrub_interval);
   reader.read_size("scrub_rate", config.target.scrub_bytes_per_second);
-  if (config.target.scrub_bytes_per_second == 0) reader.reject_value("scrub_rate", "expected a positive size");
+  if (config.target.scrub_bytes_per_second == 0)
+    reader.reject_value("scrub_rate", "expected a positive size");
 }
 
 }  // namespace
@@ -80,13 +81,15 @@ Result<NodeConfig> load_node_config(const std::string& path) {
 
 Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
   if (config.data_directory.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "no data directory: pass --data DIRECTORY or set data_directory");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no data directory: pass --data DIRECTORY or set data_directory");
   }
   NodeOptions node = config.node;
   const std::string host_name = get_host_name();
   const auto is_this_node = [&](const InitialMetaNode& initial_node) {
     if (!node.name.empty()) return initial_node.name == node.name;
-    return node.address.host.empty() ? initial_node.address.host == host_name : initial_node.address == node.address;
+    return node.address.host.empty() ? initial_node.address.host == host_name
+                                     : initial_node.address == node.address;
   };
   const auto& initial_nodes = config.format.meta_nodes;
   if (const auto match = std::ranges::find_if(initial_nodes, is_this_node); match != initial_nodes.end()) {
@@ -94,9 +97,10 @@ Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
     if (node.address.host.empty()) node.address = match->address;
   }
   if (node.name.empty() || node.address.host.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "this node is not in the setting 'meta': pass --name meta-N for its entry N, counted from 0, "
-                      "or both --name and --address for a new node");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "this node is not in the setting 'meta': pass --name meta-N for its entry N, counted from 0, "
+        "or both --name and --address for a new node");
   }
   return MetaNodeOptions{.node = std::move(node),
                          .data_directory = config.data_directory,
@@ -106,7 +110,8 @@ Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
 
 Result<StorageServerOptions> make_storage_server_options(const NodeConfig& config) {
   if (config.target_directories.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "no target: pass --target DIRECTORY for each disk or set targets");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no target: pass --target DIRECTORY for each disk or set targets");
   }
   StorageServerOptions options{.node = config.node, .failure_domain = config.failure_domain};
   if (options.node.name.empty()) options.node.name = get_host_name();
@@ -114,7 +119,8 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
   for (const std::string& directory : config.target_directories) {
     // The root group identifies a target by its directory, so every spelling must give the same text.
     options.targets.push_back(config.target);
-    options.targets.back().directory = (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
+    options.targets.back().directory =
+        (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
   }
   return options;
 }

@@ -94,8 +94,8 @@ Result<uint32_t> parse_count(std::string_view text, uint32_t minimum, uint32_t m
   uint32_t count = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
   if (error == std::errc{} && end == text.end() && count >= minimum && count <= maximum) return count;
-  return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected an integer from {} to {}", text,
-                    minimum, maximum);
+  return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected an integer from {} to {}",
+                    text, minimum, maximum);
 }
 
 std::string format_size(uint64_t byte_count) {

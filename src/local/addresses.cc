@@ -26,10 +26,11 @@ bool can_listen(const Address& address) {
          ::bind(socket.get(), reinterpret_cast<sockaddr*>(&socket_address), sizeof(socket_address)) == 0;
 }
 
-PortAllocator::PortAllocator(std::string host, uint32_t first_port) : host_(std::move(host)), next_port_(first_port) {
+PortAllocator::PortAllocator(std::string host, uint32_t first_port)
+    : host_(std::move(host)), next_port_(first_port) {
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port_ >> last_ephemeral_port_;
-  // Hosts that are tuned for many connections make all unprivileged ports ephemeral. Outgoing connections have
-  // the source address 127.0.0.1, so they still cannot take a port of this cluster's address.
+  // Hosts that are tuned for many connections make all unprivileged ports ephemeral. Outgoing connections
+  // have the source address 127.0.0.1, so they still cannot take a port of this cluster's address.
   if (first_ephemeral_port_ <= first_port) first_ephemeral_port_ = last_ephemeral_port_ = 0;
 }
 

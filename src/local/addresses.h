@@ -1,7 +1,7 @@
 #pragma once
 
-// Each local cluster has its own random address in 127.0.0.0/8. So clusters that start at the same time do not
-// compete for ports, and the ports of a stopped node are still free when it restarts.
+// Each local cluster has its own random address in 127.0.0.0/8. So clusters that start at the same time do
+// not compete for ports, and the ports of a stopped node are still free when it restarts.
 
 #include <string>
 

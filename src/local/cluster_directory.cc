@@ -37,7 +37,8 @@ uint32_t choose_meta_thread_count(uint32_t meta_count) {
 void apply_node_options(const LocalClusterOptions& options, NodeConfig& config) {
   config.target.capacity_bytes = options.target_capacity_bytes.value_or(config.target.capacity_bytes);
   config.target.cache_bytes = options.target_cache_bytes.value_or(config.target.cache_bytes);
-  if (options.failure_delay) config.root.failure_delay = config.root.meta_failure_delay = *options.failure_delay;
+  if (options.failure_delay)
+    config.root.failure_delay = config.root.meta_failure_delay = *options.failure_delay;
 }
 
 Status add_nodes(const std::string& host, size_t meta_count, size_t storage_count, LocalClusterState& state) {
@@ -45,7 +46,8 @@ Status add_nodes(const std::string& host, size_t meta_count, size_t storage_coun
   const uint32_t meta_port_count = state.config.format.thread_count;
   const uint32_t storage_port_count = std::min(state.targets_per_server, kMaxStorageThreadCount);
   uint32_t first_port = kFirstPort;
-  for (const Address& address : meta_addresses) first_port = std::max(first_port, address.port + meta_port_count);
+  for (const Address& address : meta_addresses)
+    first_port = std::max(first_port, address.port + meta_port_count);
   for (const Address& address : state.storage_addresses) {
     first_port = std::max(first_port, address.port + storage_port_count);
   }
@@ -61,15 +63,17 @@ Status add_nodes(const std::string& host, size_t meta_count, size_t storage_coun
 
 Status check_not_fewer(std::string_view option, std::optional<uint32_t> count, size_t present_count) {
   if (!count || *count >= present_count) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} {}: the cluster already has {} such nodes and can only grow; omit the option to restart it",
-                    option, *count, present_count);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} {}: the cluster already has {} such nodes and can only grow; omit the option to restart it", option,
+      *count, present_count);
 }
 
 Status check_unchanged(std::string_view option, std::optional<uint32_t> count, uint32_t present_count) {
   if (!count || *count == present_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "{} {}: the cluster was formatted with another value, which cannot change", option, *count);
+                    "{} {}: the cluster was formatted with another value, which cannot change", option,
+                    *count);
 }
 
 Status create_subdirectories(const std::string& directory) {
@@ -91,12 +95,15 @@ Result<UniqueDescriptor> lock_cluster_directory(const std::string& directory) {
   return descriptor;
 }
 
-bool has_cluster_state(const std::string& directory) { return ::access(get_state_path(directory).c_str(), F_OK) == 0; }
+bool has_cluster_state(const std::string& directory) {
+  return ::access(get_state_path(directory).c_str(), F_OK) == 0;
+}
 
 Result<LocalClusterState> load_cluster_state(const std::string& directory) {
   Result<SettingsReader> reader = SettingsReader::open(get_state_path(directory));
   if (reader.has_error_code(ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kNotFound, "{} has no local cluster; 'ridge local up' creates one", directory);
+    return make_error(ErrorCode::kNotFound, "{} has no local cluster; 'ridge local up' creates one",
+                      directory);
   }
   if (!reader) return reader.error();
   LocalClusterState state;
@@ -120,7 +127,8 @@ Status save_cluster_state(const std::string& directory, const LocalClusterState&
                   kStateVersion, state.targets_per_server, quote_addresses(state.storage_addresses)));
 }
 
-Result<LocalClusterState> create_cluster_directory(const std::string& directory, const LocalClusterOptions& options) {
+Result<LocalClusterState> create_cluster_directory(const std::string& directory,
+                                                   const LocalClusterOptions& options) {
   const uint32_t meta_count = options.meta_count.value_or(kDefaultMetaCount);
   LocalClusterState state{.targets_per_server = options.targets_per_server.value_or(1)};
   NodeConfig& config = state.config;
@@ -145,7 +153,8 @@ Result<LocalClusterState> create_cluster_directory(const std::string& directory,
   return state;
 }
 
-Result<LocalClusterState> update_cluster_directory(const std::string& directory, const LocalClusterOptions& options) {
+Result<LocalClusterState> update_cluster_directory(const std::string& directory,
+                                                   const LocalClusterOptions& options) {
   RIDGE_ASSIGN(LocalClusterState state, load_cluster_state(directory));
   NodeConfig& config = state.config;
   const size_t meta_count = config.node.meta_addresses.size();
@@ -171,7 +180,8 @@ Result<LocalClusterState> update_cluster_directory(const std::string& directory,
 std::vector<LocalNode> list_local_nodes(const std::string& directory, const LocalClusterState& state) {
   std::vector<LocalNode> nodes;
   const auto add_node = [&](const std::string& name, NodeRole role, const Address& address) {
-    nodes.push_back({name, role, address, directory + "/" + name, fmt::format("{}/logs/{}.log", directory, name)});
+    nodes.push_back(
+        {name, role, address, directory + "/" + name, fmt::format("{}/logs/{}.log", directory, name)});
   };
   for (const InitialMetaNode& node : make_initial_meta_nodes(state.config.node.meta_addresses)) {
     add_node(node.name, NodeRole::kMeta, node.address);

@@ -26,9 +26,11 @@ Result<LocalClusterState> load_cluster_state(const std::string& directory);
 Status save_cluster_state(const std::string& directory, const LocalClusterState& state);
 
 // Chooses addresses, and writes the secret and the configuration files of a new cluster.
-Result<LocalClusterState> create_cluster_directory(const std::string& directory, const LocalClusterOptions& options);
+Result<LocalClusterState> create_cluster_directory(const std::string& directory,
+                                                   const LocalClusterOptions& options);
 // Applies `options` to the state and the files of an existing cluster.
-Result<LocalClusterState> update_cluster_directory(const std::string& directory, const LocalClusterOptions& options);
+Result<LocalClusterState> update_cluster_directory(const std::string& directory,
+                                                   const LocalClusterOptions& options);
 
 std::vector<LocalNode> list_local_nodes(const std::string& directory, const LocalClusterState& state);
 std::string get_process_record_path(const std::string& directory, const LocalNode& node);

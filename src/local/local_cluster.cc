@@ -48,7 +48,8 @@ Error make_exit_error(const LocalNode& node) {
   for (std::string line; std::getline(log, line);) {
     if (!line.empty()) last_line = line;
   }
-  return make_error(ErrorCode::kIo, "{} exited; the last line of {} is: {}", node.name, node.log_path, last_line);
+  return make_error(ErrorCode::kIo, "{} exited; the last line of {} is: {}", node.name, node.log_path,
+                    last_line);
 }
 
 Status empty_directory(const std::string& directory) {
@@ -133,7 +134,8 @@ Status LocalCluster::pause_nodes(const std::vector<std::string>& names) {
   RIDGE_ASSIGN(const NodeList nodes, select_nodes(names));
   RIDGE_ASSIGN(std::vector<RunningNode> running_nodes, signal_nodes(nodes, SIGSTOP));
   for (RunningNode& running : running_nodes) {
-    poll_until(kTerminationTimeout, [&] { return running.process.is_paused() || running.process.has_exited(); });
+    poll_until(kTerminationTimeout,
+               [&] { return running.process.is_paused() || running.process.has_exited(); });
   }
   return {};
 }
@@ -161,8 +163,9 @@ Result<LocalCluster::NodeList> LocalCluster::select_nodes(const std::vector<std:
   for (const std::string& name : names) {
     const auto node = std::ranges::find(nodes_, name, &LocalNode::name);
     if (node == nodes_.end()) {
-      return make_error(ErrorCode::kNotFound, "the cluster in {} has no node '{}'; 'ridge local list' shows the names",
-                        directory_, name);
+      return make_error(ErrorCode::kNotFound,
+                        "the cluster in {} has no node '{}'; 'ridge local list' shows the names", directory_,
+                        name);
     }
     nodes.push_back(&*node);
   }
@@ -209,10 +212,12 @@ Result<DetachedProcess> LocalCluster::spawn_node(const LocalNode& node, bool sho
     if (should_format) arguments.emplace_back("--format");
   } else {
     for (uint32_t index = 0; index < targets_per_server_; ++index) {
-      arguments.insert(arguments.end(), {"--target", fmt::format("{}/target-{}", node.data_directory, index)});
+      arguments.insert(arguments.end(),
+                       {"--target", fmt::format("{}/target-{}", node.data_directory, index)});
     }
   }
-  return DetachedProcess::spawn({std::move(arguments), node.log_path, get_process_record_path(directory_, node)});
+  return DetachedProcess::spawn(
+      {std::move(arguments), node.log_path, get_process_record_path(directory_, node)});
 }
 
 Status LocalCluster::format_meta_nodes() const {
@@ -224,12 +229,14 @@ Status LocalCluster::format_meta_nodes() const {
   }
   for (RunningNode& formatter : formatters) formatter.process.wait_for_exit(get_deadline(kExitTimeout));
   for (const RunningNode& formatter : formatters) {
-    if (!formatter.process.has_succeeded()) return add_context(make_exit_error(*formatter.node), "cannot format");
+    if (!formatter.process.has_succeeded())
+      return add_context(make_exit_error(*formatter.node), "cannot format");
   }
   return {};
 }
 
-Result<std::vector<LocalCluster::RunningNode>> LocalCluster::spawn_stopped_nodes(const NodeList& nodes) const {
+Result<std::vector<LocalCluster::RunningNode>> LocalCluster::spawn_stopped_nodes(
+    const NodeList& nodes) const {
   std::vector<RunningNode> started_nodes;
   for (const LocalNode* node : nodes) {
     RIDGE_ASSIGN(const std::optional<DetachedProcess> running_process, find_process(*node));

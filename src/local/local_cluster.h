@@ -40,13 +40,14 @@ struct LocalNode {
   std::string log_path;
 };
 
-// A cluster of detached processes on this machine, with all of its state in one directory. The processes run the
-// executable of the calling process, which must be `ridge`. All calls block, and none may be made from a coroutine.
-// Calls that take node names change nothing if a name is unknown. Destroying the object stops nothing.
+// A cluster of detached processes on this machine, with all of its state in one directory. The processes run
+// the executable of the calling process, which must be `ridge`. All calls block, and none may be made from a
+// coroutine. Calls that take node names change nothing if a name is unknown. Destroying the object stops
+// nothing.
 class LocalCluster {
  public:
-  // Formats the directory unless it has a cluster, adds nodes up to the counts, starts or resumes every node, and
-  // returns when all of them serve. After a failure it stops the nodes that it started.
+  // Formats the directory unless it has a cluster, adds nodes up to the counts, starts or resumes every node,
+  // and returns when all of them serve. After a failure it stops the nodes that it started.
   static Result<LocalCluster> start(const std::string& directory, const LocalClusterOptions& options);
   static Result<LocalCluster> open(const std::string& directory);
 
@@ -64,8 +65,8 @@ class LocalCluster {
   // Also empties their data directories.
   Status wipe_nodes(const std::vector<std::string>& names);
   Status pause_nodes(const std::vector<std::string>& names);
-  // These two wait a bounded time for the nodes to serve. They succeed if the processes run, because nodes cannot
-  // serve while too many metadata nodes are missing.
+  // These two wait a bounded time for the nodes to serve. They succeed if the processes run, because nodes
+  // cannot serve while too many metadata nodes are missing.
   Status resume_nodes(const std::vector<std::string>& names);
   Status start_nodes(const std::vector<std::string>& names);
 

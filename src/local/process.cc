@@ -29,7 +29,8 @@ constexpr size_t kStartTimeIndex = 19;
 Result<std::vector<std::string>> read_process_fields(pid_t pid) {
   RIDGE_ASSIGN(const std::string text, read_text_file(fmt::format("/proc/{}/stat", pid)));
   std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
-  if (fields.size() <= kStartTimeIndex) return make_error(ErrorCode::kIo, "/proc/{}/stat has too few fields", pid);
+  if (fields.size() <= kStartTimeIndex)
+    return make_error(ErrorCode::kIo, "/proc/{}/stat has too few fields", pid);
   return fields;
 }
 
@@ -73,21 +74,25 @@ Result<pid_t> spawn_in_new_session(const DetachedProcess::Options& options) {
   ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  ::posix_spawnattr_setflags(&attributes,
+                             POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   std::vector<char*> arguments;
   arguments.reserve(options.arguments.size() + 1);
-  for (const std::string& argument : options.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
+  for (const std::string& argument : options.arguments)
+    arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
   pid_t pid = 0;
-  const int error_number = ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  const int error_number =
+      ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
   if (error_number != 0) return make_system_error(error_number, "cannot start " + options.arguments[0]);
   return pid;
 }
 
 bool wait_until_readable(int descriptor, TimePoint deadline) {
   while (true) {
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
     pollfd request{.fd = descriptor, .events = POLLIN};
     const int ready_count = ::poll(&request, 1, static_cast<int>(std::max<int64_t>(timeout.count(), 0)));
     if (ready_count >= 0 || errno != EINTR) return ready_count > 0;
@@ -135,7 +140,8 @@ bool DetachedProcess::is_paused() const {
 }
 
 Status DetachedProcess::send_signal(int signal_number) const {
-  if (::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0 || errno == ESRCH) return {};
+  if (::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0 || errno == ESRCH)
+    return {};
   return make_system_error(errno, fmt::format("cannot send signal {} to process {}", signal_number, pid_));
 }
 

@@ -13,8 +13,8 @@
 namespace ridge {
 
 // A process that outlives its parent, and that any later program finds through a record file. The record has
-// the pid, the start time and the boot id, and signals go through a pidfd, so a reused pid is never signalled.
-// Destroying the object does not stop the process.
+// the pid, the start time and the boot id, and signals go through a pidfd, so a reused pid is never
+// signalled. Destroying the object does not stop the process.
 class DetachedProcess {
  public:
   struct Options {
@@ -25,7 +25,8 @@ class DetachedProcess {
 
   // Starts the process in a new session with no inherited descriptors, and writes its record.
   static Result<DetachedProcess> spawn(const Options& options);
-  // Returns nullopt if there is no record, the process has exited, or the record is a copy from another directory.
+  // Returns nullopt if there is no record, the process has exited, or the record is a copy from another
+  // directory.
   static Result<std::optional<DetachedProcess>> find(const std::string& record_path);
 
   pid_t get_pid() const { return pid_; }

@@ -56,8 +56,8 @@ Task<Status> wait_for_health(const ReadinessCheck& check, ConnectionOptions opti
     RIDGE_CO_TRY(check.check_processes());
   }
   if (finished.is_set()) co_return health;
-  co_return make_error(ErrorCode::kTimeout, "the cluster is not ready after {}: {}", format_duration(check.timeout),
-                       health.error().message);
+  co_return make_error(ErrorCode::kTimeout, "the cluster is not ready after {}: {}",
+                       format_duration(check.timeout), health.error().message);
 }
 
 }  // namespace

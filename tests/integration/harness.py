@@ -45,11 +45,12 @@ def parse_json_lines(output: bytes) -> list[JsonObject]:
     return [json.loads(line) for line in output.decode().splitlines()]
 
 
-def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 120) -> None:
+def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 120,
+               interval_s: float = 0.05) -> None:
     deadline = time.monotonic() + timeout_s
     while not predicate():
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s waiting until {description}"
-        time.sleep(0.05)
+        time.sleep(interval_s)
 
 
 class Cluster:

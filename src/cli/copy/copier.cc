@@ -49,7 +49,8 @@ class Copier {
 
   // Gives the same result for a path in the store and for that path through a mount.
   EndpointPath get_underlying_path(const Operand& operand) {
-    return batch_.check_store_operand(operand) ? EndpointPath{store_.get(), operand.store_path} : get_endpoint_path(operand);
+    return batch_.check_store_operand(operand) ? EndpointPath{store_.get(), operand.store_path}
+                                               : get_endpoint_path(operand);
   }
 
   std::string format_path(const Endpoint* endpoint, std::string_view path) const {
@@ -59,14 +60,17 @@ class Copier {
   Task<Status> resolve_destination() {
     const Operand operand = co_await batch_.parse_operand(arguments_.destination);
     destination_ = get_endpoint_path(operand);
-    const Result<CopyNode> node = co_await destination_.endpoint->get_node(destination_.path, SymlinkMode::kFollow);
+    const Result<CopyNode> node =
+        co_await destination_.endpoint->get_node(destination_.path, SymlinkMode::kFollow);
     const bool is_directory = node && node->attributes.type == FileType::kDirectory;
     if (is_directory && !arguments_.is_destination_exact) destination_directory_ = *node;
     if (!destination_directory_ && (arguments_.paths.size() != 1 || !arguments_.list_path.empty())) {
-      co_return make_error(ErrorCode::kNotDirectory, "the destination of several sources must be a directory: {}",
+      co_return make_error(ErrorCode::kNotDirectory,
+                           "the destination of several sources must be a directory: {}",
                            node ? operand.text : node.error().message);
     }
-    if (arguments_.is_recursive) co_await find_destination_ancestors(get_underlying_path(operand), is_directory);
+    if (arguments_.is_recursive)
+      co_await find_destination_ancestors(get_underlying_path(operand), is_directory);
     co_return {};
   }
 
@@ -76,7 +80,8 @@ class Copier {
     if (!is_directory) path = path.substr(0, path.rfind(get_base_name(path))) + ".";
     for (;; path += "/..") {
       const Result<CopyNode> node = co_await ancestor_endpoint_->get_node(path, SymlinkMode::kFollow);
-      if (!node || (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back()))) co_return;
+      if (!node || (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back())))
+        co_return;
       destination_ancestors_.push_back(*node);
     }
   }
@@ -84,9 +89,12 @@ class Copier {
   Task<Status> check_not_into_itself(const Operand& operand) {
     const EndpointPath source = get_underlying_path(operand);
     if (source.endpoint != ancestor_endpoint_) co_return {};
-    RIDGE_CO_ASSIGN(const CopyNode node, co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));
-    if (std::ranges::none_of(destination_ancestors_, std::bind_front(&CopyNode::is_same_file, &node))) co_return {};
-    co_return make_error(ErrorCode::kRefused, "cannot copy a directory into itself, {}", arguments_.destination);
+    RIDGE_CO_ASSIGN(const CopyNode node,
+                    co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));
+    if (std::ranges::none_of(destination_ancestors_, std::bind_front(&CopyNode::is_same_file, &node)))
+      co_return {};
+    co_return make_error(ErrorCode::kRefused, "cannot copy a directory into itself, {}",
+                         arguments_.destination);
   }
 
   CopyLocation get_operand_target(const std::string& source_path) const {
@@ -101,13 +109,17 @@ class Copier {
 
   Task<Status> check_operand(const Operand& operand, const CopyItem& item, bool is_first_with_target) {
     if (item.source.attributes.type == FileType::kDirectory) {
-      if (!arguments_.is_recursive) co_return make_error(ErrorCode::kIsDirectory, "is a directory; pass -r to copy it");
+      if (!arguments_.is_recursive)
+        co_return make_error(ErrorCode::kIsDirectory, "is a directory; pass -r to copy it");
       co_return co_await check_not_into_itself(operand);
     }
-    if (!is_first_with_target) co_return make_error(ErrorCode::kRefused, "an earlier source has the same destination");
+    if (!is_first_with_target)
+      co_return make_error(ErrorCode::kRefused, "an earlier source has the same destination");
     if (item.target.path.ends_with('/') || (destination_directory_ && operand.text == "-")) {
-      co_return make_error(ErrorCode::kNotDirectory, "the destination {} must name a file, or an existing directory for a "
-                           "source that has a name", arguments_.destination);
+      co_return make_error(ErrorCode::kNotDirectory,
+                           "the destination {} must name a file, or an existing directory for a "
+                           "source that has a name",
+                           arguments_.destination);
     }
     co_return {};
   }
@@ -133,12 +145,15 @@ class Copier {
   Task<> report_result(const CopyItem& item, Status status, const char* action = "copied to") {
     const std::string source_text = format_path(item.endpoint, item.source.location.path);
     const std::string target_text = format_path(destination_.endpoint, item.target.path);
-    const FileName name{destination_.endpoint == store_.get() ? item.target.path : item.source.location.path, source_text};
-    Json fields = batch_.is_json() ? Json{{"source", source_text}, {"destination", target_text}} : Json::object();
+    const FileName name{destination_.endpoint == store_.get() ? item.target.path : item.source.location.path,
+                        source_text};
+    Json fields =
+        batch_.is_json() ? Json{{"source", source_text}, {"destination", target_text}} : Json::object();
     if (status) {
       batch_.get_report().add_success(name, fmt::format("{} {}", action, target_text), fields);
     } else if (!status.has_error_code(ErrorCode::kInterrupted)) {
-      co_await batch_.report_failure(name, add_context(status.error(), "not copied to " + target_text), std::move(fields));
+      co_await batch_.report_failure(name, add_context(status.error(), "not copied to " + target_text),
+                                     std::move(fields));
     }
   }
 
@@ -146,13 +161,15 @@ class Copier {
     // The owner is not copied, so the set-user-ID and set-group-ID bits of files are not either.
     const uint32_t mode = source.mode & (source.type == FileType::kDirectory ? 03777 : 0777);
     const bool is_stream = source.type != FileType::kRegular && !arguments_.is_recursive;
-    if (arguments_.should_preserve && !is_stream) return {mode, source.modification_time, !arguments_.should_keep_existing};
+    if (arguments_.should_preserve && !is_stream)
+      return {mode, source.modification_time, !arguments_.should_keep_existing};
     return {(is_stream ? 0666 : mode & 01777) & ~umask_, std::nullopt, !arguments_.should_keep_existing};
   }
 
   Task<Status> check_not_same_file(const CopyItem& item) {
     if (item.endpoint != destination_.endpoint || item.target.path == "-") co_return {};
-    const SymlinkMode mode = item.source.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+    const SymlinkMode mode =
+        item.source.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
     const Result<CopyNode> target = co_await item.endpoint->get_node(item.target.path, mode);
     if (!target || !target->is_same_file(item.source)) co_return {};
     co_return make_error(ErrorCode::kRefused, "the source and the destination are the same file");
@@ -160,14 +177,19 @@ class Copier {
 
   Task<> copy_file(CopyItem item, Semaphore::Permit) {
     const Attributes& attributes = item.source.attributes;
-    const bool is_special = attributes.type != FileType::kRegular && arguments_.is_recursive && item.source.location.path != "-";
-    const bool is_small = is_special || (attributes.type == FileType::kRegular && attributes.size <= kChunkSize);
-    const Semaphore::Permit memory = co_await memory_permits_.acquire(is_small ? attributes.size : kLargeFileBytes);
+    const bool is_special =
+        attributes.type != FileType::kRegular && arguments_.is_recursive && item.source.location.path != "-";
+    const bool is_small =
+        is_special || (attributes.type == FileType::kRegular && attributes.size <= kChunkSize);
+    const Semaphore::Permit memory =
+        co_await memory_permits_.acquire(is_small ? attributes.size : kLargeFileBytes);
     if (!co_await batch_.wait_for_admission()) co_return;
     const FileBatch::Job job(batch_);
     Status status = co_await check_not_same_file(item);
-    if (status && !arguments_.is_dry_run) status = co_await (is_special ? copy_special_file(item) : copy_contents(item));
-    const bool is_skipped = arguments_.should_keep_existing && status.has_error_code(ErrorCode::kAlreadyExists);
+    if (status && !arguments_.is_dry_run)
+      status = co_await (is_special ? copy_special_file(item) : copy_contents(item));
+    const bool is_skipped =
+        arguments_.should_keep_existing && status.has_error_code(ErrorCode::kAlreadyExists);
     co_await (is_skipped ? report_result(item, {}, "skipped, to keep") : report_result(item, status));
   }
 
@@ -177,7 +199,8 @@ class Copier {
       RIDGE_CO_ASSIGN(symlink_target, co_await item.endpoint->read_symlink(item.source));
     }
     co_return co_await destination_.endpoint->make_special_file(
-        item.target, item.source.attributes, std::move(symlink_target), get_target_attributes(item.source.attributes));
+        item.target, item.source.attributes, std::move(symlink_target),
+        get_target_attributes(item.source.attributes));
   }
 
   Task<Status> copy_contents(const CopyItem& item) {
@@ -208,17 +231,21 @@ class Copier {
     Result<CopyNode> target = CopyNode{item.target};
     bool is_new = false;
     if (!arguments_.is_dry_run) {
-      target = co_await destination_.endpoint->make_directory(item.target, attributes.mode | kOwnerPermissions);
+      target =
+          co_await destination_.endpoint->make_directory(item.target, attributes.mode | kOwnerPermissions);
       is_new = target.has_value();
     }
-    if (target.has_error_code(ErrorCode::kAlreadyExists) || target.has_error_code(ErrorCode::kInvalidArgument)) {
-      target = co_await destination_.endpoint->get_node(join_path(item.target.path, ""), SymlinkMode::kFollow);
+    if (target.has_error_code(ErrorCode::kAlreadyExists) ||
+        target.has_error_code(ErrorCode::kInvalidArgument)) {
+      target =
+          co_await destination_.endpoint->get_node(join_path(item.target.path, ""), SymlinkMode::kFollow);
     }
     if (!target) co_return target.error();
 
     TaskGroup children;
     const Status listing = co_await item.endpoint->list_directory(
-        item.source, std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), std::ref(children)));
+        item.source,
+        std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), std::ref(children)));
     co_await children.join();
     RIDGE_CO_TRY(listing);
     const bool needs_mode = is_new && (attributes.mode & kOwnerPermissions) != kOwnerPermissions;
@@ -226,8 +253,8 @@ class Copier {
     co_return co_await destination_.endpoint->set_directory_attributes(*target, attributes);
   }
 
-  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, TaskGroup& children, CopyLocation location,
-                         Result<CopyNode> node) {
+  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, TaskGroup& children,
+                         CopyLocation location, Result<CopyNode> node) {
     CopyLocation target = get_child_location(directory, get_base_name(location.path));
     CopyItem item{endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target)};
     if (!node) {
@@ -244,7 +271,7 @@ class Copier {
 
   FileBatch& batch_;
   const CopyArguments& arguments_;
-  uint32_t umask_ = get_umask();
+  uint32_t umask_ = batch_.get_session().get_umask();
   std::unique_ptr<Endpoint> local_;
   std::unique_ptr<Endpoint> store_;
 

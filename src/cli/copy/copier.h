@@ -6,7 +6,7 @@ namespace ridge {
 
 struct CopyArguments : FileArguments {
   std::string destination;
-  bool should_preserve = false;        // The mode and the modification time.
+  bool should_preserve = false;  // The mode and the modification time.
   bool should_keep_existing = false;
   bool is_destination_exact = false;  // The source becomes `destination`, even if that is a directory.
 };

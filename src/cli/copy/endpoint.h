@@ -28,7 +28,7 @@ struct CopyNode {
 };
 
 struct SourceContents {
-  ByteChain data;                    // The whole file, unless `file` is set.
+  ByteChain data;  // The whole file, unless `file` is set.
   std::unique_ptr<SourceFile> file;
 };
 
@@ -53,7 +53,8 @@ class Endpoint {
   virtual Task<Result<SourceContents>> open_source(const CopyNode& node) = 0;
 
   // Follows a symbolic link at `location`. After a failure, a new file does not exist.
-  virtual Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes target) = 0;
+  virtual Task<Status> write_file(CopyLocation location, SourceContents contents,
+                                  TargetAttributes target) = 0;
   // Returns kAlreadyExists if the name exists.
   virtual Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) = 0;
   // Creates a symbolic link, FIFO, socket or device with the type and device number of `source`.

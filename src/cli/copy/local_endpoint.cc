@@ -16,8 +16,8 @@ namespace {
 
 constexpr size_t kThreadCount = 8;
 constexpr size_t kDirectoryPageSize = 256;
-// Up to this many changed files and directories are synced one by one. Past it, one syncfs() is faster, although it
-// also waits for the writes of other programs.
+// Up to this many changed files and directories are synced one by one. Past it, one syncfs() is faster,
+// although it also waits for the writes of other programs.
 constexpr size_t kMaxSeparateSyncCount = 64;
 
 struct ListedNode {
@@ -28,7 +28,8 @@ struct ListedNode {
 // `name` is relative to the descriptor `directory`.
 Result<CopyNode> read_local_node(int directory, const char* name, const std::string& path, int flags) {
   struct stat status{};
-  if (::fstatat(directory, name, &status, flags) != 0) return make_system_error(errno, "cannot access " + path);
+  if (::fstatat(directory, name, &status, flags) != 0)
+    return make_system_error(errno, "cannot access " + path);
   return CopyNode{{path},
                   {.inode_id = InodeId{status.st_ino},
                    .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
@@ -40,7 +41,8 @@ Result<CopyNode> read_local_node(int directory, const char* name, const std::str
 }
 
 Result<CopyNode> read_local_node(const std::string& path, SymlinkMode symlink_mode = SymlinkMode::kNoFollow) {
-  return read_local_node(AT_FDCWD, path.c_str(), path, symlink_mode == SymlinkMode::kFollow ? 0 : AT_SYMLINK_NOFOLLOW);
+  return read_local_node(AT_FDCWD, path.c_str(), path,
+                         symlink_mode == SymlinkMode::kFollow ? 0 : AT_SYMLINK_NOFOLLOW);
 }
 
 // Opens `stream` in the first call, and closes it after the last page.
@@ -62,7 +64,8 @@ Result<std::vector<ListedNode>> read_directory_page(const std::string& path, std
     const std::string_view name = entry->d_name;
     if (name == "." || name == "..") continue;
     const std::string entry_path = join_path(path, name);
-    nodes.push_back({entry_path, read_local_node(::dirfd(stream.get()), entry->d_name, entry_path, AT_SYMLINK_NOFOLLOW)});
+    nodes.push_back(
+        {entry_path, read_local_node(::dirfd(stream.get()), entry->d_name, entry_path, AT_SYMLINK_NOFOLLOW)});
   }
   return nodes;
 }
@@ -96,9 +99,10 @@ class LocalEndpoint final : public Endpoint {
   Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) override {
     const auto stream = std::make_shared<std::shared_ptr<DIR>>();
     do {
-      RIDGE_CO_ASSIGN(std::vector<ListedNode> page, co_await thread_pool_.run([stream, path = directory.location.path] {
-        return read_directory_page(path, *stream);
-      }));
+      RIDGE_CO_ASSIGN(std::vector<ListedNode> page,
+                      co_await thread_pool_.run([stream, path = directory.location.path] {
+                        return read_directory_page(path, *stream);
+                      }));
       for (ListedNode& listed : page) {
         if (!co_await visitor({std::move(listed.path)}, std::move(listed.node))) co_return {};
       }
@@ -116,15 +120,18 @@ class LocalEndpoint final : public Endpoint {
   }
 
   Task<Result<SourceContents>> open_source(const CopyNode& node) override {
-    return thread_pool_.run([this, path = node.location.path] { return open_local_source(path, thread_pool_); });
+    return thread_pool_.run(
+        [this, path = node.location.path] { return open_local_source(path, thread_pool_); });
   }
 
-  Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes attributes) override {
+  Task<Status> write_file(CopyLocation location, SourceContents contents,
+                          TargetAttributes attributes) override {
     const auto target = std::make_shared<LocalTarget>(std::move(location.path), attributes);
     const bool is_whole = contents.file == nullptr;
     if (!is_whole) RIDGE_CO_TRY(co_await write_extents(target, *contents.file));
     const uint64_t size = is_whole ? contents.data.size() : contents.file->get_size();
-    auto finish = [target, is_whole, size, data = std::move(contents.data)]() -> Result<std::optional<CopyNode>> {
+    auto finish = [target, is_whole, size,
+                   data = std::move(contents.data)]() -> Result<std::optional<CopyNode>> {
       if (is_whole) {
         RIDGE_TRY(target->open());
         RIDGE_TRY(target->write({0, data}));
@@ -137,16 +144,19 @@ class LocalEndpoint final : public Endpoint {
   }
 
   Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
-    return change_node([path = location.path, mode]() -> Status {
-      if (::mkdir(path.c_str(), mode) != 0) return make_system_error(errno, "cannot create " + path);
-      return {};
-    }, location.path);
+    return change_node(
+        [path = location.path, mode]() -> Status {
+          if (::mkdir(path.c_str(), mode) != 0) return make_system_error(errno, "cannot create " + path);
+          return {};
+        },
+        location.path);
   }
 
   Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
                                  TargetAttributes target) override {
-    RIDGE_CO_TRY(co_await change_node([=] { return make_local_special_file(location.path, source, symlink_target, target); },
-                                      location.path));
+    RIDGE_CO_TRY(co_await change_node(
+        [=] { return make_local_special_file(location.path, source, symlink_target, target); },
+        location.path));
     co_return {};
   }
 
@@ -187,7 +197,8 @@ class LocalEndpoint final : public Endpoint {
   }
 
   Task<> write_extent(std::shared_ptr<LocalTarget> target, Extent extent, Status& status) {
-    status = co_await thread_pool_.run([target, extent = std::move(extent)] { return target->write(extent); });
+    status =
+        co_await thread_pool_.run([target, extent = std::move(extent)] { return target->write(extent); });
   }
 
   // Calls `change` on a helper thread, and returns the node at `path`.

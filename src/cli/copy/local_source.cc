@@ -17,7 +17,8 @@ Result<ByteChain> read_at_offset(int descriptor, ByteRange range) {
   const Buffer buffer(range.size());
   size_t size = 0;
   while (size < buffer.size()) {
-    const ssize_t count = ::pread(descriptor, buffer.data() + size, buffer.size() - size, static_cast<off_t>(range.begin + size));
+    const ssize_t count = ::pread(descriptor, buffer.data() + size, buffer.size() - size,
+                                  static_cast<off_t>(range.begin + size));
     if (count < 0) return make_system_error(errno, "cannot read the source");
     if (count == 0) break;
     size += count;
@@ -53,7 +54,8 @@ Result<std::optional<ByteRange>> seek_local_data(int descriptor, uint64_t offset
 
 class LocalSourceFile final : public SourceFile {
  public:
-  LocalSourceFile(UniqueDescriptor descriptor, std::optional<uint64_t> size, bool is_sparse, ThreadPool& thread_pool)
+  LocalSourceFile(UniqueDescriptor descriptor, std::optional<uint64_t> size, bool is_sparse,
+                  ThreadPool& thread_pool)
       : SourceFile(size, is_sparse),
         descriptor_(std::make_shared<UniqueDescriptor>(std::move(descriptor))),
         thread_pool_(thread_pool) {}
@@ -69,7 +71,8 @@ class LocalSourceFile final : public SourceFile {
   }
 
   Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) override {
-    return thread_pool_.run([descriptor = descriptor_, offset] { return seek_local_data(descriptor->get(), offset); });
+    return thread_pool_.run(
+        [descriptor = descriptor_, offset] { return seek_local_data(descriptor->get(), offset); });
   }
 
   std::shared_ptr<UniqueDescriptor> descriptor_;
@@ -80,21 +83,23 @@ class LocalSourceFile final : public SourceFile {
 
 Result<SourceContents> open_local_source(const std::string& path, ThreadPool& thread_pool) {
   // O_NONBLOCK keeps open() from waiting for the writer of a FIFO.
-  UniqueDescriptor descriptor(path == "-" ? ::dup(STDIN_FILENO)
-                                          : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  UniqueDescriptor descriptor(
+      path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
   struct stat attributes{};
   if (!descriptor.is_valid() || ::fstat(descriptor.get(), &attributes) != 0) {
     return make_system_error(errno, "cannot open the source");
   }
   std::optional<uint64_t> size;
-  if (S_ISREG(attributes.st_mode) && (path != "-" || ::lseek(descriptor.get(), 0, SEEK_CUR) == 0)) size = attributes.st_size;
+  if (S_ISREG(attributes.st_mode) && (path != "-" || ::lseek(descriptor.get(), 0, SEEK_CUR) == 0))
+    size = attributes.st_size;
   if (size && *size <= kChunkSize) {
     RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor.get(), {0, *size + 1}));
     if (data.size() <= *size) return SourceContents{std::move(data)};
     size.reset();  // It is growing, or is in a file system such as /proc that reports no sizes.
   }
   const bool is_sparse = size && attributes.st_blocks * kStatBlockSize < *size;
-  return SourceContents{.file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool)};
+  return SourceContents{
+      .file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool)};
 }
 
 }  // namespace ridge

@@ -25,8 +25,11 @@ Error make_write_error(int error_number, const std::string& path) {
 
 Status set_modification_time(const std::string& path, std::optional<WallTime> time) {
   if (!time) return {};
-  const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT}, absl::ToTimespec(absl::FromUnixNanos(time->time_since_epoch().count()))};
-  if (::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0) return make_write_error(errno, path);
+  const std::array<timespec, 2> times = {
+      timespec{.tv_nsec = UTIME_OMIT},
+      absl::ToTimespec(absl::FromUnixNanos(time->time_since_epoch().count()))};
+  if (::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0)
+    return make_write_error(errno, path);
   return {};
 }
 
@@ -50,7 +53,8 @@ RangeList find_nonzero_ranges(const ByteChain& data) {
 
 // True for names of open descriptors, which must not be replaced even if they lead to a regular file.
 bool is_descriptor_path(std::string_view path) {
-  return path == "-" || path == "/dev/stdout" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
+  return path == "-" || path == "/dev/stdout" || path.starts_with("/dev/fd/") ||
+         path.starts_with("/proc/self/fd/");
 }
 
 }  // namespace
@@ -60,8 +64,8 @@ LocalTarget::~LocalTarget() {
 }
 
 Status LocalTarget::open_in_place() {
-  descriptor_ = UniqueDescriptor(path_ == "-" ? ::dup(STDOUT_FILENO)
-                                              : ::open(path_.c_str(), O_WRONLY | O_TRUNC | O_NOCTTY | O_CLOEXEC));
+  descriptor_ = UniqueDescriptor(
+      path_ == "-" ? ::dup(STDOUT_FILENO) : ::open(path_.c_str(), O_WRONLY | O_TRUNC | O_NOCTTY | O_CLOEXEC));
   if (!descriptor_.is_valid()) return make_write_error(errno, path_);
   return {};
 }
@@ -82,13 +86,14 @@ Status LocalTarget::open() {
   if (does_exist && ::eaccess(path_.c_str(), W_OK) != 0) return make_write_error(errno, path_);
 
   const std::string temporary_path = make_temporary_path(path_);
-  descriptor_ = UniqueDescriptor(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, does_exist ? 0600 : target_.mode));
+  descriptor_ = UniqueDescriptor(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                        does_exist ? 0600 : target_.mode));
   if (!descriptor_.is_valid()) return make_write_error(errno, path_);
   temporary_path_ = temporary_path;
   if (!does_exist) return {};
   // The replacement keeps the mode, and the owner and group as far as this user may assign them.
-  if (::fchown(descriptor_.get(), existing.st_uid, existing.st_gid) != 0 && errno != EPERM) return make_write_error(errno, path_);
+  if (::fchown(descriptor_.get(), existing.st_uid, existing.st_gid) != 0 && errno != EPERM)
+    return make_write_error(errno, path_);
   if (::fchmod(descriptor_.get(), existing.st_mode & 0777) != 0) return make_write_error(errno, path_);
   return {};
 }
@@ -110,15 +115,16 @@ Status LocalTarget::write_in_place(uint64_t offset, const ByteChain& data) {
 Status LocalTarget::write(const Extent& extent) {
   if (temporary_path_.empty()) return write_in_place(extent.offset, extent.data);
   for (const ByteRange range : find_nonzero_ranges(extent.data)) {
-    const int error_number =
-        write_fully(descriptor_.get(), extent.data.slice(range.begin, range.size()), extent.offset + range.begin);
+    const int error_number = write_fully(descriptor_.get(), extent.data.slice(range.begin, range.size()),
+                                         extent.offset + range.begin);
     if (error_number != 0) return make_write_error(error_number, path_);
     written_end_ = extent.offset + range.end;
   }
-  // Starts the write-back now, so that it overlaps with the rest of the copy instead of delaying the final sync.
+  // Starts the write-back now, so that it overlaps with the rest of the copy instead of delaying the final
+  // sync.
   if (extent.data.size() >= kMiB) {
-    ::sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.data.size()),
-                      SYNC_FILE_RANGE_WRITE);
+    ::sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset),
+                      static_cast<off_t>(extent.data.size()), SYNC_FILE_RANGE_WRITE);
   }
   return {};
 }
@@ -140,14 +146,16 @@ Result<std::string> LocalTarget::finish(uint64_t size) {
   return path_;
 }
 
-Status make_local_special_file(const std::string& path, const Attributes& source, const std::string& symlink_target,
-                               const TargetAttributes& target) {
+Status make_local_special_file(const std::string& path, const Attributes& source,
+                               const std::string& symlink_target, const TargetAttributes& target) {
   const bool is_symlink = source.type == FileType::kSymlink;
   const auto create = [&] {
-    return (is_symlink ? ::symlink(symlink_target.c_str(), path.c_str())
-                       : ::mknod(path.c_str(), get_stat_mode(source.type, target.mode), source.device_number)) == 0;
+    return (is_symlink
+                ? ::symlink(symlink_target.c_str(), path.c_str())
+                : ::mknod(path.c_str(), get_stat_mode(source.type, target.mode), source.device_number)) == 0;
   };
-  if (!create() && (errno != EEXIST || !target.should_overwrite || ::unlink(path.c_str()) != 0 || !create())) {
+  if (!create() &&
+      (errno != EEXIST || !target.should_overwrite || ::unlink(path.c_str()) != 0 || !create())) {
     return make_write_error(errno, path);
   }
   if (is_symlink || !target.modification_time) return set_modification_time(path, target.modification_time);

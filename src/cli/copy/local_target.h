@@ -34,8 +34,8 @@ class LocalTarget {
 };
 
 // Creates a symbolic link, FIFO, socket or device. It blocks.
-Status make_local_special_file(const std::string& path, const Attributes& source, const std::string& symlink_target,
-                               const TargetAttributes& target);
+Status make_local_special_file(const std::string& path, const Attributes& source,
+                               const std::string& symlink_target, const TargetAttributes& target);
 
 // Sets the mode and, if `target` has one, the modification time. It blocks.
 Status set_local_attributes(const std::string& path, const TargetAttributes& target);

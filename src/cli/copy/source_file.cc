@@ -23,7 +23,8 @@ Task<Result<ByteChain>> SourceFile::read_and_report(ByteRange range) {
     RIDGE_CO_TRY(report_progress_(data ? data->size() : 0));
   }
   if (size_ && data->size() < range.size()) {
-    co_return make_error(ErrorCode::kConflict, "the source shrank below {} bytes while it was copied", range.end);
+    co_return make_error(ErrorCode::kConflict, "the source shrank below {} bytes while it was copied",
+                         range.end);
   }
   co_return std::move(*data);
 }

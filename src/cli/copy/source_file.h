@@ -37,7 +37,8 @@ class SourceFile {
  protected:
   SourceFile(std::optional<uint64_t> size, bool is_sparse) : size_(size), is_sparse_(is_sparse) {}
 
-  // Returns fewer bytes only at the end of the file. A stream may return fewer, or nullopt to be called again.
+  // Returns fewer bytes only at the end of the file. A stream may return fewer, or nullopt to be called
+  // again.
   virtual Task<Result<std::optional<ByteChain>>> read_bytes(ByteRange range) = 0;
   // Returns the first range of data at or after `offset`, or nullopt if only a hole follows.
   virtual Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) = 0;

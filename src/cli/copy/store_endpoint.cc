@@ -10,7 +10,8 @@ constexpr uint64_t kMaxBufferedStreamBytes = 4 * kChunkSize;
 class StoreSourceFile final : public SourceFile {
  public:
   StoreSourceFile(OpenFile file, const Attributes& attributes)
-      : SourceFile(attributes.size, attributes.stored_chunk_count < divide_rounding_up(attributes.size, kChunkSize)),
+      : SourceFile(attributes.size,
+                   attributes.stored_chunk_count < divide_rounding_up(attributes.size, kChunkSize)),
         file_(std::move(file)),
         generation_(attributes.data_generation) {}
 
@@ -60,9 +61,11 @@ class StoreEndpoint final : public Endpoint {
     const InodeId directory_id = directory.attributes.inode_id;
     for (DirectoryCursor cursor = 0; cursor != kEndCursor;) {
       RIDGE_CO_ASSIGN(const DirectoryPage page,
-                      co_await names_.read_directory(credentials_, directory_id, cursor, /*should_include_attributes=*/true));
+                      co_await names_.read_directory(credentials_, directory_id, cursor,
+                                                     /*should_include_attributes=*/true));
       for (const DirectoryEntry& entry : page.entries) {
-        const CopyLocation location{join_path(directory.location.path, entry.name), {directory_id, entry.name}};
+        const CopyLocation location{join_path(directory.location.path, entry.name),
+                                    {directory_id, entry.name}};
         if (!co_await visitor(location, CopyNode{location, *entry.attributes})) co_return {};
       }
       cursor = page.next_cursor;
@@ -77,32 +80,39 @@ class StoreEndpoint final : public Endpoint {
 
   Task<Result<SourceContents>> open_source(const CopyNode& node) override {
     if (node.attributes.size <= kChunkSize) {
-      Result<FileContents> contents = co_await client_.get_file(credentials_, node.location.link, {0, kChunkSize});
-      if (contents && contents->attributes.size <= kChunkSize) co_return SourceContents{std::move(contents->data)};
+      Result<FileContents> contents =
+          co_await client_.get_file(credentials_, node.location.link, {0, kChunkSize});
+      if (contents && contents->attributes.size <= kChunkSize)
+        co_return SourceContents{std::move(contents->data)};
       if (!contents && !contents.has_error_code(ErrorCode::kSymlinkLoop)) co_return contents.error();
     }
-    RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file(credentials_, node.attributes.inode_id, O_RDONLY));
+    RIDGE_CO_ASSIGN(OpenFile file,
+                    co_await client_.open_file(credentials_, node.attributes.inode_id, O_RDONLY));
     const Attributes attributes = file.get_cached_attributes();
     co_return SourceContents{.file = std::make_unique<StoreSourceFile>(std::move(file), attributes)};
   }
 
   Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes target) override {
     RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
-    if (contents.file != nullptr && contents.file->is_stream()) RIDGE_CO_TRY(co_await buffer_stream(contents));
+    if (contents.file != nullptr && contents.file->is_stream())
+      RIDGE_CO_TRY(co_await buffer_stream(contents));
     Result<Attributes> attributes = co_await store_contents(link, contents, target);
     if (attributes.has_error_code(ErrorCode::kSymlinkLoop)) {
-      RIDGE_CO_ASSIGN(link, co_await resolve_parent(names_, credentials_, location.path, SymlinkMode::kFollow));
+      RIDGE_CO_ASSIGN(link,
+                      co_await resolve_parent(names_, credentials_, location.path, SymlinkMode::kFollow));
       attributes = co_await store_contents(link, contents, target);
     }
     if (!attributes) co_return attributes.error();
-    const bool is_preserved = attributes->mode == target.mode && attributes->modification_time == target.modification_time;
+    const bool is_preserved =
+        attributes->mode == target.mode && attributes->modification_time == target.modification_time;
     if (!target.modification_time || is_preserved) co_return {};
     co_return co_await set_attributes(attributes->inode_id, target);
   }
 
   Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
     RIDGE_CO_ASSIGN(const Link link, co_await resolve_location(location));
-    RIDGE_CO_ASSIGN(const InodeReply reply, co_await names_.make_directory(credentials_, link.directory_id, link.name, mode));
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await names_.make_directory(credentials_, link.directory_id, link.name, mode));
     client_.add_policy_hint(reply.attributes);
     co_return CopyNode{std::move(location), reply.attributes};
   }
@@ -110,15 +120,16 @@ class StoreEndpoint final : public Endpoint {
   Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
                                  TargetAttributes target) override {
     RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
-    RIDGE_CO_TRY(co_await names_.create({.header = {.credentials = credentials_},
-                                         .directory_id = link.directory_id,
-                                         .name = std::move(link.name),
-                                         .create_mode = target.should_overwrite ? CreateMode::kReplace : CreateMode::kExclusive,
-                                         .type = source.type,
-                                         .mode = source.type == FileType::kSymlink ? 0777 : target.mode,
-                                         .symlink_target = std::move(symlink_target),
-                                         .device_number = source.device_number,
-                                         .modification_time = target.modification_time}));
+    RIDGE_CO_TRY(co_await names_.create(
+        {.header = {.credentials = credentials_},
+         .directory_id = link.directory_id,
+         .name = std::move(link.name),
+         .create_mode = target.should_overwrite ? CreateMode::kReplace : CreateMode::kExclusive,
+         .type = source.type,
+         .mode = source.type == FileType::kSymlink ? 0777 : target.mode,
+         .symlink_target = std::move(symlink_target),
+         .device_number = source.device_number,
+         .modification_time = target.modification_time}));
     co_return {};
   }
 
@@ -154,23 +165,29 @@ class StoreEndpoint final : public Endpoint {
     co_return {};
   }
 
-  Task<Result<Attributes>> store_contents(const Link& link, SourceContents& contents, const TargetAttributes& target) {
-    const PutOptions options{.create_mode = target.should_overwrite ? CreateMode::kOpenExisting : CreateMode::kExclusive,
-                             .mode = target.mode,
-                             .modification_time = target.modification_time};
+  Task<Result<Attributes>> store_contents(const Link& link, SourceContents& contents,
+                                          const TargetAttributes& target) {
+    const PutOptions options{
+        .create_mode = target.should_overwrite ? CreateMode::kOpenExisting : CreateMode::kExclusive,
+        .mode = target.mode,
+        .modification_time = target.modification_time};
     SourceFile* const source = contents.file.get();
     if (source == nullptr) co_return co_await client_.put_file(credentials_, link, contents.data, options);
 
-    // A put is atomic and keeps an existing inode, but needs the size, and stores holes inside chunks as zeros.
-    const Result<InodeReply> existing = co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
+    // A put is atomic and keeps an existing inode, but needs the size, and stores holes inside chunks as
+    // zeros.
+    const Result<InodeReply> existing =
+        co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
     if (!existing && !existing.has_error_code(ErrorCode::kNotFound)) co_return existing.error();
-    if (existing && !target.should_overwrite) co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
+    if (existing && !target.should_overwrite)
+      co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     if (!source->is_stream() && (existing || !source->is_sparse())) {
       const FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
       co_return co_await client_.put_file(credentials_, link, file_source, options);
     }
-    RIDGE_CO_ASSIGN(OpenFile file, co_await (existing ? client_.open_file(credentials_, link, O_WRONLY | O_TRUNC)
-                                                      : client_.create_unnamed_file(credentials_, link, options)));
+    RIDGE_CO_ASSIGN(OpenFile file,
+                    co_await (existing ? client_.open_file(credentials_, link, O_WRONLY | O_TRUNC)
+                                       : client_.create_unnamed_file(credentials_, link, options)));
     RIDGE_CO_TRY(co_await write_extents(file, contents));
     if (!existing) RIDGE_CO_TRY(co_await file.publish());
     RIDGE_CO_TRY(co_await file.close());

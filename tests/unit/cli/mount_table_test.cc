@@ -1,0 +1,32 @@
+#include "cli/mount_table.h"
+
+#include <gtest/gtest.h>
+
+namespace ridge {
+namespace {
+
+std::string translate_path(std::string_view path) {
+  const MountTable table = MountTable::parse(
+      "20 1 254:0 / / rw shared:1 - ext4 /dev/vda rw\n"
+      "30 20 0:40 / /mnt/my\\040store rw shared:2 master:3 - fuse.ridge /etc/a\\134b.toml rw\n"
+      "31 20 0:40 /run7 /bound rw - fuse.ridge /etc/c.toml rw\n"
+      "32 31 0:41 / /bound/scratch rw - tmpfs tmpfs rw\n"
+      "33 20 0:42 / /hidden rw - fuse.ridge /etc/c.toml rw\n"
+      "34 33 0:43 / /hidden rw - tmpfs tmpfs rw\n");
+  const std::optional<MountedPath> mounted = table.translate_path(path);
+  return mounted ? mounted->config_path + " " + mounted->store_path : "none";
+}
+
+TEST(MountTableTest, TranslatesPathsInsideMounts) {
+  EXPECT_EQ(translate_path("/mnt/my store"), "/etc/a\\b.toml /");
+  EXPECT_EQ(translate_path("/mnt/my store/a/b"), "/etc/a\\b.toml /a/b");
+  EXPECT_EQ(translate_path("/bound/a.nc"), "/etc/c.toml /run7/a.nc");
+}
+
+TEST(MountTableTest, IgnoresOtherFileSystems) {
+  for (const char* path : {"", "/", "/mnt/my store2/a", "/bound/scratch/a", "/hidden/a"})
+    EXPECT_EQ(translate_path(path), "none") << path;
+}
+
+}  // namespace
+}  // namespace ridge
