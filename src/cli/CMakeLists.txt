@@ -4,9 +4,11 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 
 ridge_add_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json
   ridge_admin
+  ridge_bench
   ridge_client
   ridge_config
   ridge_local
+  ridge_node
 )
 
 add_executable(ridge main.cc)

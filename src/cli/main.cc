@@ -7,7 +7,8 @@
 
 #include <csignal>
 
-#include "cli/command_line.h"
+#include "cli/bench_command.h"
+#include "cli/commands.h"
 
 namespace ridge {
 namespace {
@@ -47,5 +48,17 @@ int main(int argument_count, char** arguments) {
   configure_logging();
 
   CommandLine command_line;
+  add_copy_command(command_line);
+  add_listing_commands(command_line);
+  add_namespace_commands(command_line);
+  add_layout_commands(command_line);
+  add_mirror_commands(command_line);
+  add_status_commands(command_line);
+  add_server_commands(command_line);
+  add_repair_commands(command_line);
+  add_metadata_commands(command_line);
+  add_local_commands(command_line);
+  add_node_commands(command_line);
+  add_bench_command(command_line);
   return command_line.run(argument_count, arguments);
 }
