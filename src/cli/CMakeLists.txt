@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 
-ridge_add_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json
+ridge_add_library(cli absl::random_random CLI11::CLI11 nlohmann_json::nlohmann_json
   ridge_admin
   ridge_bench
   ridge_client
