@@ -15,8 +15,8 @@ constexpr size_t kMaxConnectionCount = 1024;
 // A connection closes when it has had no new call for one to two of these intervals.
 constexpr Duration kIdleInterval = 60s;
 
-struct LocalCaller final : Caller {
-  using Caller::Caller;
+struct LocalOrigin final : RequestOrigin {
+  using RequestOrigin::RequestOrigin;
 
   void send_reply(uint64_t /*call_id*/, Result<EncodedMessage> result) override {
     reply.emplace(std::move(result));
@@ -58,16 +58,16 @@ class RpcClient::Implementation {
                                            MethodId method, EncodedMessage request, Duration timeout) {
     // As with a remote call, the handler never runs inside the caller.
     co_await yield_now();
-    const auto caller = std::make_shared<LocalCaller>(key_.identity);
-    dispatcher->dispatch({caller, 0, route, method, convert_to_received(std::move(request))});
+    const auto origin = std::make_shared<LocalOrigin>(key_.identity);
+    dispatcher->dispatch({origin, 0, route, method, convert_to_received(std::move(request))});
     const TimePoint now = get_time();
-    co_await caller->replied.wait_until(now +
+    co_await origin->replied.wait_until(now +
                                         std::min(timeout, TimePoint::max() - std::max(now, TimePoint())));
-    if (!caller->reply) {
+    if (!origin->reply) {
       co_return make_error(ErrorCode::kTimeout, "local method {} timed out after {:g} s", method,
                            to_seconds(timeout));
     }
-    RIDGE_CO_ASSIGN(EncodedMessage reply, std::move(*caller->reply));
+    RIDGE_CO_ASSIGN(EncodedMessage reply, std::move(*origin->reply));
     co_return convert_to_received(std::move(reply));
   }
 

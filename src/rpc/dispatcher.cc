@@ -21,7 +21,7 @@ Result<const RpcService::EncodedHandler*> find_handler(const HandlerTable& table
     return make_error(ErrorCode::kUnsupported, "the service at route {} has no method {}",
                       to_integer(request.route), request.method);
   }
-  const Identity& identity = request.caller->get_identity();
+  const Identity& identity = request.origin->get_identity();
   if (identity.role < entry->second.minimum_role) {
     return make_error(ErrorCode::kPermissionDenied,
                       "method {} needs a key of role {}, but key '{}' has role {}", request.method,
@@ -33,17 +33,17 @@ Result<const RpcService::EncodedHandler*> find_handler(const HandlerTable& table
 
 Task<> run_request(const RpcService::EncodedHandler& handler, IncomingRequest request) {
   absl::Cleanup report_cancellation = [&request] {
-    request.caller->send_reply(
+    request.origin->send_reply(
         request.call_id,
         make_error(ErrorCode::kNotLeader, "the service at route {} stopped", to_integer(request.route)));
   };
-  Result<EncodedMessage> reply = co_await handler(request.caller->get_identity(), std::move(request.message));
+  Result<EncodedMessage> reply = co_await handler(request.origin->get_identity(), std::move(request.message));
   std::move(report_cancellation).Cancel();
   if (reply) {
     const Status status = check_message_size("reply", reply->fields.size(), reply->attachments.size());
     if (!status) reply = status.error();
   }
-  request.caller->send_reply(request.call_id, std::move(reply));
+  request.origin->send_reply(request.call_id, std::move(reply));
 }
 
 }  // namespace
@@ -56,7 +56,7 @@ void Dispatcher::remove_route(Route route, const HandlerTable& table) {
 void Dispatcher::dispatch(IncomingRequest request) {
   const auto entry = tables_.find(request.route);
   if (entry == tables_.end()) {
-    request.caller->send_reply(
+    request.origin->send_reply(
         request.call_id,
         make_error(ErrorCode::kNotLeader, "there is no service at route {}", to_integer(request.route)));
     return;
@@ -65,7 +65,7 @@ void Dispatcher::dispatch(IncomingRequest request) {
   if (const auto handler = find_handler(table, request)) {
     table.running_handlers.spawn(run_request(**handler, std::move(request)));
   } else {
-    request.caller->send_reply(request.call_id, handler.error());
+    request.origin->send_reply(request.call_id, handler.error());
   }
 }
 

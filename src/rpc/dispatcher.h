@@ -10,11 +10,11 @@
 
 namespace ridge {
 
-// The origin of requests: a connection, or a call within the process.
-class Caller {
+// A connection, or a call within the process.
+class RequestOrigin {
  public:
-  explicit Caller(Identity identity) : identity_(std::move(identity)) {}
-  virtual ~Caller() = default;
+  explicit RequestOrigin(Identity identity) : identity_(std::move(identity)) {}
+  virtual ~RequestOrigin() = default;
 
   const Identity& get_identity() const { return identity_; }
   // Called once for each dispatched request, possibly from a destructor.
@@ -25,7 +25,7 @@ class Caller {
 };
 
 struct IncomingRequest {
-  std::shared_ptr<Caller> caller;
+  std::shared_ptr<RequestOrigin> origin;
   uint64_t call_id = 0;
   Route route{};
   MethodId method = 0;

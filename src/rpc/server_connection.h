@@ -8,11 +8,11 @@
 namespace ridge {
 
 // The server's end of an authenticated connection. Running handlers keep it alive after it has closed.
-class ServerConnection final : public Caller, public std::enable_shared_from_this<ServerConnection> {
+class ServerConnection final : public RequestOrigin, public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(Identity identity, Dispatcher& dispatcher, const ServerLimits& limits,
                    const absl::flat_hash_set<uint64_t>& revoked_key_ids)
-      : Caller(std::move(identity)),
+      : RequestOrigin(std::move(identity)),
         dispatcher_(dispatcher),
         limits_(limits),
         revoked_key_ids_(revoked_key_ids) {}

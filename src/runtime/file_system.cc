@@ -6,6 +6,11 @@
 
 namespace ridge {
 
+Task<Status> DiskFile::write_durably(uint64_t offset, ByteChain data) {
+  RIDGE_CO_TRY(co_await write(offset, std::move(data)));
+  co_return co_await sync();
+}
+
 Task<Result<std::string>> read_whole_file(std::string path) {
   RIDGE_CO_ASSIGN(auto file, co_await get_runtime().get_file_system().open(std::move(path), {}));
   RIDGE_CO_ASSIGN(const uint64_t size, file->get_size());

@@ -23,6 +23,8 @@ class DiskFile {
   // Returns fewer than `length` bytes only at the end of the file.
   virtual Task<Result<Bytes>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Status> write(uint64_t offset, ByteChain data) = 0;
+  // Writes, and returns once these bytes are durable. It says nothing about other writes.
+  virtual Task<Status> write_durably(uint64_t offset, ByteChain data);
   // Makes the size, and the writes that completed before this call, durable.
   virtual Task<Status> sync() = 0;
   // Reserves space, and extends the file with zeros to at least `size`.

@@ -27,9 +27,9 @@ IoVectors make_io_vectors(const ByteChain& memory) {
 
 int64_t execute_blocking(const DiskTransfer& transfer) {
   const IoVectors vectors = make_io_vectors(transfer.memory);
-  const ssize_t length = (transfer.is_write ? ::pwritev : ::preadv)(transfer.file->get(), vectors.data(),
-                                                                    static_cast<int>(vectors.size()),
-                                                                    static_cast<off_t>(transfer.offset));
+  const ssize_t length = (transfer.is_write ? ::pwritev2 : ::preadv2)(
+      transfer.file->get(), vectors.data(), static_cast<int>(vectors.size()),
+      static_cast<off_t>(transfer.offset), transfer.flags);
   return length < 0 ? -errno : length;
 }
 
@@ -71,6 +71,7 @@ class DiskQueue::Ring {
     io_uring_prep_rw(operation->transfer.is_write ? IORING_OP_WRITEV : IORING_OP_READV, entry,
                      operation->transfer.file->get(), operation->vectors.data(), operation->vectors.size(),
                      operation->transfer.offset);
+    entry->rw_flags = operation->transfer.flags;
     io_uring_sqe_set_data(entry, operation.get());
     operation->kernel_reference = operation;
     ++in_flight_count_;

@@ -19,6 +19,7 @@ struct DiskTransfer {
   bool is_write = false;
   uint64_t offset = 0;
   ByteChain memory;  // At most IOV_MAX slices.
+  int flags = 0;     // Those of pwritev2().
 };
 
 // Executes disk reads and writes, with io_uring or, where the kernel refuses that, on helper threads. Syncs
@@ -31,6 +32,7 @@ class DiskQueue {
 
   // Returns the byte count, or a negated errno value.
   Task<int64_t> execute(DiskTransfer transfer);
+  bool uses_io_uring() const { return ring_ != nullptr; }
   // Passes the transfers that were queued since the last call to the kernel, with one system call.
   void submit_queued_transfers();
   // Bounds the threads, of the kernel or our own, that execute transfers that block.

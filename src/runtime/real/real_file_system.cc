@@ -56,20 +56,14 @@ class RealDiskFile final : public DiskFile {
   }
 
   Task<Status> write(uint64_t offset, ByteChain data) override {
-    if (data.get_slices().size() > IOV_MAX ||
-        (file_->is_direct && !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
-      const Buffer buffer(data.size(), kDiskBlockSize);
-      data.copy_to(buffer.data());
-      data = buffer.share();
-    }
-    while (!data.empty()) {
-      const int64_t result = co_await transfer(true, offset, data);
-      if (result <= 0)
-        co_return make_transfer_error(result == 0 ? -EIO : result, "write", offset, data.size());
-      offset += result;
-      data = data.slice(result, data.size() - result);
-    }
-    co_return {};
+    return write_fully(offset, std::move(data), 0);
+  }
+
+  Task<Status> write_durably(uint64_t offset, ByteChain data) override {
+    // Only a direct write through io_uring waits for its sync without holding the thread that reads need.
+    if (file_->is_direct && disk_queue_.uses_io_uring())
+      return write_fully(offset, std::move(data), RWF_DSYNC);
+    return DiskFile::write_durably(offset, std::move(data));
   }
 
   Task<Status> sync() override {
@@ -102,8 +96,25 @@ class RealDiskFile final : public DiskFile {
   }
 
  private:
-  Task<int64_t> transfer(bool is_write, uint64_t offset, ByteChain memory) {
-    return disk_queue_.execute({{file_, &file_->descriptor}, is_write, offset, std::move(memory)});
+  Task<Status> write_fully(uint64_t offset, ByteChain data, int flags) {
+    if (data.get_slices().size() > IOV_MAX ||
+        (file_->is_direct && !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
+      const Buffer buffer(data.size(), kDiskBlockSize);
+      data.copy_to(buffer.data());
+      data = buffer.share();
+    }
+    while (!data.empty()) {
+      const int64_t result = co_await transfer(true, offset, data, flags);
+      if (result <= 0)
+        co_return make_transfer_error(result == 0 ? -EIO : result, "write", offset, data.size());
+      offset += result;
+      data = data.slice(result, data.size() - result);
+    }
+    co_return {};
+  }
+
+  Task<int64_t> transfer(bool is_write, uint64_t offset, ByteChain memory, int flags = 0) {
+    return disk_queue_.execute({{file_, &file_->descriptor}, is_write, offset, std::move(memory), flags});
   }
 
   Error make_transfer_error(int64_t result, std::string_view verb, uint64_t offset, size_t length) const {

@@ -59,6 +59,8 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     ByteChain slices;
     for (size_t index = 0; index < 2 * kDiskBlockSize; ++index) slices.append(Bytes::copy_from("x"));
     CO_ASSERT_OK(co_await file->write(0, slices));
+    CO_ASSERT_OK(co_await file->write_durably(4 * kDiskBlockSize, slices));
+    EXPECT_EQ(*file->get_size(), 6 * kDiskBlockSize);
     CO_ASSERT_OK(co_await file->truncate(kDiskBlockSize + 10));
     CO_ASSERT_ASSIGN(const Bytes tail, co_await file->read(kDiskBlockSize, 2 * kDiskBlockSize));
     EXPECT_EQ(tail.view(), std::string(10, 'x'));
