@@ -22,28 +22,6 @@ ClusterMap make_test_map(uint32_t target_count) {
   return map;
 }
 
-std::optional<Chunk> MemoryChunkStore::load_chunk(ChunkIndex index) {
-  return chunks.contains(index) ? std::optional(chunks.at(index)) : std::nullopt;
-}
-
-std::vector<Chunk> MemoryChunkStore::scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) {
-  std::vector<Chunk> result;
-  for (auto entry = chunks.lower_bound(first_index);
-       entry != chunks.end() && entry->first < end_index && result.size() < limit; ++entry) {
-    result.push_back(entry->second);
-  }
-  return result;
-}
-
-void MemoryChunkStore::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {
-  const ChunkIndex index = (old_chunk != nullptr ? old_chunk : new_chunk)->index;
-  RIDGE_ASSERT(old_chunk == nullptr ? !chunks.contains(index) : chunks.at(index) == *old_chunk);
-  if (new_chunk == nullptr)
-    chunks.erase(index);
-  else
-    chunks[index] = *new_chunk;
-}
-
 std::vector<const TargetInfo*> FakeDisks::list_candidates() {
   std::vector<const TargetInfo*> targets;
   for (const TargetInfo& target : map.targets) {

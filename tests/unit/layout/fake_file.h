@@ -7,6 +7,7 @@
 #include <set>
 
 #include "layout/editor.h"
+#include "support/memory_chunk_store.h"
 
 namespace ridge {
 
@@ -16,15 +17,6 @@ using Cells = std::map<uint64_t, uint32_t>;
 
 // One server in its own domain for each target.
 ClusterMap make_test_map(uint32_t target_count);
-
-class MemoryChunkStore : public ChunkStore {
- public:
-  std::optional<Chunk> load_chunk(ChunkIndex index) override;
-  std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) override;
-  void replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) override;
-
-  std::map<ChunkIndex, Chunk> chunks;
-};
 
 // Stands in for the targets, the writer and the resync worker.
 class FakeDisks {

@@ -1,0 +1,1 @@
+ridge_add_test(transfer ridge_resync ridge_test_cluster)
