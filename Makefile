@@ -8,7 +8,7 @@ BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 .PHONY: all configure demo test lint format clean
 
 all: configure
-	$(BUILD) --target ridge
+	$(BUILD) --target ridge ridge_shared ridge_python
 
 configure:
 	@scripts/install-packages build
