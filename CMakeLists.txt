@@ -21,6 +21,9 @@ add_link_options(-fuse-ld=mold LINKER:--as-needed)
 if(RIDGE_SANITIZER)
   add_compile_options(-fsanitize=${RIDGE_SANITIZER} -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${RIDGE_SANITIZER})
+else()
+  # Turns off the assertions of libraries. RIDGE_ASSERT is always on.
+  add_compile_definitions(NDEBUG)
 endif()
 
 include(GNUInstallDirs)
