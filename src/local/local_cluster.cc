@@ -249,8 +249,10 @@ Result<std::vector<LocalCluster::RunningNode>> LocalCluster::spawn_stopped_nodes
 
 Status LocalCluster::wait_until_serving(std::vector<RunningNode>& watched_nodes, const NodeList& nodes,
                                         Duration timeout, bool should_check_metadata) const {
-  ReadinessCheck check{
-      .config_path = get_config_path(), .should_check_metadata = should_check_metadata, .timeout = timeout};
+  ReadinessCheck check{.config_path = get_config_path(),
+                       .targets_per_server = targets_per_server_,
+                       .should_check_metadata = should_check_metadata,
+                       .timeout = timeout};
   for (const LocalNode* node : nodes) {
     if (node->role != NodeRole::kStorage) continue;
     const bool is_started = std::ranges::find(watched_nodes, node, &RunningNode::node) != watched_nodes.end();

@@ -13,13 +13,13 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProcessPollInterval = 100ms;
 
-std::vector<std::string> list_required_servers(const ReadinessCheck& check, const ClusterMap& map) {
+std::vector<std::string> list_running_servers(const ReadinessCheck& check, const ClusterMap& map) {
   absl::flat_hash_set<std::string> failed_names;
   for (const ServerInfo& server : map.servers) failed_names.insert(server.name);
   for (const TargetInfo& target : map.targets) {
     if (target.state != TargetState::kFailed) failed_names.erase(get_server_name(map, target.id));
   }
-  std::vector<std::string> names = check.storage_names;
+  std::vector<std::string> names;
   for (const std::string& name : check.running_storage_names) {
     if (!failed_names.contains(name)) names.push_back(name);
   }
@@ -32,7 +32,9 @@ Task<Status> check_health(const ReadinessCheck& check, const ConnectionOptions& 
     RIDGE_CO_ASSIGN(connection, co_await ClusterConnection::connect(options));
   }
   if (check.should_check_metadata) RIDGE_CO_TRY(co_await check_metadata_health(*connection));
-  co_return co_await check_storage_health(*connection, list_required_servers(check, *connection->get_map()));
+  RIDGE_CO_TRY(co_await check_storage_health(*connection, check.storage_names, check.targets_per_server));
+  if (check.running_storage_names.empty()) co_return {};
+  co_return co_await check_storage_health(*connection, list_running_servers(check, *connection->get_map()));
 }
 
 Task<> poll_health(const ReadinessCheck& check, ConnectionOptions options, Status& health, Event& finished) {

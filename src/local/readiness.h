@@ -11,7 +11,8 @@ namespace ridge {
 
 struct ReadinessCheck {
   std::string config_path;
-  std::vector<std::string> storage_names;  // The servers that must be up.
+  std::vector<std::string> storage_names;  // All of their targets must be up.
+  uint32_t targets_per_server = 1;
   // These must be up too, unless an operator declared them failed.
   std::vector<std::string> running_storage_names;
   bool should_check_metadata = true;  // Every group has a leader, and all of its replicas have caught up.

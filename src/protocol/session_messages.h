@@ -18,7 +18,7 @@ inline constexpr Duration kKeepAliveInterval = 3s;
 // A request's sequence number is less than this far above its acknowledged_sequence.
 inline constexpr uint64_t kSequenceWindow = 16384;
 // Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
-inline constexpr Route kSessionRoute{UINT32_MAX - 1};
+inline constexpr Route kSessionRoute{UINT32_MAX - 2};
 
 // The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
 struct Credentials {

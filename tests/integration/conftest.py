@@ -33,8 +33,9 @@ def manage_cluster(directory: Path) -> Iterator[Cluster]:
 
 
 def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:
-    cluster.run_local("up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 2,
-                      "--shards", 8, *options)
+    cluster.run_local(
+        "up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 2, "--shards", 8, *options
+    )
     return cluster
 
 
@@ -42,6 +43,7 @@ def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options:
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
     """Starts clusters for one test: start_cluster("--capacity", "64M", storage_count=4, meta_count=3)."""
     with contextlib.ExitStack() as stack:
+
         def start(*options: Argument, storage_count: int = 12, meta_count: int = 1) -> Cluster:
             cluster = stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
             return start_nodes(cluster, storage_count, meta_count, *options)

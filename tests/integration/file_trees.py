@@ -9,9 +9,22 @@ from pathlib import Path
 MIB = 1 << 20
 CHUNK_SIZE = 8 * MIB
 # Valid names that break careless quoting, splitting or decoding.
-UNUSUAL_NAMES = [os.fsdecode(name) for name in (
-    b"with space", b"new\nline", b"\xff\xfe", b"caf\xc3\xa9", b"\x1b[31mred", b"back\\slash\"", b"-r", b"[a,b]",
-    b"{}", b"return\r", b"n" * 200)]
+UNUSUAL_NAMES = [
+    os.fsdecode(name)
+    for name in (
+        b"with space",
+        b"new\nline",
+        b"\xff\xfe",
+        b"caf\xc3\xa9",
+        b"\x1b[31mred",
+        b'back\\slash"',
+        b"-r",
+        b"[a,b]",
+        b"{}",
+        b"return\r",
+        b"n" * 200,
+    )
+]
 
 
 def make_bytes(size: int, seed: int | str = 0) -> bytes:
@@ -28,8 +41,9 @@ def write_files(directory: Path, file_count: int, max_size: int = 20000, seed: i
     """Writes non-empty files with random sizes and contents, and returns their contents by name."""
     directory.mkdir(parents=True, exist_ok=True)
     generator = random.Random(seed)
-    contents = {f"file-{index}": generator.randbytes(generator.randint(1, max_size))
-                for index in range(file_count)}
+    contents = {
+        f"file-{index}": generator.randbytes(generator.randint(1, max_size)) for index in range(file_count)
+    }
     for name, data in contents.items():
         (directory / name).write_bytes(data)
     return contents
@@ -51,7 +65,9 @@ def describe_tree(root: Path) -> dict[str, tuple[str, str]]:
         for name in directory_names + file_names:
             path = Path(directory, name)
             mode = path.lstat().st_mode
-            contents = os.readlink(path) if stat.S_ISLNK(mode) else hash_file(path) if stat.S_ISREG(mode) else ""
+            contents = (
+                os.readlink(path) if stat.S_ISLNK(mode) else hash_file(path) if stat.S_ISREG(mode) else ""
+            )
             entries[str(path.relative_to(root))] = (stat.filemode(mode), contents)
     return entries
 

@@ -29,15 +29,27 @@ def make_environment(config_path: Path | None) -> dict[str, str]:
     return environment
 
 
-def run_ridge(*arguments: Argument, config_path: Path | None = None, exit_code: int | None = 0,
-              stdin: bytes = b"", cwd: Path | None = None) -> subprocess.CompletedProcess[bytes]:
+def run_ridge(
+    *arguments: Argument,
+    config_path: Path | None = None,
+    exit_code: int | None = 0,
+    stdin: bytes = b"",
+    cwd: Path | None = None,
+) -> subprocess.CompletedProcess[bytes]:
     """Runs `ridge` and asserts its exit code, unless `exit_code` is None."""
-    result = subprocess.run(make_command(*arguments), input=stdin, capture_output=True, cwd=cwd,
-                            env=make_environment(config_path), timeout=COMMAND_TIMEOUT_S)
+    result = subprocess.run(
+        make_command(*arguments),
+        input=stdin,
+        capture_output=True,
+        cwd=cwd,
+        env=make_environment(config_path),
+        timeout=COMMAND_TIMEOUT_S,
+    )
     assert exit_code in (None, result.returncode), (
         f"ridge {arguments[:20]} exited with {result.returncode}, expected {exit_code}\n"
         f"stderr: {result.stderr[-4000:].decode(errors='replace')}\n"
-        f"stdout: {result.stdout[-2000:].decode(errors='replace')}")
+        f"stdout: {result.stdout[-2000:].decode(errors='replace')}"
+    )
     return result
 
 
@@ -45,8 +57,9 @@ def parse_json_lines(output: bytes) -> list[JsonObject]:
     return [json.loads(line) for line in output.decode().splitlines()]
 
 
-def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 120,
-               interval_s: float = 0.05) -> None:
+def wait_until(
+    predicate: Callable[[], object], description: str, timeout_s: float = 120, interval_s: float = 0.05
+) -> None:
     deadline = time.monotonic() + timeout_s
     while not predicate():
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s waiting until {description}"
@@ -63,12 +76,14 @@ class Cluster:
         self._mount_points: list[Path] = []
         self._processes: list[subprocess.Popen[bytes]] = []
 
-    def run(self, *arguments: Argument, exit_code: int | None = 0, stdin: bytes = b"",
-            cwd: Path | None = None) -> subprocess.CompletedProcess[bytes]:
+    def run(
+        self, *arguments: Argument, exit_code: int | None = 0, stdin: bytes = b"", cwd: Path | None = None
+    ) -> subprocess.CompletedProcess[bytes]:
         return run_ridge(*arguments, config_path=self.config_path, exit_code=exit_code, stdin=stdin, cwd=cwd)
 
-    def run_json(self, *arguments: Argument, exit_code: int | None = 0,
-                 stdin: bytes = b"") -> list[JsonObject]:
+    def run_json(
+        self, *arguments: Argument, exit_code: int | None = 0, stdin: bytes = b""
+    ) -> list[JsonObject]:
         return parse_json_lines(self.run("--json", *arguments, exit_code=exit_code, stdin=stdin).stdout)
 
     def spawn(self, *arguments: Argument, **popen_options: Any) -> subprocess.Popen[bytes]:
@@ -120,7 +135,8 @@ class Cluster:
             process.wait()
         for mount_point in self._mount_points:
             # It fails for a directory that the test has already unmounted.
-            subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True,
-                           timeout=COMMAND_TIMEOUT_S)
+            subprocess.run(
+                ["fusermount3", "-u", "-z", mount_point], capture_output=True, timeout=COMMAND_TIMEOUT_S
+            )
         if (self.directory / "local.toml").exists():
             self.run_local("down")

@@ -28,13 +28,15 @@ def make_mixed_tree(root: Path) -> None:
 
 
 def test_tree_is_identical_after_upload_and_store_copy_and_download(
-        shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     make_mixed_tree(tmp_path / "source")
     expected_tree = describe_tree(tmp_path / "source")
     results = shared_cluster.run_json("cp", "-r", tmp_path / "source", f"ridge:{store_directory}")
     assert {result["result"] for result in results} == {"ok"}
     assert sorted(result["path"] for result in results) == sorted(
-        [f"{store_directory}/source"] + [f"{store_directory}/source/{name}" for name in expected_tree])
+        [f"{store_directory}/source"] + [f"{store_directory}/source/{name}" for name in expected_tree]
+    )
     shared_cluster.run("cp", "-r", f"ridge:{store_directory}/source", f"ridge:{store_directory}/copy")
     for _ in range(2 if os.geteuid() == 0 else 1):  # Only root can overwrite the read-only entries.
         shared_cluster.run("cp", "-rT", f"ridge:{store_directory}/copy", tmp_path / "result")
@@ -58,7 +60,9 @@ def test_destination_rules_follow_cp(shared_cluster: Cluster, store_directory: s
     assert b"earlier source" in result.stderr
 
 
-def test_operands_that_look_like_options(shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+def test_operands_that_look_like_options(
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     names = ["-r", "[a,b]", "{}", "++", "status"]
     for name in names:
         (tmp_path / name).write_text(name)
@@ -72,7 +76,9 @@ def test_refuses_same_file_and_copy_into_itself(shared_cluster: Cluster, store_d
     shared_cluster.write_file(f"{store_directory}/a/file", b"contents")
     assert b"same file" in shared_cluster.run("cp", f"{store}/a/file", f"{store}/a/b/..", exit_code=3).stderr
     assert b"same file" in shared_cluster.run("cp", "-r", f"{store}/a", store, exit_code=3).stderr
-    assert b"into itself" in shared_cluster.run("cp", "-r", f"{store}/a", f"{store}/a/b/c", exit_code=3).stderr
+    assert (
+        b"into itself" in shared_cluster.run("cp", "-r", f"{store}/a", f"{store}/a/b/c", exit_code=3).stderr
+    )
     assert shared_cluster.run("ls", f"{store}/a/b").stdout == b""
     assert shared_cluster.read_file(f"{store_directory}/a/file") == b"contents"
 
@@ -120,7 +126,10 @@ def test_modes_times_and_no_clobber(shared_cluster: Cluster, store_directory: st
     shared_cluster.write_file(f"{store_directory}/file", b"existing")
     shared_cluster.run("cp", "-p", source, store)
     shared_cluster.run("cp", "-p", store, result)
-    assert (stat.S_IMODE(result.stat().st_mode), result.stat().st_mtime_ns) == (0o666, source.stat().st_mtime_ns)
+    assert (stat.S_IMODE(result.stat().st_mode), result.stat().st_mtime_ns) == (
+        0o666,
+        source.stat().st_mtime_ns,
+    )
 
     source.write_bytes(b"second")
     shared_cluster.run("cp", "-n", source, store)
@@ -135,17 +144,30 @@ def test_modes_times_and_no_clobber(shared_cluster: Cluster, store_directory: st
 
 
 def test_failure_of_one_source_does_not_stop_others(
-        shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     write_files(tmp_path, 2)
     paths = b"\xef\xbb\xbffile-0\r\nmissing\r\nfile-1"
-    result = shared_cluster.run("cp", "--json", "--files-from", "-", f"ridge:{store_directory}", stdin=paths,
-                                cwd=tmp_path, exit_code=3)
+    result = shared_cluster.run(
+        "cp",
+        "--json",
+        "--files-from",
+        "-",
+        f"ridge:{store_directory}",
+        stdin=paths,
+        cwd=tmp_path,
+        exit_code=3,
+    )
     assert {line["source"]: line["result"] for line in parse_json_lines(result.stdout)} == {
-        "file-0": "ok", "missing": "error", "file-1": "ok"}
+        "file-0": "ok",
+        "missing": "error",
+        "file-1": "ok",
+    }
 
 
 def test_failed_download_leaves_destination_unchanged(
-        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/large", make_bytes(3 * CHUNK_SIZE))
     cluster.write_file("/small", b"new")

@@ -20,9 +20,12 @@ def copy_header_tree(destination: Path) -> None:
     (destination / "header-link").symlink_to("stdio.h")
 
 
-@pytest.mark.parametrize("policy, loss_count", [(["--ec", "8+2"], 2), (["-N", "2"], 1)], ids=["8+2", "mirrored"])
+@pytest.mark.parametrize(
+    "policy, loss_count", [(["--ec", "8+2"], 2), (["-N", "2"], 1)], ids=["8+2", "mirrored"]
+)
 def test_tree_and_large_file_survive_server_loss(
-        start_cluster: Callable[..., Cluster], tmp_path: Path, policy: list[str], loss_count: int) -> None:
+    start_cluster: Callable[..., Cluster], tmp_path: Path, policy: list[str], loss_count: int
+) -> None:
     cluster = start_cluster(storage_count=16)
     copy_header_tree(tmp_path / "include")
     write_large_file(tmp_path / "large", 150 * MIB + 17)
@@ -44,7 +47,8 @@ def test_tree_and_large_file_survive_server_loss(
 
 @pytest.mark.parametrize("policy", [["--ec", "4+2"], ["-N", "2"]], ids=["4+2", "mirrored"])
 def test_read_fails_instead_of_returning_overwritten_bytes(
-        start_cluster: Callable[..., Cluster], policy: list[str]) -> None:
+    start_cluster: Callable[..., Cluster], policy: list[str]
+) -> None:
     cluster = start_cluster(storage_count=8)
     cluster.run("policy", "set", "ridge:/", *policy)
     old_contents, new_contents = make_bytes(MIB, "old"), make_bytes(MIB, "new")
@@ -61,7 +65,9 @@ def test_read_fails_instead_of_returning_overwritten_bytes(
     result = cluster.run("cat", "ridge:/file", exit_code=3)
     assert result.stdout == b""
     assert any(name.encode() in result.stderr for name in primary["servers"])
-    assert [(file["path"], file["state"]) for file in cluster.run_json("lost", "list")] == [("/file", "unavailable")]
+    assert [(file["path"], file["state"]) for file in cluster.run_json("lost", "list")] == [
+        ("/file", "unavailable")
+    ]
 
     cluster.run_local("start", *primary["servers"])
     assert cluster.read_file("/file") == new_contents
@@ -79,24 +85,34 @@ class Burst:
         cluster.run("mkdir", "ridge:/burst")
         self._output_path = directory.with_name("output")
         with self._output_path.open("wb") as output:
-            self.process = cluster.spawn("cp", "--json", "--files-from", "-", "ridge:/burst", cwd=directory,
-                                         stdin=subprocess.PIPE, stdout=output, bufsize=0)
+            self.process = cluster.spawn(
+                "cp",
+                "--json",
+                "--files-from",
+                "-",
+                "ridge:/burst",
+                cwd=directory,
+                stdin=subprocess.PIPE,
+                stdout=output,
+                bufsize=0,
+            )
         assert self.process.stdin is not None
-        self.process.stdin.write(b"".join(self._names[:file_count // 2]))
+        self.process.stdin.write(b"".join(self._names[: file_count // 2]))
         wait_until(lambda: self._output_path.stat().st_size > 0, "a file is acknowledged", interval_s=0.001)
 
     def finish(self) -> int:
-        self.process.communicate(b"".join(self._names[len(self._names) // 2:]), timeout=240)
+        self.process.communicate(b"".join(self._names[len(self._names) // 2 :]), timeout=240)
         return self.process.returncode
 
     def list_acknowledged_names(self) -> set[str]:
         output = self._output_path.read_bytes()
-        results = parse_json_lines(output[:output.rfind(b"\n") + 1])
+        results = parse_json_lines(output[: output.rfind(b"\n") + 1])
         return {result["source"] for result in results if result["result"] == "ok"}
 
 
 def test_acknowledged_files_survive_sigkill_of_every_process(
-        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(storage_count=12, meta_count=3)
     burst = Burst(cluster, tmp_path / "source", 10000)
     cluster.run_local("kill", *cluster.list_nodes())
@@ -111,17 +127,25 @@ def test_acknowledged_files_survive_sigkill_of_every_process(
     cluster.run("fsck")
 
 
-@pytest.mark.parametrize("action, role", [("kill", "meta"), ("pause", "meta"), ("kill", "storage"), ("pause", "storage")])
+@pytest.mark.parametrize(
+    "action, role", [("kill", "meta"), ("pause", "meta"), ("kill", "storage"), ("pause", "storage")]
+)
 def test_writers_see_no_error_when_one_node_fails(
-        start_cluster: Callable[..., Cluster], tmp_path: Path, action: str, role: str) -> None:
+    start_cluster: Callable[..., Cluster], tmp_path: Path, action: str, role: str
+) -> None:
     cluster = start_cluster(storage_count=4, meta_count=3)
     burst = Burst(cluster, tmp_path / "source", 6000)
     if role == "meta":
         shard = cluster.run_json("stat", "ridge:/burst")[0]["inode"] >> SHARD_SHIFT
-        [node] = [replica["node"] for replica in cluster.run_json("metadata", "replicas")
-                  if (replica["shard"], replica["role"]) == (shard, "leader")]
+        [node] = [
+            replica["node"]
+            for replica in cluster.run_json("metadata", "replicas")
+            if (replica["shard"], replica["role"]) == (shard, "leader")
+        ]
     else:
-        node = cluster.get_layout(f"/burst/{burst.list_acknowledged_names().pop()}")["mirrors"][0]["servers"][0]
+        node = cluster.get_layout(f"/burst/{burst.list_acknowledged_names().pop()}")["mirrors"][0]["servers"][
+            0
+        ]
     cluster.run_local(action, node)
     assert burst.finish() == 0
     if role == "storage":

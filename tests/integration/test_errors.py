@@ -12,29 +12,32 @@ from file_trees import MIB, make_bytes
 from harness import Cluster, run_ridge, wait_until
 
 
-@pytest.mark.parametrize("command_line, expected_text", [
-    ("", "subcommand"),
-    ("frobnicate", "frobnicate"),
-    ("mirror", "ridge mirror --help"),
-    ("ls --bogus", "--bogus"),
-    ("rm", "PATH"),
-    ("cp only-one", "SOURCE... DESTINATION"),
-    ("policy set ridge:/ --ec 8", "--ec"),
-    ("policy set ridge:/ -N 0", "-N"),
-    ("policy set ridge:/ --sync never", "delayed or immediate"),
-    ("mirror split ridge:/a", "--mirror-id"),
-    ("mirror split --mirror-id 1 -f ridge:/c ridge:/a ridge:/b", "exactly one PATH"),
-    ("mirror extend -N 1 --total 2 ridge:/a", "excludes"),
-    ("mirror extend --mirror-id 1 ridge:/a", "--ec"),
-    ("mirror set --mirror-id 1 --flags stale ridge:/a", "invalid flag 'stale'"),
-    ("mirror resync --only 1,x ridge:/a", "'x'"),
-    ("mirror convert ridge:/a", "-N or --ec"),
-    ("find ridge:/ --state fresh", "in-sync"),
-    ("resync wait --timeout soon", "invalid duration 'soon'"),
-    ("local up cluster --storage 0", "--storage"),
-    ("local up cluster --capacity 1K", "4MiB"),
-    ("key create --role user key.toml", "--uid"),
-])
+@pytest.mark.parametrize(
+    "command_line, expected_text",
+    [
+        ("", "subcommand"),
+        ("frobnicate", "frobnicate"),
+        ("mirror", "ridge mirror --help"),
+        ("ls --bogus", "--bogus"),
+        ("rm", "PATH"),
+        ("cp only-one", "SOURCE... DESTINATION"),
+        ("policy set ridge:/ --ec 8", "--ec"),
+        ("policy set ridge:/ -N 0", "-N"),
+        ("policy set ridge:/ --sync never", "delayed or immediate"),
+        ("mirror split ridge:/a", "--mirror-id"),
+        ("mirror split --mirror-id 1 -f ridge:/c ridge:/a ridge:/b", "exactly one PATH"),
+        ("mirror extend -N 1 --total 2 ridge:/a", "excludes"),
+        ("mirror extend --mirror-id 1 ridge:/a", "--ec"),
+        ("mirror set --mirror-id 1 --flags stale ridge:/a", "invalid flag 'stale'"),
+        ("mirror resync --only 1,x ridge:/a", "'x'"),
+        ("mirror convert ridge:/a", "-N or --ec"),
+        ("find ridge:/ --state fresh", "in-sync"),
+        ("resync wait --timeout soon", "invalid duration 'soon'"),
+        ("local up cluster --storage 0", "--storage"),
+        ("local up cluster --capacity 1K", "4MiB"),
+        ("key create --role user key.toml", "--uid"),
+    ],
+)
 def test_usage_error(tmp_path: Path, command_line: str, expected_text: str) -> None:
     result = run_ridge(*command_line.split(), exit_code=2, cwd=tmp_path)
     assert expected_text in result.stderr.decode()
@@ -48,9 +51,15 @@ def write_config(path: Path, text: str) -> Path:
 
 
 def test_missing_files(shared_cluster: Cluster, tmp_path: Path) -> None:
-    assert b"absent.toml: No such file" in run_ridge("status", "--config", tmp_path / "absent.toml", exit_code=1).stderr
+    assert (
+        b"absent.toml: No such file"
+        in run_ridge("status", "--config", tmp_path / "absent.toml", exit_code=1).stderr
+    )
     assert b"has no local cluster" in run_ridge("local", "down", tmp_path, exit_code=1).stderr
-    assert b"absent: No such file" in shared_cluster.run("rm", "--files-from", tmp_path / "absent", exit_code=1).stderr
+    assert (
+        b"absent: No such file"
+        in shared_cluster.run("rm", "--files-from", tmp_path / "absent", exit_code=1).stderr
+    )
     assert b"no storage server" in shared_cluster.run("server", "fail", "storage-99", exit_code=1).stderr
 
 
@@ -65,25 +74,41 @@ def test_key_of_another_cluster(shared_cluster: Cluster, tmp_path: Path) -> None
 def test_altered_key(shared_cluster: Cluster, tmp_path: Path) -> None:
     text = shared_cluster.config_path.read_text()
     index = text.rindex('"') - 12
-    config_path = write_config(tmp_path / "ridge.toml", text[:index] + "01"[text[index] == "0"] + text[index + 1:])
+    config_path = write_config(
+        tmp_path / "ridge.toml", text[:index] + "01"[text[index] == "0"] + text[index + 1 :]
+    )
     assert b"key" in run_ridge("status", config_path=config_path, exit_code=1).stderr
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_unreachable_cluster(start_cluster: Callable[..., Cluster], tmp_path: Path, action: str) -> None:
     cluster = start_cluster(storage_count=1)
-    config_path = write_config(tmp_path / "ridge.toml", cluster.config_path.read_text() + "connect_timeout = '1s'\n")
+    config_path = write_config(
+        tmp_path / "ridge.toml", cluster.config_path.read_text() + "connect_timeout = '1s'\n"
+    )
     cluster.run_local(action, "meta-0")
     for arguments in (["status"], ["cp", "-", "ridge:/file"]):
         errors = run_ridge(*arguments, config_path=config_path, exit_code=1).stderr.decode()
         assert cluster.list_nodes()["meta-0"]["address"] in errors
 
 
-def test_bulk_command_stops_when_cluster_becomes_unreachable(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_bulk_command_stops_when_cluster_becomes_unreachable(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(storage_count=1)
     text = cluster.config_path.read_text() + "connect_timeout = '2s'\nrequest_timeout = '2s'\n"
-    process = cluster.spawn("mkdir", "-v", "--config", write_config(tmp_path / "ridge.toml", text), "--files-from", "-",
-                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    process = cluster.spawn(
+        "mkdir",
+        "-v",
+        "--config",
+        write_config(tmp_path / "ridge.toml", text),
+        "--files-from",
+        "-",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        bufsize=0,
+    )
     assert process.stdin is not None and process.stdout is not None
     process.stdin.write(b"ridge:/first\n")
     assert b"created" in process.stdout.readline()
@@ -128,6 +153,10 @@ def test_full_cluster_refuses_writes_and_recovers(start_cluster: Callable[..., C
     paths = [f"ridge:/{name}" for name in stored_contents]
     assert cluster.run("cat", *paths).stdout == b"".join(stored_contents.values())
     cluster.run("rm", *paths)
-    wait_until(lambda: cluster.run("cp", "-", "ridge:/new", stdin=make_bytes(8 * MIB), exit_code=None).returncode == 0,
-               "the space is free again", interval_s=1)
+    wait_until(
+        lambda: cluster.run("cp", "-", "ridge:/new", stdin=make_bytes(8 * MIB), exit_code=None).returncode
+        == 0,
+        "the space is free again",
+        interval_s=1,
+    )
     cluster.run("fsck")

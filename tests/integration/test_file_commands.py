@@ -31,7 +31,8 @@ def test_mkdir_ls_stat(shared_cluster: Cluster, store_directory: str) -> None:
 
 
 def test_cat_keeps_order_and_continues_after_error(
-        shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     contents = write_files(tmp_path, 200)
     contents["file-7"] = make_bytes(9 * MIB)
     (tmp_path / "file-7").write_bytes(contents["file-7"])
@@ -66,26 +67,36 @@ def test_rm(shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> No
     (tmp_path / "tree/link").symlink_to("../kept")
     shared_cluster.run("cp", "-rT", tmp_path, store)
     all_paths = list_paths(shared_cluster, store_directory)
-    for arguments in ([f"{store}/tree"], ["-r", f"{store}/tree/link/"], ["-r", f"{store}/tree/.."], [f"{store}/x"]):
+    for arguments in (
+        [f"{store}/tree"],
+        ["-r", f"{store}/tree/link/"],
+        ["-r", f"{store}/tree/.."],
+        [f"{store}/x"],
+    ):
         shared_cluster.run("rm", *arguments, exit_code=3)
     shared_cluster.run("rm", "-f", f"{store}/x")
     planned = shared_cluster.run_json("rm", "-r", "--dry-run", f"{store}/tree")
     assert list_paths(shared_cluster, store_directory) == all_paths
 
     removed = {result["path"] for result in shared_cluster.run_json("rm", "-r", f"{store}/tree")}
-    assert removed == {result["path"] for result in planned} == {path for path in all_paths if "/tree" in path}
+    assert (
+        removed == {result["path"] for result in planned} == {path for path in all_paths if "/tree" in path}
+    )
     assert list_paths(shared_cluster, store_directory) == all_paths - removed
 
 
 def test_any_name_survives_json_and_lists_and_is_escaped_in_text(
-        shared_cluster: Cluster, store_directory: str) -> None:
+    shared_cluster: Cluster, store_directory: str
+) -> None:
     paths = {f"{store_directory}/{name}" for name in UNUSUAL_NAMES}
     shared_cluster.run("mirror", "create", "-N", 1, *(f"ridge:{path}" for path in paths))
     assert list_paths(shared_cluster, store_directory) == paths
     text = shared_cluster.run("ls", f"ridge:{store_directory}").stdout.decode()
     assert len(text.splitlines()) == len(paths) and "\x1b" not in text and "\\xff\\xfe" in text
     found = shared_cluster.run("find", "-0", f"ridge:{store_directory}").stdout
-    assert {result["path"] for result in shared_cluster.run_json("rm", "-0", "--files-from", "-", stdin=found)} == paths
+    assert {
+        result["path"] for result in shared_cluster.run_json("rm", "-0", "--files-from", "-", stdin=found)
+    } == paths
 
 
 def test_policy_is_inherited_and_checked(shared_cluster: Cluster, store_directory: str) -> None:
@@ -97,19 +108,39 @@ def test_policy_is_inherited_and_checked(shared_cluster: Cluster, store_director
     shared_cluster.run("mkdir", f"{store}/inner")
     shared_cluster.write_file(f"{store_directory}/inner/file", make_bytes(MIB))
     layout = shared_cluster.get_layout(f"{store_directory}/inner/file")
-    assert [(mirror["id"], mirror["kind"], mirror["state"], mirror.get("source_mirror_id"))
-            for mirror in layout["mirrors"]] == [
-        (1, "data", "in-sync", None), (2, "data", "in-sync", None),
-        (3, "parity", "in-sync", 1), (4, "parity", "in-sync", 2)]
+    assert [
+        (mirror["id"], mirror["kind"], mirror["state"], mirror.get("source_mirror_id"))
+        for mirror in layout["mirrors"]
+    ] == [
+        (1, "data", "in-sync", None),
+        (2, "data", "in-sync", None),
+        (3, "parity", "in-sync", 1),
+        (4, "parity", "in-sync", 2),
+    ]
     shared_cluster.run("policy", "set", store)
     [policy] = shared_cluster.run_json("policy", "get", store)
     assert (policy["mirror_count"], policy["ec"], policy["sync"]) == (1, None, "delayed")
 
 
-def test_interrupted_command_reports_exactly_what_it_changed(shared_cluster: Cluster, store_directory: str) -> None:
-    with subprocess.Popen(["seq", "-f", f"ridge:{store_directory}/%.0f", "100000000"], stdout=subprocess.PIPE) as names:
-        process = shared_cluster.spawn("mirror", "create", "-N", 2, "--json", "--files-from", "-", bufsize=0,
-                                       stdin=names.stdout, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+def test_interrupted_command_reports_exactly_what_it_changed(
+    shared_cluster: Cluster, store_directory: str
+) -> None:
+    with subprocess.Popen(
+        ["seq", "-f", f"ridge:{store_directory}/%.0f", "100000000"], stdout=subprocess.PIPE
+    ) as names:
+        process = shared_cluster.spawn(
+            "mirror",
+            "create",
+            "-N",
+            2,
+            "--json",
+            "--files-from",
+            "-",
+            bufsize=0,
+            stdin=names.stdout,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
         assert process.stdout is not None
         first_line = process.stdout.readline()
         process.send_signal(signal.SIGINT)
@@ -123,8 +154,16 @@ def test_interrupted_command_reports_exactly_what_it_changed(shared_cluster: Clu
 
 def test_streams_input_and_shows_progress_on_terminal(shared_cluster: Cluster, store_directory: str) -> None:
     terminal, terminal_device = pty.openpty()
-    process = shared_cluster.spawn("mkdir", "-v", "--files-from", "-", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                   stderr=terminal_device, bufsize=0)
+    process = shared_cluster.spawn(
+        "mkdir",
+        "-v",
+        "--files-from",
+        "-",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=terminal_device,
+        bufsize=0,
+    )
     os.close(terminal_device)
     assert process.stdin is not None and process.stdout is not None
     process.stdin.write(f"ridge:{store_directory}/a\n".encode())
@@ -138,7 +177,9 @@ def test_streams_input_and_shows_progress_on_terminal(shared_cluster: Cluster, s
 
 def test_closed_or_full_stdout_is_a_failure(shared_cluster: Cluster, store_directory: str) -> None:
     shared_cluster.write_file(f"{store_directory}/file", make_bytes(20 * MIB))
-    process = shared_cluster.spawn("cat", f"ridge:{store_directory}/file", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    process = shared_cluster.spawn(
+        "cat", f"ridge:{store_directory}/file", stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
     assert process.stdout is not None and process.stderr is not None
     process.stdout.close()
     assert (process.stderr.read(), process.wait(120)) == (b"", 1)
@@ -149,28 +190,40 @@ def test_closed_or_full_stdout_is_a_failure(shared_cluster: Cluster, store_direc
 
 
 def test_paths_inside_mount_need_no_configuration(
-        shared_cluster: Cluster, shared_mounts: tuple[Path, Path], store_directory: str) -> None:
+    shared_cluster: Cluster, shared_mounts: tuple[Path, Path], store_directory: str
+) -> None:
     directory = shared_mounts[0] / store_directory[1:]
     (directory / "file").write_bytes(b"contents")
     run_ridge("mirror", "extend", "file", cwd=directory)
     run_ridge("mirror", "resync", directory / "file")
     run_ridge("mirror", "split", "--mirror-id", 3, "-f", "split", "./file", cwd=directory)
     assert (directory / "split").read_bytes() == b"contents"
-    assert parse_json_lines(run_ridge("layout", "--json", directory / "file").stdout)[0]["path"] == f"{store_directory}/file"
+    assert (
+        parse_json_lines(run_ridge("layout", "--json", directory / "file").stdout)[0]["path"]
+        == f"{store_directory}/file"
+    )
     assert sorted(run_ridge("find", ".", cwd=directory).stdout.split()) == [b"./file", b"./split"]
     result = shared_cluster.run("cp", "-r", directory, f"ridge:{store_directory}/inner", exit_code=3)
     assert b"into itself" in result.stderr
 
 
 def test_mount_of_another_cluster_is_refused(
-        start_cluster: Callable[..., Cluster], shared_mounts: tuple[Path, Path], store_directory: str) -> None:
+    start_cluster: Callable[..., Cluster], shared_mounts: tuple[Path, Path], store_directory: str
+) -> None:
     cluster = start_cluster(storage_count=1)
     cluster.run("mkdir", f"ridge:{store_directory}")
-    assert b"another cluster" in cluster.run("rm", "-r", shared_mounts[0] / store_directory[1:], exit_code=3).stderr
+    assert (
+        b"another cluster"
+        in cluster.run("rm", "-r", shared_mounts[0] / store_directory[1:], exit_code=3).stderr
+    )
     cluster.run("stat", f"ridge:{store_directory}")
 
 
-@pytest.mark.parametrize("path", ["/etc", "ridge:/" + "n" * 256, "ridge:" + "/n" * 3000, ""], ids=["local", "name", "path", "empty"])
+@pytest.mark.parametrize(
+    "path",
+    ["/etc", "ridge:/" + "n" * 256, "ridge:" + "/n" * 3000, ""],
+    ids=["local", "name", "path", "empty"],
+)
 def test_invalid_path_fails_alone(shared_cluster: Cluster, path: str) -> None:
     results = shared_cluster.run_json("stat", path, "ridge:/", exit_code=3)
     assert sorted(result.get("result", "ok") for result in results) == ["error", "ok"]

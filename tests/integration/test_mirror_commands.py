@@ -37,8 +37,18 @@ def test_create_and_layout_fields(shared_cluster: Cluster, store_directory: str)
     layout = shared_cluster.get_layout(path)
     assert (layout["path"], layout["size"], layout["lost"]) == (path, 0, False)
     assert layout["mirrors"][3] == {
-        "id": 4, "kind": "parity", "state": "in-sync", "current": True, "degraded": False,
-        "generation": layout["data_generation"], "flags": [], "servers": [], "source_mirror_id": 2, "k": 2, "p": 1}
+        "id": 4,
+        "kind": "parity",
+        "state": "in-sync",
+        "current": True,
+        "degraded": False,
+        "generation": layout["data_generation"],
+        "flags": [],
+        "servers": [],
+        "source_mirror_id": 2,
+        "k": 2,
+        "p": 1,
+    }
     refusals = shared_cluster.run_json("mirror", "create", "-N", 1, f"ridge:{path}", exit_code=3)
     refusals += shared_cluster.run_json("mirror", "create", "--ec", "12+1", f"ridge:{path}-wide", exit_code=3)
     assert get_results(refusals) == {"file": "refused", "file-wide": "refused"}
@@ -84,7 +94,9 @@ def test_each_file_is_decided_on_its_own_layout(paused_cluster: Cluster) -> None
     results = cluster.run_json("mirror", "split", "--mirror-id", 1, *paths, exit_code=3)
     assert get_results(results) == {"safe": "ok", "missing": "error", **dict.fromkeys(layouts, "refused")}
     assert all(result["reason"] for result in results if result["result"] != "ok")
-    results = cluster.run_json("mirror", "delete", "--mirror-id", 1, "ridge:/stale", "ridge:/nosync", "ridge:/parity", exit_code=3)
+    results = cluster.run_json(
+        "mirror", "delete", "--mirror-id", 1, "ridge:/stale", "ridge:/nosync", "ridge:/parity", exit_code=3
+    )
     assert set(get_results(results).values()) == {"refused"}
     assert {name: cluster.get_layout(f"/{name}") for name in layouts} == layouts
     assert cluster.run("find", "ridge:/").stdout.count(b".mirror~1") == 2
@@ -95,9 +107,13 @@ def test_parity_follows_its_source(paused_cluster: Cluster) -> None:
     cluster = paused_cluster
     create_synced_file(cluster, "/file", "-N", "2", "--ec", "2+1")
     cluster.write_file("/file", NEW_CONTENTS)
-    assert get_results(cluster.run_json("mirror", "resync", "--only", 4, "ridge:/file", exit_code=3)) == {"file": "refused"}
+    assert get_results(cluster.run_json("mirror", "resync", "--only", 4, "ridge:/file", exit_code=3)) == {
+        "file": "refused"
+    }
     cluster.run("mirror", "read", "--mirror-id", 2, "ridge:/file", exit_code=3)
-    assert cluster.run("mirror", "read", "--mirror-id", 2, "--allow-stale", "ridge:/file").stdout == OLD_CONTENTS
+    assert (
+        cluster.run("mirror", "read", "--mirror-id", 2, "--allow-stale", "ridge:/file").stdout == OLD_CONTENTS
+    )
     cluster.run("mirror", "resync", "--only", 2, "ridge:/file")
     assert get_states(cluster, "/file") == {1: "in-sync", 2: "in-sync", 3: "stale", 4: "stale"}
     assert cluster.run("mirror", "read", "--mirror-id", 2, "ridge:/file").stdout == NEW_CONTENTS
@@ -121,10 +137,17 @@ def test_flags_and_find(paused_cluster: Cluster) -> None:
     cluster.run("mirror", "resync", "ridge:/nosync")
     assert get_states(cluster, "/preferred") == {1: "stale", 2: "in-sync"}
     nosync_mirror = cluster.get_layout("/nosync")["mirrors"][0]
-    assert (nosync_mirror["state"], nosync_mirror["current"], nosync_mirror["flags"]) == ("no-sync", False, ["nosync"])
+    assert (nosync_mirror["state"], nosync_mirror["current"], nosync_mirror["flags"]) == (
+        "no-sync",
+        False,
+        ["nosync"],
+    )
 
     def find_names(*options: str | int) -> set[str]:
-        return {line.removeprefix("ridge:/") for line in cluster.run("find", "ridge:/", *options).stdout.decode().split()}
+        return {
+            line.removeprefix("ridge:/")
+            for line in cluster.run("find", "ridge:/", *options).stdout.decode().split()
+        }
 
     assert find_names("--state", "stale") == {"preferred"}
     assert find_names("--state", "no-sync") == {"nosync"}
@@ -132,8 +155,10 @@ def test_flags_and_find(paused_cluster: Cluster) -> None:
     assert find_names("--unprotected") == {"preferred", "nosync", "single"}
     server = cluster.get_layout("/single")["mirrors"][0]["servers"][0]
     assert find_names("--server", server) == {
-        layout["path"][1:] for layout in cluster.run_json("layout", "-r", "ridge:/")
-        if any(server in mirror["servers"] for mirror in layout["mirrors"])}
+        layout["path"][1:]
+        for layout in cluster.run_json("layout", "-r", "ridge:/")
+        if any(server in mirror["servers"] for mirror in layout["mirrors"])
+    }
     cluster.run("mirror", "set", "--mirror-id", 1, "--flags", "^nosync", "ridge:/nosync")
     assert get_states(cluster, "/nosync") == {1: "stale", 2: "in-sync"}
 
@@ -155,27 +180,39 @@ def test_verify_names_the_damaged_mirror(paused_cluster: Cluster) -> None:
     assert server in result["reason"]
 
 
-def test_concurrent_deletes_never_both_succeed(shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+def test_concurrent_deletes_never_both_succeed(
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     store = f"ridge:{store_directory}"
     contents = write_files(tmp_path / "source", 500)
     shared_cluster.run("policy", "set", store, "-N", 2, "--sync", "immediate")
     shared_cluster.run("cp", "-rT", tmp_path / "source", store)
-    processes = [shared_cluster.spawn("mirror", "delete", "--json", "-r", "--mirror-id", mirror_id, store, stdout=subprocess.PIPE)
-                 for mirror_id in (1, 2)]
-    first, second = (get_results(parse_json_lines(process.communicate(timeout=120)[0])) for process in processes)
+    processes = [
+        shared_cluster.spawn(
+            "mirror", "delete", "--json", "-r", "--mirror-id", mirror_id, store, stdout=subprocess.PIPE
+        )
+        for mirror_id in (1, 2)
+    ]
+    first, second = (
+        get_results(parse_json_lines(process.communicate(timeout=120)[0])) for process in processes
+    )
     assert all({first[name], second[name]} == {"ok", "refused"} for name in contents)
     shared_cluster.run("cp", "-r", store, tmp_path / "result")
     assert read_files(tmp_path / "result") == contents
 
 
-def test_recursive_split_skips_its_own_files(shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:
+def test_recursive_split_skips_its_own_files(
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
     store = f"ridge:{store_directory}"
     write_files(tmp_path, 9000, max_size=10)
     (tmp_path / "earlier.mirror~1").write_bytes(b"contents")
     shared_cluster.run("policy", "set", store, "-N", 2, "--sync", "immediate")
     shared_cluster.run("cp", "-rT", tmp_path, store)
     results = shared_cluster.run_json("mirror", "split", "-r", "--mirror-id", 1, store)
-    assert sorted(Path(result["path"]).name for result in results) == sorted(path.name for path in tmp_path.iterdir())
+    assert sorted(Path(result["path"]).name for result in results) == sorted(
+        path.name for path in tmp_path.iterdir()
+    )
 
 
 def test_convert_never_leaves_file_unprotected(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
@@ -188,7 +225,10 @@ def test_convert_never_leaves_file_unprotected(start_cluster: Callable[..., Clus
         process = cluster.spawn("mirror", "convert", "-r", *policy, "ridge:/tree", stdout=subprocess.DEVNULL)
 
         def has_finished() -> bool:
-            assert min(layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/tree")) >= 1
+            assert (
+                min(layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/tree"))
+                >= 1
+            )
             return process.poll() is not None
 
         wait_until(has_finished, "the conversion has finished", interval_s=0)

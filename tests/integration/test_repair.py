@@ -10,7 +10,9 @@ from file_trees import MIB, corrupt_stored_bytes, make_bytes, read_files, write_
 from harness import Cluster, wait_until
 
 
-def upload_protected_files(cluster: Cluster, directory: Path, file_count: int, max_size: int) -> dict[str, bytes]:
+def upload_protected_files(
+    cluster: Cluster, directory: Path, file_count: int, max_size: int
+) -> dict[str, bytes]:
     contents = write_files(directory / "source", file_count, max_size)
     cluster.run("cp", "-r", directory / "source", "ridge:/tree")
     cluster.wait_for_resync()
@@ -28,7 +30,9 @@ def destroy_servers(cluster: Cluster, *names: str) -> None:
     cluster.run("server", "fail", *names)
 
 
-def test_losing_a_third_of_the_servers_in_pairs_loses_nothing(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_losing_a_third_of_the_servers_in_pairs_loses_nothing(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(storage_count=18)
     contents = upload_protected_files(cluster, tmp_path, 100, 2 * MIB)
     for _ in range(3):
@@ -40,13 +44,17 @@ def test_losing_a_third_of_the_servers_in_pairs_loses_nothing(start_cluster: Cal
         status = cluster.get_status()
         print(f"repair: {repair_time_s:.2f} s, {status['repaired_bytes']} bytes so far")
         assert [status[f"{state}_file_count"] for state in ("lost", "degraded", "unprotected")] == [0, 0, 0]
-        assert {layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/tree")} == {2}
+        assert {layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/tree")} == {
+            2
+        }
     assert len(status["failed_servers"]) == 6 and status["repaired_bytes"] > 0
     assert download_files(cluster, tmp_path) == contents
     cluster.run("fsck")
 
 
-def test_unreachable_server_is_pending_until_failure_delay(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_unreachable_server_is_pending_until_failure_delay(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster("--failure-delay", "1h", storage_count=4)
     contents = upload_protected_files(cluster, tmp_path, 50, 20000)
     server = cluster.get_layout("/tree/file-0")["mirrors"][0]["servers"][0]
@@ -55,7 +63,9 @@ def test_unreachable_server_is_pending_until_failure_delay(start_cluster: Callab
     assert (layout["fault_tolerance"], layout["mirrors"][0]["degraded"]) == (0, True)
     assert server.encode() in cluster.run("repair", "wait", "--timeout", "1s", exit_code=1).stderr
     status = cluster.get_status()
-    assert (status["down_servers"], status["repaired_bytes"]) == ([server], 0) and status["degraded_file_count"] > 0
+    assert (status["down_servers"], status["repaired_bytes"]) == ([server], 0) and status[
+        "degraded_file_count"
+    ] > 0
 
     cluster.run_local("kill", "meta-0")
     cluster.run_local("up", "--failure-delay", "1s")
@@ -112,7 +122,10 @@ def test_lost_files_can_be_overwritten_and_removed(start_cluster: Callable[..., 
     cluster.run("resync", "pause")
     for name in ("a", "b"):
         cluster.write_file(f"/{name}", b"contents")
-    destroy_servers(cluster, *{layout["mirrors"][0]["servers"][0] for layout in cluster.run_json("layout", "-r", "ridge:/")})
+    destroy_servers(
+        cluster,
+        *{layout["mirrors"][0]["servers"][0] for layout in cluster.run_json("layout", "-r", "ridge:/")},
+    )
     assert sorted(file["path"] for file in cluster.run_json("lost", "list")) == ["/a", "/b"]
     cluster.write_file("/a", b"new")
     cluster.run("rm", "ridge:/b")
@@ -121,7 +134,9 @@ def test_lost_files_can_be_overwritten_and_removed(start_cluster: Callable[..., 
     assert (cluster.read_file("/a"), cluster.run_json("lost", "list")) == (b"new", [])
 
 
-def test_corrupt_unit_is_never_returned_and_is_repaired_by_scrub(start_cluster: Callable[..., Cluster]) -> None:
+def test_corrupt_unit_is_never_returned_and_is_repaired_by_scrub(
+    start_cluster: Callable[..., Cluster]
+) -> None:
     cluster = start_cluster(storage_count=8)
     contents = {name: make_bytes(2 * MIB, name) for name in ("/read", "/unread")}
     for path, data in contents.items():
@@ -129,7 +144,10 @@ def test_corrupt_unit_is_never_returned_and_is_repaired_by_scrub(start_cluster: 
     cluster.wait_for_resync()
     cluster.run_local("down")
     for data in contents.values():
-        assert sum(corrupt_stored_bytes(path, data[9000:9032]) for path in cluster.directory.glob("storage-*")) > 0
+        assert (
+            sum(corrupt_stored_bytes(path, data[9000:9032]) for path in cluster.directory.glob("storage-*"))
+            > 0
+        )
     cluster.run_local("up")
     assert cluster.read_file("/read") == contents["/read"]
 
@@ -176,7 +194,9 @@ def test_rebalance_fills_new_servers(start_cluster: Callable[..., Cluster], tmp_
     assert download_files(cluster, tmp_path) == contents
 
 
-def test_space_returns_after_churn_with_crashes(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_space_returns_after_churn_with_crashes(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(storage_count=4, meta_count=3)
     generator = random.Random(0)
     for round_index in range(3):
@@ -193,8 +213,12 @@ def test_space_returns_after_churn_with_crashes(start_cluster: Callable[..., Clu
         cluster.run("rm", *(f"ridge:/tree/{name}" for name in list(contents)[100:]))
     expected_contents = dict(list(contents.items())[:100])
     required_bytes = 2 * sum(map(len, expected_contents.values()))
-    wait_until(lambda: required_bytes <= cluster.run_json("df")[0]["stored_bytes"] <= 1.1 * required_bytes,
-               f"the disks hold at most 10% more than {required_bytes} bytes", timeout_s=240, interval_s=0.5)
+    wait_until(
+        lambda: required_bytes <= cluster.run_json("df")[0]["stored_bytes"] <= 1.1 * required_bytes,
+        f"the disks hold at most 10% more than {required_bytes} bytes",
+        timeout_s=240,
+        interval_s=0.5,
+    )
     assert cluster.get_status()["logical_bytes"] * 2 == required_bytes
     assert download_files(cluster, tmp_path) == expected_contents
     cluster.run("fsck")

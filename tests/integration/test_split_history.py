@@ -15,9 +15,16 @@ from file_trees import make_bytes
 from harness import Cluster, JsonObject, parse_json_lines
 
 FILE_COUNT = int(os.environ.get("RIDGE_SPLIT_FILE_COUNT", 2000))
-POLICIES = {"single": ["-N", "1"], "parity": ["--ec", "4+2"], "double": ["-N", "2"], "triple": ["-N", "3"],
-            "both": ["-N", "2", "--ec", "2+1"], "immediate": ["-N", "2", "--sync", "immediate"],
-            "nosync": ["-N", "2"], "preferred": ["-N", "2"]}
+POLICIES = {
+    "single": ["-N", "1"],
+    "parity": ["--ec", "4+2"],
+    "double": ["-N", "2"],
+    "triple": ["-N", "3"],
+    "both": ["-N", "2", "--ec", "2+1"],
+    "immediate": ["-N", "2", "--sync", "immediate"],
+    "nosync": ["-N", "2"],
+    "preferred": ["-N", "2"],
+}
 NAMES = [str(index) for index in range(FILE_COUNT // len(POLICIES))]
 
 
@@ -39,9 +46,17 @@ class Writer:
     def write_files(self, names: list[str]) -> None:
         for name in names:
             self.generations[name] += 1
-            (self._local_directory / name).write_bytes(make_contents(f"{self.directory}/{name}", self.generations[name]))
-        self._cluster.run("cp", "--files-from", "-", f"ridge:{self.directory}", stdin="\n".join(names).encode(),
-                          cwd=self._local_directory)
+            (self._local_directory / name).write_bytes(
+                make_contents(f"{self.directory}/{name}", self.generations[name])
+            )
+        self._cluster.run(
+            "cp",
+            "--files-from",
+            "-",
+            f"ridge:{self.directory}",
+            stdin="\n".join(names).encode(),
+            cwd=self._local_directory,
+        )
 
     def rewrite_until(self, should_stop: threading.Event) -> None:
         generator = random.Random(self.directory)
@@ -59,12 +74,16 @@ def check_decision(result: JsonObject) -> int | None:
     copies = {mirror["id"]: mirror for mirror in layout["mirrors"] if mirror["kind"] == "data"}
     split_mirror = copies.pop(1)
     has_remaining_copy = any(
-        mirror["generation"] == layout["data_generation"] and "nosync" not in mirror["flags"] for mirror in copies.values())
+        mirror["generation"] == layout["data_generation"] and "nosync" not in mirror["flags"]
+        for mirror in copies.values()
+    )
     assert result["result"] == ("ok" if has_remaining_copy else "refused"), result
     return int(split_mirror["generation"]) if has_remaining_copy else None
 
 
-def test_each_split_is_right_for_its_file_at_its_commit(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_each_split_is_right_for_its_file_at_its_commit(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(meta_count=3)
     writers = [Writer(cluster, tmp_path / name) for name in POLICIES]
     for writer, policy in zip(writers, POLICIES.values()):
@@ -83,7 +102,9 @@ def test_each_split_is_right_for_its_file_at_its_commit(start_cluster: Callable[
                 writer.has_rewritten.wait()
             start_time = time.monotonic()
             with (tmp_path / "history").open("wb") as history:
-                exit_code = cluster.spawn("mirror", "split", "--json", "-r", "--mirror-id", 1, "ridge:/tree", stdout=history).wait(240)
+                exit_code = cluster.spawn(
+                    "mirror", "split", "--json", "-r", "--mirror-id", 1, "ridge:/tree", stdout=history
+                ).wait(240)
             print(f"split of {FILE_COUNT} files: {time.monotonic() - start_time:.2f} s")
         finally:
             should_stop.set()
@@ -91,8 +112,11 @@ def test_each_split_is_right_for_its_file_at_its_commit(start_cluster: Callable[
             rewrite.result()
 
     results = parse_json_lines((tmp_path / "history").read_bytes())
-    expected_contents = {f"{writer.directory}/{name}": make_contents(f"{writer.directory}/{name}", generation)
-                         for writer in writers for name, generation in writer.generations.items()}
+    expected_contents = {
+        f"{writer.directory}/{name}": make_contents(f"{writer.directory}/{name}", generation)
+        for writer in writers
+        for name, generation in writer.generations.items()
+    }
     assert exit_code == 3 and sorted(result["path"] for result in results) == sorted(expected_contents)
     assert {result["result"] for result in results} == {"ok", "refused"}
     for result in results:
@@ -100,7 +124,9 @@ def test_each_split_is_right_for_its_file_at_its_commit(start_cluster: Callable[
             expected_contents[result["new_path"]] = make_contents(result["path"], generation)
 
     cluster.run("cp", "-r", "ridge:/tree", tmp_path / "tree")
-    assert {f"/{path.relative_to(tmp_path)}": path.read_bytes() for path in tmp_path.glob("tree/*/*")} == expected_contents
+    assert {
+        f"/{path.relative_to(tmp_path)}": path.read_bytes() for path in tmp_path.glob("tree/*/*")
+    } == expected_contents
     cluster.wait_for_resync()
     cluster.run("mirror", "verify", "-r", "ridge:/tree")
     cluster.run("fsck")
