@@ -159,8 +159,7 @@ Task<Status> SegmentWriter::write_durably(Bytes contents) {
   burst_byte_count_ += contents.size();
   const uint64_t required_size = segment_->end_offset + contents.size();
   if (required_size > segment_->allocated_size) co_await preallocate_space(required_size);
-  RIDGE_CO_TRY(co_await segment_->file->write(segment_->end_offset, std::move(contents)));
-  co_return co_await segment_->file->sync();
+  co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
 }
 
 Task<> SegmentWriter::preallocate_space(uint64_t required_size) {

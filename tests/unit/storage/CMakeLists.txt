@@ -1,1 +1,1 @@
-ridge_add_test(storage ridge_storage ridge_test_support)
+ridge_add_test(storage ridge_storage ridge_test_cluster)
