@@ -1,0 +1,1 @@
+ridge_add_test(node ridge_test_cluster)

@@ -1,0 +1,91 @@
+#include "cluster/map_changes.h"
+#include "cluster_fixture.h"
+
+namespace ridge {
+namespace {
+
+struct Connection : ClusterFixture {};
+
+SIMULATION_TEST_F(Connection, FailsOverFromAPausedKilledOrIsolatedLeader) {
+  CO_ASSERT_OK(co_await start_cluster());
+  const std::vector<std::function<void(SimulatedHost&)>> faults = {
+      &SimulatedHost::pause, &SimulatedHost::kill, &SimulatedHost::crash,
+      [&](SimulatedHost& host) { simulator.get_network().isolate(host.get_name()); }};
+  for (const auto& inject_fault : faults) {
+    CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(kRootShard));
+    inject_fault(cluster->get_host(leader_name));
+    // Virtual time, so this bound is a property of the protocol.
+    const auto reply = co_await with_timeout(3s, call_root(StartScrubRequest{}));
+    CO_ASSERT_TRUE(reply);
+    EXPECT_OK(*reply);
+    simulator.get_network().heal();
+    cluster->get_host(leader_name).resume();
+    cluster->start_node(leader_name);
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    co_await sleep_for(20s);
+  }
+}
+
+SIMULATION_TEST_F(Connection, WrongKeyFailsWithoutRetriesEvenIfANodeIsDown) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_host("meta-0").kill();
+  ConnectionOptions options = cluster->get_connection_options();
+  options.key.secret[0] ^= 1;
+  EXPECT_ERROR(co_await ClusterConnection::connect(options), ErrorCode::kUnauthenticated);
+}
+
+SIMULATION_TEST_F(Connection, UnreachableClusterErrorNamesEachAddress) {
+  simulator.get_host("silent").crash();
+  const auto connection =
+      co_await ClusterConnection::connect({.meta_addresses = {{"closed", 1}, {"silent", 2}}});
+  CO_ASSERT_TRUE(connection.has_error_code(ErrorCode::kUnreachable));
+  EXPECT_THAT(connection.error().message,
+              testing::AllOf(testing::HasSubstr("closed:1"), testing::HasSubstr("silent:2")));
+}
+
+SIMULATION_TEST_F(Connection, ConnectsThroughANodeWithoutARootReplica) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 4}));
+  ConnectionOptions options = cluster->get_connection_options();
+  options.meta_addresses = {get_map().meta_nodes[3].address};
+  EXPECT_OK(co_await ClusterConnection::connect(options));
+}
+
+SIMULATION_TEST_F(Connection, UserFollowsTheMapButCannotChangeIt) {
+  CO_ASSERT_OK(co_await start_cluster());
+  CO_ASSERT_ASSIGN(const auto user,
+                   co_await ClusterConnection::connect(cluster->get_connection_options({.user_id = 7})));
+  EXPECT_FALSE(co_await user->call_shard(kRootShard, SetResyncPausedRequest{true}));
+  CO_ASSERT_ASSIGN(const MapEpochReply reply, co_await call_root(SetResyncPausedRequest{true}));
+  co_await user->wait_for_map_change(reply.epoch - 1);
+  EXPECT_TRUE(user->get_settings().is_resync_paused);
+  EXPECT_ERROR(co_await user->require_map_epoch(reply.epoch + 100), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(co_await user->call_shard(ShardId{99}, GetMapRequest{}), ErrorCode::kInvalidArgument);
+}
+
+SIMULATION_TEST_F(Connection, TargetErrorNamesTheServer) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_host("storage-2").kill();
+  const auto reply =
+      co_await cluster->get_connection().call_target(get_targets("storage-2")[0].id, CheckBlobsRequest{});
+  CO_ASSERT_TRUE(reply.has_error_code(ErrorCode::kUnreachable));
+  EXPECT_THAT(reply.error().message, testing::StartsWith("storage-2: "));
+  EXPECT_ERROR(co_await cluster->get_connection().call_target(TargetId{99}, CheckBlobsRequest{}),
+               ErrorCode::kUnreachable);
+}
+
+TEST(MapChanges, RejectsGapsAndDanglingIds) {
+  const ClusterMap map{.epoch = 1,
+                       .meta_thread_count = 1,
+                       .meta_nodes = {{.id = MetaNodeId{1}}},
+                       .shards = {{.replicas = {MetaNodeId{1}}}}};
+  EXPECT_OK(apply_map_changes({}, map));
+  EXPECT_ERROR(apply_map_changes(map, {.meta_thread_count = 1, .servers = {{.id = ServerId{2}}}}),
+               ErrorCode::kProtocol);
+  EXPECT_ERROR(apply_map_changes(map, {.meta_thread_count = 1, .targets = {{.id = TargetId{1}}}}),
+               ErrorCode::kProtocol);
+  EXPECT_ERROR(apply_map_changes(map, {.meta_thread_count = 1, .shards = {{.replicas = {MetaNodeId{2}}}}}),
+               ErrorCode::kProtocol);
+}
+
+}  // namespace
+}  // namespace ridge

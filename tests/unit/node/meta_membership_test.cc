@@ -1,0 +1,151 @@
+#include "cluster/health.h"
+#include "cluster_fixture.h"
+#include "node/meta_directory.h"
+
+namespace ridge {
+namespace {
+
+struct MetaMembership : ClusterFixture {
+  int64_t count_replicas(uint32_t node_id) {
+    return std::ranges::count_if(get_map().shards, [&](const ShardInfo& shard) {
+      return std::ranges::count(shard.replicas, MetaNodeId{node_id}) > 0;
+    });
+  }
+
+  // Waits for the node with `node_id` to join, and for all groups to settle.
+  Task<Status> wait_for_node(uint32_t node_id) {
+    if (!co_await wait_until([&] { return count_replicas(node_id) > 0; }))
+      co_return make_error(ErrorCode::kTimeout, "node {} got no replica", node_id);
+    co_return co_await cluster->wait_until_ready();
+  }
+
+  Task<> expect_resync_paused() {
+    CO_ASSERT_ASSIGN(const auto connection,
+                     co_await ClusterConnection::connect(cluster->get_connection_options()));
+    EXPECT_TRUE(connection->get_settings().is_resync_paused);
+  }
+};
+
+SIMULATION_TEST_F(MetaMembership, StateSurvivesAPowerLossOfAllNodes) {
+  CO_ASSERT_OK(co_await start_cluster());
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).crash();
+  for (const std::string& name : cluster->get_meta_names()) cluster->start_node(name);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await expect_resync_paused();
+}
+
+SIMULATION_TEST_F(MetaMembership, HealthCheckFailsRightAfterAKill) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 5, .shard_count = 1}));
+  cluster->get_host("meta-4").kill();
+  EXPECT_ERROR(co_await check_metadata_health(cluster->get_connection()), ErrorCode::kBusy);
+}
+
+SIMULATION_TEST_F(MetaMembership, EachOfThreeNodesCanBeWipedInTurn) {
+  CO_ASSERT_OK(co_await start_cluster());
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster->wipe_node(cluster->get_meta_names()[index]);
+    cluster->start_node(cluster->get_meta_names()[index]);
+    CO_ASSERT_OK(co_await wait_for_node(4 + index));
+    EXPECT_EQ(count_replicas(1 + index), 0);
+  }
+  co_await expect_resync_paused();
+}
+
+SIMULATION_TEST_F(MetaMembership, ReplacedNodeRejoinsWithItsOldDisk) {
+  CO_ASSERT_OK(co_await start_cluster());
+  SimulatedHost& host = cluster->get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot();
+  cluster->wipe_node("meta-0");
+  cluster->start_node("meta-0");
+  CO_ASSERT_OK(co_await wait_for_node(4));
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  host.crash();
+  host.get_disk().restore_snapshot(old_disk);
+  cluster->start_node("meta-0");
+  CO_ASSERT_OK(co_await wait_for_node(1));
+  EXPECT_EQ(count_replicas(4), 0);
+  co_await expect_resync_paused();
+}
+
+SIMULATION_TEST_F(MetaMembership, DeadNodeLosesItsReplicasAndGetsSomeBack) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 4}));
+  cluster->get_host("meta-0").crash();
+  co_await sleep_for(40s);
+  EXPECT_FALSE(get_map().meta_nodes[0].is_up);
+  EXPECT_GT(count_replicas(1), 0);
+  CO_ASSERT_TRUE(co_await wait_until([&] { return count_replicas(1) == 0; }));
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  cluster->start_node("meta-0");
+  EXPECT_OK(co_await wait_for_node(1));
+}
+
+SIMULATION_TEST_F(MetaMembership, GrowsFromOneNodeAndRemovesIt) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1}));
+  for (uint32_t index = 1; index <= 3; ++index) {
+    EXPECT_ERROR(co_await call_root(RemoveMetaNodeRequest{"meta-0"}), ErrorCode::kRefused);
+    cluster->start_node(fmt::format("meta-{}", index));
+    CO_ASSERT_OK(co_await wait_for_node(index + 1));
+  }
+  EXPECT_ERROR(co_await call_root(RemoveMetaNodeRequest{"meta-9"}), ErrorCode::kNotFound);
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{"meta-0"}));
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(count_replicas(1), 0);
+  cluster->wipe_node("meta-0");
+  cluster->get_host("meta-1").crash();
+  EXPECT_OK(co_await call_root(SetResyncPausedRequest{true}));
+}
+
+SIMULATION_TEST_F(MetaMembership, NodeMovesToAnotherAddressWithItsDisk) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_host("meta-1").kill();
+  cluster->get_meta_options("meta-1").node.address.port = 8000;
+  cluster->start_node("meta-1");
+  CO_ASSERT_TRUE(co_await wait_until([&] { return get_map().meta_nodes[1].address.port == 8000; }));
+  EXPECT_OK(co_await cluster->wait_until_ready());
+}
+
+SIMULATION_TEST_F(MetaMembership, LeadersReturnToTheirPreferredNodes) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_host("meta-0").crash();
+  co_await sleep_for(10s);
+  cluster->start_node("meta-0");
+  co_await sleep_for(30s);
+  for (const ShardInfo& shard : std::vector(get_map().shards)) {
+    CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(shard.id));
+    EXPECT_EQ(leader_name, get_map().meta_nodes[to_integer(shard.replicas.front()) - 1].name);
+  }
+}
+
+SIMULATION_TEST_F(MetaMembership, RefusesATakenNameAndAForeignOrDamagedDirectory) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_meta_options("meta-copy").node.name = "meta-1";
+  EXPECT_ERROR(co_await run_node_until_exit("meta-copy"), ErrorCode::kAlreadyExists);
+
+  cluster->get_host("meta-2").kill();
+  cluster->get_meta_options("meta-2").node.cluster_secret.cluster_id ^= 2;
+  EXPECT_ERROR(co_await run_node_until_exit("meta-2"), ErrorCode::kUnauthenticated);
+  cluster->get_meta_options("meta-2").node.cluster_secret.cluster_id ^= 2;
+  // The byte at offset 24 is the format version.
+  cluster->get_host("meta-2").get_disk().corrupt_byte("/data/node", 24);
+  EXPECT_ERROR(co_await run_node_until_exit("meta-2"), ErrorCode::kProtocol);
+  cluster->get_host("meta-2").get_disk().corrupt_byte("/data/node", 24);
+  cluster->get_host("meta-2").get_disk().corrupt_byte("/data/node", 40);
+  EXPECT_ERROR(co_await run_node_until_exit("meta-2"), ErrorCode::kCorrupt);
+  CO_ASSERT_OK(co_await cluster->get_host("meta-2").get_disk().remove("/data/node"));
+  EXPECT_ERROR(co_await run_node_until_exit("meta-2"), ErrorCode::kInvalidArgument);
+}
+
+SIMULATION_TEST(MetaDirectory, CannotBeFormattedTwiceOrOpenedTwice) {
+  const MetaNodeOptions options{.node = {.name = "meta-0", .address = {"test", 7000}},
+                                .data_directory = "/data"};
+  const ClusterFormat format{.meta_nodes = {{options.node.name, options.node.address}}};
+  CO_ASSERT_OK(co_await format_meta_directory(options, format, open_memory_store));
+  EXPECT_ERROR(co_await format_meta_directory(options, format, open_memory_store), ErrorCode::kAlreadyExists);
+  CO_ASSERT_ASSIGN(const MetaDirectory directory, co_await open_meta_directory(options));
+  EXPECT_ERROR(co_await open_meta_directory(options), ErrorCode::kWouldBlock);
+}
+
+}  // namespace
+}  // namespace ridge
