@@ -152,6 +152,8 @@ void Node::confirm_saved() {
 }
 
 void Node::raise_commit_index(uint64_t index) {
+  // A part of a batch cannot be applied, so it would count as unapplied and stop the rest from arriving.
+  while (index > commit_index_ && log_.get_entry(index).is_continued) --index;
   const bool was_changing_members = is_changing_members();
   commit_index_ = std::max(commit_index_, index);
   // After a restart, the previous configuration must not be required again.

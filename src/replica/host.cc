@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replica/exporter.h"
 #include "replica/log_file.h"
 #include "replica/peer_sender.h"
 #include "replica/replica.h"
@@ -59,6 +60,7 @@ class ReplicaHost::Implementation {
     service_.emplace(server, kReplicaRoute);
     service_->add_handler(this, &Implementation::handle_raft_messages);
     service_->add_handler(this, &Implementation::handle_snapshot_part);
+    exporter_.add_handlers(*service_);
     tasks_.spawn(run_processing());
     tasks_.spawn(run_log_writer());
     tasks_.spawn(run_ticks());
@@ -254,6 +256,7 @@ class ReplicaHost::Implementation {
         request_processing(shard_id);
       }
       limit_retained_log();
+      exporter_.expire_exports();
     }
   }
 
@@ -291,6 +294,7 @@ class ReplicaHost::Implementation {
   std::vector<raft::OutgoingMessage> outbox_;
   absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;
   PeerSender sender_;
+  Exporter exporter_{context_, std::bind_front(&Implementation::find_replica, this)};
   TaskGroup truncation_tasks_;
   TaskGroup tasks_;
   std::optional<RpcService> service_;

@@ -29,6 +29,9 @@ struct GroupDefinition {
 // new MetaNodeId and opens its host with no replicas, and leaders then add it.
 Task<Status> format_groups(KeyValueStore& store, std::vector<GroupDefinition> groups);
 
+// The type of format_groups(), and of a restore, which creates the replicas with contents.
+using GroupFormatter = std::function<Task<Status>(KeyValueStore& store, std::vector<GroupDefinition> groups)>;
+
 enum class ReplicaRole : uint8_t {
   kRecovering = 0,  // It has started, and may not vote until it has proof that its disk is not old.
   kLearner,

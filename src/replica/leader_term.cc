@@ -83,9 +83,12 @@ void LeaderTerm::scan(std::string_view begin, std::string_view end, const ScanVi
 void LeaderTerm::write(std::string key, std::optional<std::string> value) {
   const uint64_t size_bytes = kWriteOverheadBytes + key.size() + (value ? value->size() : 0);
   RIDGE_ASSERT(size_bytes <= kMaxWriteBytes, "a write of {} bytes is too large", size_bytes);
-  batches_.back().size_bytes += size_bytes;
+  Batch& batch = batches_.back();
+  const bool was_small = is_small(batch);
+  batch.size_bytes += size_bytes;
   overlay_bytes_ += size_bytes;
-  batches_.back().writes.insert_or_assign(std::move(key), std::move(value));
+  batch.writes.insert_or_assign(std::move(key), std::move(value));
+  if (was_small && !is_small(batch)) request_processing_();
   mark_transaction_as_write();
 }
 
@@ -117,6 +120,9 @@ void LeaderTerm::seal_batch() {
   Batch& batch = batches_.back();
   if (!batch.has_transactions || batches_.size() > kMaxSealedBatchCount) return;
   if (node_.is_transferring_leadership()) return;
+  // An entry costs every replica messages and a share of a sync, whatever its size. While one is uncommitted
+  // the followers' disks are busy anyway, so a small batch gains nothing by leaving now.
+  if (committed_batch_ + 1 < batch.sequence && is_small(batch)) return;
   if (service_) service_->flush_deferred_writes(begin_transaction());
   std::string list;
   const auto append_fragment = [&](bool is_continued) {

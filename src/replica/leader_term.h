@@ -28,7 +28,7 @@ class LeaderTerm final : public Leadership, private Transaction {
 
   void start_service(const LeaderServiceFactory& factory) { service_ = factory(*this); }
   // The next two functions must not be called once the term has ended.
-  // Appends the open batch to the log, unless it is empty or the pipeline is full.
+  // Appends the open batch to the log, unless it is empty or should grow further.
   void seal_batch();
   // Resumes the transactions that are committed or confirmed, and drops the applied batches.
   void report_progress();
@@ -60,6 +60,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   void erase(std::string key) override { write(std::move(key), std::nullopt); }
 
   void write(std::string key, std::optional<std::string> value);
+  bool is_small(const Batch& batch) const { return batch.size_bytes < options_.fragment_bytes / 2; }
   void depend_on(const Batch& batch) { required_batch_ = std::max(required_batch_, batch.sequence); }
   Task<> wait_for_result(uint64_t batch_sequence, uint64_t read_sequence);
 

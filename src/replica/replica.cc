@@ -68,7 +68,7 @@ void Replica::process(std::vector<raft::OutgoingMessage>& output) {
   update_leader_term();
   if (leader_term_) {
     leader_term_->report_progress();
-    leader_term_->seal_batch();
+    if (get_time() >= pause_end_time_) leader_term_->seal_batch();
   }
   node_.take_messages(output);
   // A sole voter confirms a read without a message.

@@ -33,8 +33,8 @@ class Replica {
   raft::Node& get_node() { return node_; }
   GroupStore& get_store() { return store_; }
   GroupStatus get_status() const;
-  // False while the store holds only a part of a batch.
-  bool is_store_consistent() const { return batch_end_index_ <= node_.get_applied_index(); }
+  // A leader's transactions wait in memory until `end_time`.
+  void pause_appends_until(TimePoint end_time) { pause_end_time_ = end_time; }
 
   void tick();
   // Starts or ends the leader's service, seals its writes, and appends the outgoing messages to `output`.
@@ -71,6 +71,7 @@ class Replica {
   bool has_stale_staging_ = true;
   absl::btree_set<MetaNodeId> snapshot_receivers_;
 
+  TimePoint pause_end_time_ = TimePoint::min();
   std::unique_ptr<LeaderTerm> leader_term_;
   TaskGroup tasks_;
 };

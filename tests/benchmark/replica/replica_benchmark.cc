@@ -21,6 +21,7 @@ struct Settings {
   uint32_t group_count = 2;
   size_t concurrency = 2000;
   int duration_s = 10;
+  int think_time_us = 0;
 };
 
 struct SharedState {
@@ -35,6 +36,7 @@ struct SharedState {
   std::optional<ClusterSecret> secret;
   std::atomic<uint64_t> term_count = 0;
   std::atomic<uint64_t> transaction_count = 0;
+  std::atomic<uint64_t> total_latency_us = 0;
   std::atomic<bool> should_stop = false;
 };
 
@@ -61,14 +63,19 @@ class LoadService final : public LeaderService {
   Task<> run_client(uint64_t directory_id) {
     const std::string& workload = state_.settings.workload;
     while (true) {
+      if (const int delay_us = state_.settings.think_time_us)
+        co_await sleep_for(get_random_duration(0us, 2us * delay_us));
+      const TimePoint start_time = get_time();
       co_await leadership_.wait_for_capacity();
       Transaction& transaction = leadership_.begin_transaction();
       const std::string name_key =
           make_key('d', directory_id, fmt::format("{:x}.nc", get_runtime().get_random()()));
       if (!transaction.get(name_key) && workload != "read") create_file(transaction, name_key);
+      for (int count = 0; workload == "huge" && count < 500'000; ++count) create_file(transaction, name_key);
       if (workload == "queue") pop_queue_head(transaction);
       co_await leadership_.commit_transaction();
       state_.transaction_count.fetch_add(1, std::memory_order_relaxed);
+      state_.total_latency_us.fetch_add((get_time() - start_time) / 1us, std::memory_order_relaxed);
     }
   }
 
@@ -153,8 +160,11 @@ void run_benchmark(const Settings& settings) {
   const std::vector<double> end_cpu = read_cpu_times(threads);
   state.should_stop = true;
 
-  fmt::print("{:.0f} transactions/s; {} extra elections; CPU us a transaction (process, then threads):",
-             count / settings.duration_s, state.term_count - settings.group_count);
+  fmt::print(
+      "{:.1f} transactions/s; mean latency {} us; {} extra elections; CPU us a transaction (process, then "
+      "threads):",
+      count / settings.duration_s, state.total_latency_us / state.transaction_count,
+      state.term_count - settings.group_count);
   for (size_t index = 0; index < end_cpu.size(); ++index) {
     fmt::print(" {:.2f}", (end_cpu[index] - start_cpu[index]) * 1e6 / count);
   }
@@ -170,10 +180,12 @@ int main(int argument_count, char** arguments) {
   application.add_option("directory", settings.directory, "Created, and removed afterwards")
       ->required()
       ->check(CLI::NonexistentPath);
-  application.add_option("--workload", settings.workload)->check(CLI::IsMember({"create", "read", "queue"}));
+  application.add_option("--workload", settings.workload)
+      ->check(CLI::IsMember({"create", "read", "queue", "huge"}));
   application.add_option("--nodes", settings.node_count)->check(CLI::PositiveNumber);
   application.add_option("--groups", settings.group_count)->check(CLI::PositiveNumber);
   application.add_option("--concurrency", settings.concurrency);
+  application.add_option("--think-time-us", settings.think_time_us, "Mean pause of each client");
   application.add_option("--seconds", settings.duration_s)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
   ridge::run_benchmark(settings);

@@ -112,6 +112,14 @@ SIMULATION_TEST_F(ReplicaHostTest, SurvivesWipingEveryNodeInTurn) {
   EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 2);
 }
 
+SIMULATION_TEST_F(ReplicaHostTest, CommitsTransactionThatExceedsEveryBound) {
+  co_await start_cluster(3);
+  cluster.get_host(2).kill();
+  EXPECT_EQ(co_await with_timeout(60s, cluster.call_leader(kShard, {.amount = 1, .copy_count = 20'000})), 2);
+  cluster.start_node(2);
+  EXPECT_TRUE(co_await wait_for_convergence());
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, IdleGroupDoesNotPinTheLog) {
   co_await start_cluster(1, 2);
   for (int count = 0; count < 1000; ++count) co_await cluster.call_leader(ShardId{2}, kIncrement);
