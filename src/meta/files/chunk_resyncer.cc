@@ -255,21 +255,21 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
     Attempt attempt = co_await run_plan(task, std::move(*snapshot), std::move(plan), outcome);
     ++(attempt.failure ? state_.statistics.failed_task_count : state_.statistics.completed_task_count);
     if (outcome.is_file_dequeued && !attempt.failure) break;
+    snapshot = read_snapshot(task.inode_id, task.index);
+    if (!snapshot) break;
+    // Later writes are the work of a later call.
+    const bool has_later_write = snapshot->chunk.generation > first_generation;
     if (attempt.failure) {
       spdlog::debug("resync of chunk {} of inode {} failed: {}", task.index, task.inode_id,
                     attempt.failure->error.message);
       const bool is_final = attempt.failure->section == QueueSection::kUnplaceable ||
                             ++failed_count >= kMaxFailedAttemptCount ||
                             (task.is_pausable && state_.is_resync_paused());
-      if (is_final && !attempt.has_changed_chunk) {
-        outcome.failure = std::move(attempt.failure);
-        break;
-      }
+      if (!is_final || (attempt.has_changed_chunk && !has_later_write)) continue;
+      outcome.failure = std::move(attempt.failure);
+      break;
     }
-    snapshot = read_snapshot(task.inode_id, task.index);
-    // Later writes are the work of a later call.
-    if (snapshot && !attempt.failure && snapshot->chunk.generation > first_generation &&
-        !snapshot->chunk.flags.is_degraded &&
+    if (has_later_write && !snapshot->chunk.flags.is_degraded &&
         (attempt.is_accepted || is_overwritten_since(snapshot->chunk, first_generation))) {
       break;
     }

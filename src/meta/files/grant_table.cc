@@ -175,6 +175,11 @@ GrantState GrantTable::get_grant_state(Transaction& transaction, GrantId grant_i
       grant_id >= get_next_grant_id() || open_grants_.contains(grant_id)) {
     return {.grant_id = grant_id};
   }
+  const FileTotals::Record& totals = totals_.get();
+  if (grant_id <= make_grant_id(shard_id_, totals.restored_grant_sequence) &&
+      get_runtime().get_wall_time() < totals.restored_blob_expiry_time) {
+    return {.grant_id = grant_id};
+  }
   // Closing writes this key, so the read waits until the closing is committed.
   return {grant_id, true, load_grant_record(transaction, grant_id).live_bitmap};
 }

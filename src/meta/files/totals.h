@@ -20,6 +20,10 @@ class FileTotals {
     uint64_t first_deletion_sequence = 0;
     uint64_t end_deletion_sequence = 0;
     uint64_t last_queue_timestamp = 0;
+    // After a restore from a backup, targets keep the blobs of the grants up to this sequence number until
+    // this time, so that a newer backup can still be restored.
+    uint64_t restored_grant_sequence = 0;
+    WallTime restored_blob_expiry_time;
   };
 
   // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be

@@ -1,0 +1,241 @@
+#include "protocol/file_messages.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+class Repair : public FileCluster {
+ protected:
+  // Flips a bit of the first copy of `bytes` on the server's disk.
+  void corrupt_bytes(const std::string& server, std::string_view bytes) {
+    SimulatedDisk& disk = cluster->get_host(server).get_disk();
+    for (const auto& [path, file] : disk.take_snapshot().files) {
+      const size_t offset = file.read(0, file.get_size()).view().find(bytes);
+      if (offset != std::string::npos) return disk.corrupt_byte(path, offset);
+    }
+    ADD_FAILURE() << server << " does not have the bytes";
+  }
+
+  Task<std::string> find_unit_server(const TestFile& file, size_t unit_index) {
+    const InodeReply reply =
+        (co_await client->get_namespace().get_inode({}, file.id, {.access = kReadAccess, .chunk_limit = 1}))
+            .value();
+    const BlobRef blob = reply.chunks.at(0).copies.at(0).layers.at(0).units.at(unit_index);
+    co_return get_server_name(*get_connection().get_map(), blob.target_id);
+  }
+};
+
+SIMULATION_TEST_F(Repair, LosingAThirdOfTheServersTwoAtATimeLosesNothing) {
+  co_await start_cluster({.storage_count = 12});
+  const Policy policy{.geometry = {4, 2}};
+  std::vector<TestFile> files = co_await put_files(40, 400'000, policy);
+  files.push_back(co_await put_file("large", 2 * kChunkSize + 1, policy));
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await set_paused(true);
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<std::string> servers = (co_await describe_layout(files[0])).mirrors[0].server_names;
+    co_await destroy_server(servers[0]);
+    co_await destroy_server(servers[1]);
+    if (round == 1) co_await restart_leader();
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+    const FileCounts counts = (co_await get_status()).counts;
+    EXPECT_EQ(counts.degraded_file_count + counts.lost_file_count + counts.unprotected_file_count, 0);
+    for (const TestFile& file : files)
+      EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 2);
+    co_await sleep_for(10s);
+  }
+  co_await expect_contents(files);
+  co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(Repair, ADownServerIsReportedButNotRebuiltUntilItFails) {
+  co_await start_cluster();
+  const TestFile file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  cluster->get_host(co_await get_server(file, 2)).kill();
+  const ShardStatus status = co_await get_status();
+  EXPECT_EQ(status.counts.degraded_file_count, 1);
+  EXPECT_EQ(status.counts.unprotected_file_count, 1);
+  EXPECT_EQ(status.outage_counts.unavailable_file_count, 0);
+  const LayoutReport report = co_await describe_layout(file);
+  EXPECT_EQ(report.fault_tolerance, 0);
+  EXPECT_TRUE(report.mirrors[1].is_degraded && !report.mirrors[0].is_degraded);
+  EXPECT_EQ(co_await wait_for_repair(20s), WaitOutcome::kPending);
+  EXPECT_EQ((co_await get_status()).statistics.repaired_bytes, 0);
+  EXPECT_EQ(co_await wait_for_repair(1h), WaitOutcome::kProtected);
+  EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 1);
+}
+
+SIMULATION_TEST_F(Repair, TheOnlyFreshCopyIsReportedAndReturnsWithItsServer) {
+  co_await start_cluster();
+  TestFile file = co_await put_protected_file("file", 10'000, kTwoMirrors);
+  co_await set_paused(true);
+  co_await overwrite_file(file, 5000);
+  const std::string server = co_await get_server(file, 1);
+  cluster->get_host(server).kill();
+  for (const bool is_lost : {false, true}) {
+    if (is_lost) co_await change_server(server, ServerAction::kFail);
+    const ShardStatus status = co_await get_status();
+    EXPECT_EQ(status.counts.lost_file_count, is_lost);
+    EXPECT_EQ(status.outage_counts.unavailable_file_count, !is_lost);
+    const std::vector<LostFile> lost_files = co_await list_lost_files();
+    CO_ASSERT_EQ(lost_files.size(), 1U);
+    EXPECT_EQ(lost_files[0].path, "/file");
+    EXPECT_EQ(lost_files[0].is_lost, is_lost);
+    EXPECT_EQ(lost_files[0].ranges, (RangeList{{0, 5000}}));
+    EXPECT_THAT(lost_files[0].reason, testing::HasSubstr(server));
+    EXPECT_ERROR(co_await read_file(file.name), ErrorCode::kDataUnavailable);
+  }
+  co_await set_paused(false);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kLost);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
+  EXPECT_EQ((co_await admin->wait_for_resync(file.id)).value(), WaitOutcome::kLost);
+
+  cluster->start_node(server);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  EXPECT_THAT(co_await list_lost_files(), testing::IsEmpty());
+  co_await expect_contents(file);
+  co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(Repair, ALostFileCanBeRestoredOverwrittenOrDeleted) {
+  co_await start_cluster({.storage_count = 8});
+  co_await set_paused(true);
+  for (const std::string name : {"restored", "overwritten", "deleted"}) {
+    TestFile file = co_await put_protected_file(name, 10'000, kTwoMirrors);
+    const TestFile old_file = file;
+    co_await overwrite_file(file, 100);
+    EXPECT_ERROR(co_await admin->restore_file(file.id), ErrorCode::kRefused);
+    co_await destroy_server(co_await get_server(file, 1));
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
+    EXPECT_TRUE((co_await describe_layout(file)).is_lost);
+    if (name == "restored") {
+      CO_ASSERT_OK(co_await admin->restore_file(file.id));
+      co_await expect_contents(old_file);
+    } else if (name == "overwritten") {
+      co_await overwrite_file(file, 200);
+      co_await expect_contents(file);
+      CO_ASSERT_OK(co_await admin->resync_mirrors(file.id));
+    } else {
+      co_await remove_file(file);
+    }
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  }
+  co_await set_paused(false);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(Repair, TheLostRangesOfAFileOfManyChunksAreListedOnce) {
+  co_await start_cluster({.storage_count = 1});
+  const TestFile file = co_await put_file("sparse", 0, kOneMirror);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_RDWR));
+  RangeList ranges;
+  for (uint64_t index = 0; index < 40; ++index) {
+    ranges.push_back({index * kGiB + 5, index * kGiB + 9});
+    CO_ASSERT_OK(co_await handle.write(ranges.back().begin, Bytes::copy_from("data")));
+  }
+  CO_ASSERT_OK(co_await handle.close());
+  cluster->get_host("storage-0").kill();
+  EXPECT_EQ((co_await get_status()).outage_counts.unavailable_file_count, 1);
+  const std::vector<LostFile> lost_files = co_await list_lost_files();
+  CO_ASSERT_EQ(lost_files.size(), 1U);
+  EXPECT_EQ(lost_files[0].ranges, ranges);
+}
+
+SIMULATION_TEST_F(Repair, AnOldDiskIsReconciled) {
+  co_await start_cluster({.storage_count = 2});
+  SimulatedHost& host = cluster->get_host("storage-1");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot();
+  const std::vector<TestFile> files = co_await put_files(300, 500, kTwoMirrors);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  host.crash();
+  host.get_disk().restore_snapshot(old_disk);
+  cluster->start_node("storage-1");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  co_await expect_clean_check();
+  cluster->wipe_node("storage-0");
+  co_await expect_contents(files);
+}
+
+SIMULATION_TEST_F(Repair, ABlobThatIsCommittedAfterItsDiskLostItIsFound) {
+  co_await start_cluster({.storage_count = 1});
+  const TestFile file = co_await put_file("file", 0, kOneMirror);
+  ShardCaller& caller = client->get_shard_caller();
+  CO_ASSERT_ASSIGN(const AcquireGrantReply grant,
+                   co_await caller.call_read(get_shard_id(file.id), AcquireGrantRequest()));
+  cluster->get_host("storage-0").crash();
+  cluster->start_node("storage-0");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+
+  const Layer layer{
+      .ranges = {{0, 10}}, .unit_size = 10, .units = {{TargetId{1}, make_blob_id(grant.grant_id, 0)}}};
+  CO_ASSERT_OK(co_await caller.call_mutation(
+      get_shard_id(file.id), CommitWriteRequest{.inode_id = file.id, .write = {.chunks = {{0, layer}}}}));
+  EXPECT_TRUE((co_await describe_layout(file)).is_lost);
+  co_await sleep_for(20s);
+  EXPECT_EQ((co_await get_status()).counts.lost_file_count, 1);
+  EXPECT_EQ((co_await list_lost_files()).size(), 1);
+}
+
+SIMULATION_TEST_F(Repair, VerifyNamesACorruptUnitAndItIsRebuilt) {
+  co_await start_cluster();
+  const TestFile file = co_await put_protected_file("file", 300'000, kParityPolicy);
+  EXPECT_THAT((co_await admin->verify_mirrors(file.id)).value().findings, testing::IsEmpty());
+  const std::string server = co_await find_unit_server(file, 1);
+  corrupt_bytes(server, std::string_view(file.contents).substr(200'000, 32));
+  CO_ASSERT_ASSIGN(const VerifyReport report, co_await admin->verify_mirrors(file.id));
+  CO_ASSERT_EQ(report.findings.size(), 1U);
+  EXPECT_EQ(report.findings[0].mirror_id, MirrorId{1});
+  EXPECT_THAT(report.findings[0].reason, testing::HasSubstr(server));
+  co_await sleep_for(5s);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  EXPECT_THAT((co_await admin->verify_mirrors(file.id)).value().findings, testing::IsEmpty());
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(Repair, TheCheckFindsACorruptBlob) {
+  co_await start_cluster();
+  const TestFile file = co_await put_protected_file("file", 1000, kOneMirror);
+  corrupt_bytes(co_await get_server(file, 1), file.contents.substr(500, 32));
+  CO_ASSERT_ASSIGN(const CheckReport report,
+                   co_await check_cluster(client->get_namespace(), get_connection()));
+  EXPECT_THAT(report.violations, testing::ElementsAre(testing::HasSubstr("missing or corrupt")));
+}
+
+SIMULATION_TEST_F(Repair, AnAppendDuringARepairSurvives) {
+  co_await start_cluster({.storage_count = 6});
+  TestFile file = co_await put_protected_file("file", 300'000, kParityPolicy);
+  const std::string server = co_await find_unit_server(file, 0);
+  for (const std::string& name : cluster->get_storage_names()) {
+    cluster->get_host(name).get_disk().set_conditions({.latency = {10ms, 200ms}});
+  }
+  co_await destroy_server(server);
+  for (int count = 0; count < 5; ++count) co_await write_range(file, file.contents.size(), 1000);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  cluster->wipe_node(co_await find_unit_server(file, 1));
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(Repair, ADrainEmptiesTheServerAndKeepsThePlacementRule) {
+  co_await start_cluster();
+  const std::vector<TestFile> files = co_await put_files(30, 300'000, kParityPolicy);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  const std::string server = co_await get_server(files[0], 1);
+  co_await change_server(server, ServerAction::kDrain);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  CO_ASSERT_ASSIGN(const std::vector<uint64_t> counts, co_await count_target_blobs(get_connection()));
+  EXPECT_THAT(counts, testing::UnorderedElementsAre(0, 30, 30, 30));
+
+  // No free domain remains for a second drain.
+  co_await change_server(co_await get_server(files[0], 1), ServerAction::kDrain);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kUnplaceable);
+  cluster->wipe_node(server);
+  for (const TestFile& file : files)
+    EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 1);
+}
+
+}  // namespace
+}  // namespace ridge
