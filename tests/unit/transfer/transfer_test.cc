@@ -33,15 +33,19 @@ class Transfer : public BlobIdSource {
   const ClusterMap& get_map() { return *cluster->get_connection().get_map(); }
   Chunk& get_chunk() { return store.chunks.at(0); }
   Layer& get_layer(uint32_t mirror_id) { return find_copy(get_chunk(), MirrorId{mirror_id})->layers.back(); }
-  SimulatedHost& get_host(const BlobRef& blob) { return cluster->get_host(get_server_name(get_map(), blob.target_id)); }
+  SimulatedHost& get_host(const BlobRef& blob) {
+    return cluster->get_host(get_server_name(get_map(), blob.target_id));
+  }
 
   Task<> write(uint64_t offset, uint64_t size) {
     const std::string text = make_random_text(size);
     const bool is_whole_chunk = offset == 0 && size >= contents.size();
     contents.resize(std::max(contents.size(), offset + size));
     contents.replace(offset, size, text);
-    CO_ASSERT_ASSIGN(ChunkWrite chunk_write,
-                     co_await writer->write_chunk(layout, {0, {{offset, offset + size}}, Bytes::take_string(text), is_whole_chunk}, *this));
+    CO_ASSERT_ASSIGN(
+        ChunkWrite chunk_write,
+        co_await writer->write_chunk(
+            layout, {0, {{offset, offset + size}}, Bytes::take_string(text), is_whole_chunk}, *this));
     EXPECT_OK(LayoutEditor(layout, store, get_map()).apply_write({.chunks = {std::move(chunk_write)}}));
   }
 
@@ -49,9 +53,12 @@ class Transfer : public BlobIdSource {
   Task<Result<ResyncChunkReply>> resync() {
     const ResyncPlan plan = plan_resync(layout, get_chunk(), get_map(), {});
     const uint32_t id_count = count_planned_blobs(get_chunk(), plan) + kSpareBlobIdCount;
-    const ResyncChunkRequest request{get_map().epoch, get_chunk(), plan, BlobId{std::exchange(next_blob_id, next_blob_id + id_count)}, id_count};
-    const Address address = std::ranges::find(get_map().targets, TargetState::kUp, &TargetInfo::state)->address;
-    RIDGE_CO_ASSIGN(ResyncChunkReply reply, co_await cluster->get_connection().get_rpc_client().call(address, kNodeRoute, request));
+    const ResyncChunkRequest request{get_map().epoch, get_chunk(), plan,
+                                     BlobId{std::exchange(next_blob_id, next_blob_id + id_count)}, id_count};
+    const Address address =
+        std::ranges::find(get_map().targets, TargetState::kUp, &TargetInfo::state)->address;
+    RpcClient server_client(cluster->get_connection_options({.role = Role::kServer}).key);
+    RIDGE_CO_ASSIGN(ResyncChunkReply reply, co_await server_client.call(address, kNodeRoute, request));
     RIDGE_CO_TRY(LayoutEditor(layout, store, get_map()).apply_resync(FileLayout(layout), {}, reply.result));
     co_return reply;
   }
@@ -121,7 +128,9 @@ SIMULATION_TEST_F(Transfer, NeverRebuildsFromParityOfAnOlderGeneration) {
   co_await write(0, 40'000);
   // No layout rule allows this graft, so it tests the target's own check.
   get_layer(1).parity = {old_parity.mirror_id, get_unit_set_id(get_layer(1)), old_parity.units};
-  get_host(get_layer(1).units[0].target_id == old_parity.units[0].target_id ? get_layer(1).units[1] : get_layer(1).units[0]).kill();
+  get_host(get_layer(1).units[0].target_id == old_parity.units[0].target_id ? get_layer(1).units[1]
+                                                                            : get_layer(1).units[0])
+      .kill();
   EXPECT_ERROR(co_await read({0, 40'000}), ErrorCode::kDataUnavailable);
 }
 
@@ -134,7 +143,8 @@ SIMULATION_TEST_F(Transfer, DetectsParityFromAFaultyEncoder) {
   BlobRef& parity = get_layer(1).parity->units.front();
   parity = {parity.target_id, BlobId{next_blob_id++}, compute_checksum(wrong_bytes.view())};
   CO_ASSERT_OK(co_await cluster->get_connection().call_target(
-      parity.target_id, PutBlobRequest{parity.blob_id, parity.checksum, get_unit_set_id(get_layer(1)), IoClass::kClient, 0, wrong_bytes}));
+      parity.target_id, PutBlobRequest{parity.blob_id, parity.checksum, get_unit_set_id(get_layer(1)),
+                                       IoClass::kClient, 0, wrong_bytes}));
 
   const std::vector<MirrorFault> faults = co_await reader->verify_chunk(get_chunk());
   CO_ASSERT_EQ(faults.size(), 1);
