@@ -29,6 +29,7 @@ struct ResyncChunkRequest {
   ResyncPlan plan;
   BlobId first_blob_id{};  // Consecutive ids of one open grant.
   uint32_t blob_id_count = 0;
+  std::vector<TargetId> excluded_target_ids;  // They take none of the new blobs.
 };
 
 }  // namespace ridge

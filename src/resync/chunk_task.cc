@@ -128,9 +128,11 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
         ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}", result.mirror_id));
   }
   units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
-  const Status status = co_await blob_writer_.store_units(
-      std::move(units), placement_, *this,
-      {.io_class = IoClass::kResync, .allows_weak_placement = job.allows_weak_placement});
+  const Status status =
+      co_await blob_writer_.store_units(std::move(units), placement_, *this,
+                                        {.io_class = IoClass::kResync,
+                                         .allows_weak_placement = job.allows_weak_placement,
+                                         .excluded_target_ids = request_.excluded_target_ids});
   record_failure(status);
   if (status) reply_.result.copies.push_back(std::move(result));
 }
@@ -158,8 +160,9 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
     co_return make_error(ErrorCode::kCorrupt,
                          "the rebuilt bytes of blob {} do not match its write-time checksum", blob_id);
   }
-  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, placement_, *this,
-                                                 {.io_class = IoClass::kResync}));
+  RIDGE_CO_TRY(co_await blob_writer_.store_units(
+      {std::move(unit)}, placement_, *this,
+      {.io_class = IoClass::kResync, .excluded_target_ids = request_.excluded_target_ids}));
   reply_.result.replacements.push_back({blob_id, new_blob});
   co_return {};
 }

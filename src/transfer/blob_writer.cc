@@ -21,17 +21,17 @@ bool is_target_failure(ErrorCode code) {
 
 }  // namespace
 
-Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(std::span<const UnitSlot> slots,
-                                                                   const ChunkPlacement& placement,
-                                                                   std::span<const TargetId> failed_target_ids,
-                                                                   bool allows_weak_placement) {
-  const std::vector<const TargetInfo*> candidates =
-      selector_.list_candidates(*connection_.get_map(), slots.size() + placement.get_unit_count(), failed_target_ids);
+Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
+    std::span<const UnitSlot> slots, const ChunkPlacement& placement,
+    std::span<const TargetId> failed_target_ids, bool allows_weak_placement) {
+  const std::vector<const TargetInfo*> candidates = selector_.list_candidates(
+      *connection_.get_map(), slots.size() + placement.get_unit_count(), failed_target_ids);
   const auto targets = placement.match_targets(slots, candidates);
   if (!targets && (candidates.empty() || !allows_weak_placement)) {
-    return make_error(ErrorCode::kRefused,
-                      "{} new units cannot be placed beside {} existing ones: only {} failure domains are writable",
-                      slots.size(), placement.get_unit_count(), candidates.size());
+    return make_error(
+        ErrorCode::kRefused,
+        "{} new units cannot be placed beside {} existing ones: only {} failure domains are writable",
+        slots.size(), placement.get_unit_count(), candidates.size());
   }
   std::vector<Choice> choices;
   choices.reserve(slots.size());
@@ -49,8 +49,9 @@ Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkP
 
 Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
                                              BlobIdSource& blob_ids, const StoreOptions& options) {
-  const size_t max_failure_count = units.size() + kMaxExtraFailureCount;
-  std::vector<TargetId> failed_target_ids;
+  std::vector<TargetId> failed_target_ids(options.excluded_target_ids.begin(),
+                                          options.excluded_target_ids.end());
+  const size_t max_failure_count = failed_target_ids.size() + units.size() + kMaxExtraFailureCount;
   std::optional<Error> target_error;
   while (!units.empty()) {
     if (failed_target_ids.size() >= max_failure_count) co_return *target_error;
@@ -58,7 +59,8 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
     for (PendingUnit& unit : units) {
       const Result<BlobId> blob_id = co_await blob_ids.allocate_blob_id();
       // A resync task has few ids, and the failure that used them up is the better report.
-      if (!blob_id) co_return options.io_class == IoClass::kResync && target_error ? *target_error : blob_id.error();
+      if (!blob_id)
+        co_return options.io_class == IoClass::kResync&& target_error ? *target_error : blob_id.error();
       unit.blob->blob_id = *blob_id;
       slots.push_back(unit.slot);
     }
@@ -71,15 +73,15 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, (*choices)[index].domain_id);
-      puts.push_back(connection_.call_target(
-          unit.blob->target_id,
-          PutBlobRequest{.blob_id = unit.blob->blob_id,
-                         .checksum = unit.blob->checksum,
-                         .unit_set_id = unit.unit_set_id,
-                         .io_class = options.io_class,
-                         .redundancy_bytes = options.redundancy_bytes,
-                         .data = unit.data},
-          options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
+      puts.push_back(
+          connection_.call_target(unit.blob->target_id,
+                                  PutBlobRequest{.blob_id = unit.blob->blob_id,
+                                                 .checksum = unit.blob->checksum,
+                                                 .unit_set_id = unit.unit_set_id,
+                                                 .io_class = options.io_class,
+                                                 .redundancy_bytes = options.redundancy_bytes,
+                                                 .data = unit.data},
+                                  options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
     }
     const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
 
@@ -109,7 +111,8 @@ Task<Status> BlobWriter::store_units(std::vector<PendingUnit> units, ChunkPlacem
     const Status status = co_await store_with_failover(units, placement, blob_ids, options);
     if (status) co_return status;
     const ErrorCode code = status.error().code;
-    const bool may_recover = code == ErrorCode::kRefused || (is_target_failure(code) && code != ErrorCode::kNoSpace);
+    const bool may_recover =
+        code == ErrorCode::kRefused || (is_target_failure(code) && code != ErrorCode::kNoSpace);
     if (!may_recover || get_time() >= deadline) co_return status;
     co_await backoff.wait();
   }

@@ -25,6 +25,7 @@ struct StoreOptions {
   bool allows_weak_placement = false;
   // How long to keep trying once every writable target has failed.
   Duration retry_period{};
+  std::span<const TargetId> excluded_target_ids;
 };
 
 // Places blobs by the placement rule and stores them, failing over between targets.
@@ -47,7 +48,8 @@ class BlobWriter {
   };
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
-                                             std::span<const TargetId> failed_target_ids, bool allows_weak_placement);
+                                             std::span<const TargetId> failed_target_ids,
+                                             bool allows_weak_placement);
   // Stores what it can without waiting, and leaves the rest in `units`.
   Task<Status> store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
                                    BlobIdSource& blob_ids, const StoreOptions& options);

@@ -34,11 +34,13 @@ Task<> run_attempt(Task<Result<T>> attempt, size_t index, State<T>& state) {
 }  // namespace race_internal
 
 // Runs start_attempt(0), start_attempt(1) and so on until `needed_count` of them succeed, and cancels the
-// rest. It starts `needed_count` at once, and one more after each failure and after each `hedge_delay`.
+// rest. It starts `needed_count` at once, and one more after each failure and after each `hedge_delay` if
+// may_hedge() agrees.
 // Returns the values by attempt index, or kDataUnavailable with the messages of the failures.
-template <typename T, typename AttemptFactory>
+template <typename T, typename HedgePredicate, typename AttemptFactory>
 Task<Result<std::vector<std::optional<T>>>> race_attempts(size_t needed_count, size_t attempt_count,
-                                                          Duration hedge_delay, AttemptFactory start_attempt) {
+                                                          Duration hedge_delay, HedgePredicate may_hedge,
+                                                          AttemptFactory start_attempt) {
   race_internal::State<T> state{.values = std::vector<std::optional<T>>(attempt_count)};
   TaskGroup attempts;
   size_t started_count = 0;
@@ -52,7 +54,7 @@ Task<Result<std::vector<std::optional<T>>>> race_attempts(size_t needed_count, s
     } else if (started_count < needed_count + state.failure_count + hedge_count) {
       attempts.spawn(race_internal::run_attempt<T>(start_attempt(started_count), started_count, state));
       ++started_count;
-    } else if (!co_await state.attempt_finished.wait_for(hedge_delay)) {
+    } else if (!co_await state.attempt_finished.wait_for(hedge_delay) && may_hedge()) {
       ++hedge_count;
     }
   }

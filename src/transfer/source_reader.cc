@@ -27,7 +27,8 @@ RangeList list_extent_ranges(std::span<const Extent> extents) {
 
 }  // namespace
 
-Task<Result<ByteChain>> SourceReader::read_ranges(const Chunk& chunk, RangeList ranges, MirrorId preferred_mirror_id) {
+Task<Result<ByteChain>> SourceReader::read_ranges(const Chunk& chunk, RangeList ranges,
+                                                  MirrorId preferred_mirror_id) {
   std::vector<SourceGroup> groups = group_by_sources(chunk, ranges);
   std::vector<Task<Result<Fragments>>> reads;
   for (SourceGroup& group : groups) {
@@ -53,7 +54,8 @@ Task<Result<ByteChain>> SourceReader::read_ranges(const Chunk& chunk, RangeList 
   co_return contents;
 }
 
-Task<Result<SourceReader::Fragments>> SourceReader::join_fragments(std::vector<Task<Result<Fragments>>> reads) {
+Task<Result<SourceReader::Fragments>> SourceReader::join_fragments(
+    std::vector<Task<Result<Fragments>>> reads) {
   if (reads.size() == 1) co_return co_await reads.front();
   Fragments fragments;
   for (Result<Fragments>& result : co_await when_all(std::move(reads))) {
@@ -63,10 +65,12 @@ Task<Result<SourceReader::Fragments>> SourceReader::join_fragments(std::vector<T
   co_return fragments;
 }
 
-SourceReader::Fragments SourceReader::cut_fragments(Extents extents, const Bytes& bytes, uint64_t unit_offset) {
+SourceReader::Fragments SourceReader::cut_fragments(Extents extents, const Bytes& bytes,
+                                                    uint64_t unit_offset) {
   Fragments fragments;
   for (const Extent& extent : extents) {
-    fragments.push_back({extent.range.begin, bytes.slice(extent.unit_offset - unit_offset, extent.range.size())});
+    fragments.push_back(
+        {extent.range.begin, bytes.slice(extent.unit_offset - unit_offset, extent.range.size())});
   }
   return fragments;
 }
@@ -76,7 +80,8 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_from_copies(Copies copi
   std::erase_if(extents, [](const Extent& extent) { return extent.layer == nullptr; });
   // One request covers all extents of a unit. The layers are in one array, so their addresses are ordered.
   const auto get_unit_key = [](const Extent& extent) { return std::pair(extent.layer, extent.unit_index); };
-  std::ranges::sort(extents, {}, [&](const Extent& extent) { return std::pair(get_unit_key(extent), extent.unit_offset); });
+  std::ranges::sort(
+      extents, {}, [&](const Extent& extent) { return std::pair(get_unit_key(extent), extent.unit_offset); });
   std::vector<Task<Result<Fragments>>> reads;
   for (auto first = extents.begin(); first != extents.end();) {
     const auto last = std::ranges::upper_bound(first, extents.end(), get_unit_key(*first), {}, get_unit_key);
@@ -92,19 +97,26 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   if (copies.size() > 1) methods.push_back(Method::kOtherCopy);
   if (layer.parity) methods.push_back(Method::kParity);
   // Even a blob that is known to be lost is tried last, because its server may be back.
-  methods.insert(is_healthy(layer.units[extents.front().unit_index]) ? methods.begin() : methods.end(), Method::kDirect);
+  methods.insert(is_healthy(layer.units[extents.front().unit_index]) ? methods.begin() : methods.end(),
+                 Method::kDirect);
 
   const auto start_attempt = [&](size_t index) {
     if (methods[index] == Method::kDirect) return read_extents_directly(copies.front()->mirror_id, extents);
     if (methods[index] == Method::kParity) return read_extents_through_parity(extents);
     return read_from_copies(copies.subspan(1), list_extent_ranges(extents));
   };
-  RIDGE_CO_ASSIGN(auto results, co_await race_attempts<Fragments>(1, methods.size(),
-                                                                  get_hedge_delay(get_unit_hull(extents).size()), start_attempt));
+  const uint64_t byte_count = get_unit_hull(extents).size();
+  const auto may_hedge = [&] {
+    return monitor_.take_hedge_budget(copies.size() > 1 ? byte_count : count_bytes(layer.ranges));
+  };
+  RIDGE_CO_ASSIGN(auto results,
+                  co_await race_attempts<Fragments>(1, methods.size(), get_hedge_delay(byte_count), may_hedge,
+                                                    start_attempt));
   co_return std::move(**std::ranges::find_if(results, &std::optional<Fragments>::has_value));
 }
 
-Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id, Extents extents) {
+Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id,
+                                                                          Extents extents) {
   const ByteRange hull = get_unit_hull(extents);
   const Result<Bytes> bytes = co_await read_unit(*extents.front().layer, extents.front().unit_index, hull);
   if (!bytes) co_return add_context(bytes.error(), fmt::format("mirror {}", mirror_id));
@@ -120,18 +132,23 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(
   for (size_t index = 0; index < get_stripe_width(layer); ++index) {
     if (index != unit_index) source_indexes.push_back(index);
   }
-  std::ranges::stable_partition(source_indexes, [&](size_t index) { return is_healthy(get_unit(layer, index)); });
+  std::ranges::stable_partition(source_indexes,
+                                [&](size_t index) { return is_healthy(get_unit(layer, index)); });
 
-  auto results = co_await race_attempts<Bytes>(layer.units.size(), source_indexes.size(), get_hedge_delay(layer.unit_size),
-                                               [&](size_t index) { return read_whole_unit(layer, source_indexes[index]); });
+  auto results = co_await race_attempts<Bytes>(
+      layer.units.size(), source_indexes.size(), get_hedge_delay(layer.unit_size),
+      [&] { return monitor_.take_hedge_budget(layer.unit_size); },
+      [&](size_t index) { return read_whole_unit(layer, source_indexes[index]); });
   if (!results) co_return add_context(results.error(), context + " has too few units to rebuild from");
   std::vector<std::optional<Bytes>> units(get_stripe_width(layer));
-  for (size_t index = 0; index < source_indexes.size(); ++index) units[source_indexes[index]] = std::move((*results)[index]);
+  for (size_t index = 0; index < source_indexes.size(); ++index)
+    units[source_indexes[index]] = std::move((*results)[index]);
 
   const Bytes unit = rebuild_data_unit(units, layer.units.size(), layer.unit_size, unit_index)
                          .slice(0, get_unit_size(layer, unit_index));
   if (compute_checksum(unit.view()) != layer.units[unit_index].checksum) {
-    co_return make_error(ErrorCode::kCorrupt, "{}: rebuilt unit {} does not match its write-time checksum", context, unit_index);
+    co_return make_error(ErrorCode::kCorrupt, "{}: rebuilt unit {} does not match its write-time checksum",
+                         context, unit_index);
   }
   co_return cut_fragments(extents, unit, 0);
 }
@@ -144,12 +161,13 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
   const BlobRef& blob = get_unit(layer, unit_index);
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection_.call_target(
-      blob.target_id, ReadBlobRequest{.blob_id = blob.blob_id,
-                                      .expected_checksum = blob.checksum,
-                                      .expected_unit_set_id = unit_index < layer.units.size() ? 0 : get_unit_set_id(layer),
-                                      .io_class = io_class_,
-                                      .offset = static_cast<uint32_t>(range.begin),
-                                      .length = static_cast<uint32_t>(range.size())});
+      blob.target_id,
+      ReadBlobRequest{.blob_id = blob.blob_id,
+                      .expected_checksum = blob.checksum,
+                      .expected_unit_set_id = unit_index < layer.units.size() ? 0 : get_unit_set_id(layer),
+                      .io_class = io_class_,
+                      .offset = static_cast<uint32_t>(range.begin),
+                      .length = static_cast<uint32_t>(range.size())});
   if (!reply) {
     if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kCorrupt)) {
       missing_blob_ids_.push_back(blob.blob_id);
@@ -158,10 +176,12 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
     }
     co_return reply.error();
   }
-  monitor_.record_read_latency(get_time() - start_time);
-  const uint32_t expected_checksum = range.size() == get_unit_size(layer, unit_index) ? blob.checksum : reply->checksum;
+  monitor_.record_read(range.size(), get_time() - start_time);
+  const uint32_t expected_checksum =
+      range.size() == get_unit_size(layer, unit_index) ? blob.checksum : reply->checksum;
   if (reply->data.size() != range.size() || compute_checksum(reply->data) != expected_checksum) {
-    co_return make_error(ErrorCode::kCorrupt, "{}: the bytes received for blob {} do not match their checksum",
+    co_return make_error(ErrorCode::kCorrupt,
+                         "{}: the bytes received for blob {} do not match their checksum",
                          get_server_name(*connection_.get_map(), blob.target_id), blob.blob_id);
   }
   co_return reply->data.flatten();

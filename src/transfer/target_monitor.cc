@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kSuspicionPeriod = 5s;
 constexpr Duration kMinHedgeDelay = 20ms;
-constexpr Duration kMaxHedgeDelay = 700ms;
+constexpr int64_t kMaxHedgeDebtBytes = 2 * kMiB;
+constexpr int64_t kReadBytesPerHedgedByte = 10;
 constexpr Duration kTransferTimePerByte = 10ns;
 
 }  // namespace
@@ -21,11 +22,21 @@ bool TargetMonitor::is_suspect(TargetId target_id) const {
   return failure != failure_times_.end() && get_time() - failure->second < kSuspicionPeriod;
 }
 
-void TargetMonitor::record_read_latency(Duration latency) { mean_read_latency_ += (latency - mean_read_latency_) / 16; }
+void TargetMonitor::record_read(uint64_t byte_count, Duration latency) {
+  mean_read_latency_ += (latency - mean_read_latency_) / 16;
+  hedge_debt_bytes_ =
+      std::max<int64_t>(0, hedge_debt_bytes_ - static_cast<int64_t>(byte_count) / kReadBytesPerHedgedByte);
+}
 
 Duration TargetMonitor::get_hedge_delay(uint64_t byte_count) const {
-  return std::clamp(4 * mean_read_latency_ + kTransferTimePerByte * static_cast<int64_t>(byte_count),
-                    kMinHedgeDelay, kMaxHedgeDelay);
+  return std::max(4 * mean_read_latency_ + kTransferTimePerByte * static_cast<int64_t>(byte_count),
+                  kMinHedgeDelay);
+}
+
+bool TargetMonitor::take_hedge_budget(uint64_t byte_count) {
+  if (hedge_debt_bytes_ >= kMaxHedgeDebtBytes) return false;
+  hedge_debt_bytes_ += static_cast<int64_t>(byte_count);
+  return true;
 }
 
 }  // namespace ridge

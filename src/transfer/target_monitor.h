@@ -14,13 +14,17 @@ class TargetMonitor {
   // True for a short time after a failure. Suspect targets are tried last.
   bool is_suspect(TargetId target_id) const;
 
-  void record_read_latency(Duration latency);
+  void record_read(uint64_t byte_count, Duration latency);
   // Returns how long to wait for a read of `byte_count` bytes before asking another source too.
   Duration get_hedge_delay(uint64_t byte_count) const;
+  // Takes `byte_count` from the budget for hedged reads, or returns false. Completed reads refill it slowly,
+  // so hedging cannot multiply the load of a cluster that is slow because it is busy.
+  bool take_hedge_budget(uint64_t byte_count);
 
  private:
   absl::flat_hash_map<TargetId, TimePoint> failure_times_;
   Duration mean_read_latency_ = 20ms;
+  int64_t hedge_debt_bytes_ = 0;
 };
 
 }  // namespace ridge
