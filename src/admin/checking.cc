@@ -63,7 +63,8 @@ Task<Result<uint64_t>> count_leaked_blobs(ClusterConnection& connection, TargetI
     RIDGE_CO_ASSIGN(ListBlobsReply page, co_await connection.call_target(target_id, request));
     if (page.blobs.empty()) co_return leaked_count;
     request.first_blob_id = BlobId{to_integer(page.blobs.back().blob_id) + 1};
-    RIDGE_CO_ASSIGN(const std::vector<BlobId> garbage_ids, co_await find_garbage(connection, std::move(page.blobs)));
+    RIDGE_CO_ASSIGN(const std::vector<BlobId> garbage_ids,
+                    co_await find_garbage(connection, std::move(page.blobs)));
     for (Backoff backoff(100ms, 1s); !garbage_ids.empty(); co_await backoff.wait()) {
       if (!deadline) deadline = get_time() + kCollectionTimeout;
       RIDGE_CO_ASSIGN(const CheckBlobsReply check,
@@ -77,12 +78,14 @@ Task<Result<uint64_t>> count_leaked_blobs(ClusterConnection& connection, TargetI
 }
 
 Task<> check_target(ClusterConnection& connection, TargetId target_id, CheckReport& report) {
-  const Result<uint64_t> leaked_count = co_await count_leaked_blobs(connection, target_id);
+  Result<uint64_t> leaked_count = co_await count_leaked_blobs(connection, target_id);
+  // The connection may have dated from before a restart of the server.
+  if (!leaked_count) leaked_count = co_await count_leaked_blobs(connection, target_id);
   if (leaked_count && *leaked_count == 0) co_return;
   const std::string name = get_server_name(*connection.get_map(), target_id);
   add_violations(report, 1,
-                 {leaked_count ? fmt::format("target {} of {} keeps {} blobs that no file references", target_id,
-                                             name, *leaked_count)
+                 {leaked_count ? fmt::format("target {} of {} keeps {} blobs that no file references",
+                                             target_id, name, *leaked_count)
                                : fmt::format("target {} of {} cannot be checked: {}", target_id, name,
                                              leaked_count.error().message)});
 }

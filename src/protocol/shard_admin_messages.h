@@ -132,7 +132,8 @@ struct WaitForShardRequest {
 // Appends ranges of chunk `index` to those of earlier chunks, as offsets in the file.
 inline void append_file_ranges(RangeList& file_ranges, const RangeList& chunk_ranges, ChunkIndex index) {
   const uint64_t offset = get_chunk_range(index).begin;
-  for (const ByteRange range : chunk_ranges) append_range(file_ranges, {offset + range.begin, offset + range.end});
+  for (const ByteRange range : chunk_ranges)
+    append_range(file_ranges, {offset + range.begin, offset + range.end});
 }
 
 struct DamagedFile {
@@ -187,6 +188,7 @@ struct EvacuateTargetRequest {
   TargetId target_id{};
   uint64_t max_bytes = 0;
   std::string cursor;
+  std::vector<TargetId> excluded_target_ids;  // They are no destinations. It includes `target_id`.
 };
 
 struct CheckShardReply {

@@ -279,7 +279,8 @@ Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& 
       for (const SizedBlob& sized : list_blobs(chunk)) {
         if (sized.blob.target_id == request.target_id) planned_bytes += sized.size;
       }
-      tasks.spawn(move_chunk({file.inode.id, chunk.index, scope}, reply.moved_bytes));
+      tasks.spawn(move_chunk({file.inode.id, chunk.index, scope, false, request.excluded_target_ids},
+                             reply.moved_bytes));
     }
   }
   co_await tasks.join();

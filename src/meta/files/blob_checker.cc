@@ -17,11 +17,14 @@ Task<> check_target_blobs(ClusterConnection& connection, TargetId target_id, std
   const TargetInfo* target = connection.get_map()->find_target(target_id);
   bool is_reachable = target != nullptr && target->state == TargetState::kUp;
   while (is_reachable && !blob_ids.empty()) {
-    const auto batch = blob_ids.first(std::min(blob_ids.size(), should_read ? kMaxReadCount : kMaxLookupCount));
+    const auto batch =
+        blob_ids.first(std::min(blob_ids.size(), should_read ? kMaxReadCount : kMaxLookupCount));
     blob_ids = blob_ids.subspan(batch.size());
     const CheckBlobsRequest request{{batch.begin(), batch.end()}, should_read};
-    const Result<CheckBlobsReply> reply = co_await connection.call_target(
-        target_id, request, should_read ? CallOptions{.timeout = kReadTimeout} : CallOptions());
+    const CallOptions options = should_read ? CallOptions{.timeout = kReadTimeout} : CallOptions();
+    Result<CheckBlobsReply> reply = co_await connection.call_target(target_id, request, options);
+    // The connection may have dated from before a restart of the server.
+    if (!reply) reply = co_await connection.call_target(target_id, request, options);
     is_reachable = reply.has_value();
     if (reply) check.missing_blob_ids.insert(reply->missing_blob_ids.begin(), reply->missing_blob_ids.end());
   }

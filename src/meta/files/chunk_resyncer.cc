@@ -217,8 +217,10 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     if (plan.empty() || resync_without_data(snapshot.chunk, plan)) co_return Attempt();
   }
 
-  ResyncChunkRequest request{
-      .map_epoch = state_.shard.get_map().epoch, .chunk = std::move(snapshot.chunk), .plan = std::move(plan)};
+  ResyncChunkRequest request{.map_epoch = state_.shard.get_map().epoch,
+                             .chunk = std::move(snapshot.chunk),
+                             .plan = std::move(plan),
+                             .excluded_target_ids = task.excluded_target_ids};
   request.blob_id_count = count_planned_blobs(request.chunk, request.plan) + kSpareBlobIdCount;
   request.first_blob_id = co_await workers_.allocate_blob_ids(request.blob_id_count);
   const GrantPin pin(state_.grants, get_grant_id(request.first_blob_id));

@@ -21,7 +21,8 @@ struct ChunkAssignment {
   InodeId inode_id{};
   ChunkIndex index = 0;
   ResyncScope scope;
-  bool is_pausable = false;  // It commits nothing while resync is paused.
+  bool is_pausable = false;                   // It commits nothing while resync is paused.
+  std::vector<TargetId> excluded_target_ids;  // They get no new blobs.
 };
 
 struct ChunkOutcome {

@@ -237,5 +237,21 @@ SIMULATION_TEST_F(Repair, ADrainEmptiesTheServerAndKeepsThePlacementRule) {
     EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 1);
 }
 
+SIMULATION_TEST_F(Repair, RebalancingFillsNewServers) {
+  co_await start_cluster({.storage_count = 2});
+  const std::vector<TestFile> files = co_await put_files(100, 10'000, kTwoMirrors);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  cluster->start_node("storage-2");
+  cluster->start_node("storage-3");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  CO_ASSERT_ASSIGN(const RebalanceResult result, co_await rebalance_targets(get_connection()));
+  EXPECT_EQ(result.overfull_target_count, 2);
+  CO_ASSERT_ASSIGN(const std::vector<uint64_t> counts, co_await count_target_blobs(get_connection()));
+  EXPECT_THAT(counts, testing::Each(testing::AllOf(testing::Ge(30), testing::Le(70))));
+  EXPECT_EQ((co_await get_status()).counts.unprotected_file_count, 0);
+  co_await expect_contents(files);
+  co_await expect_clean_check();
+}
+
 }  // namespace
 }  // namespace ridge
