@@ -7,7 +7,8 @@
 namespace ridge::storage {
 namespace {
 
-constexpr uint64_t kMaxBatchSize = 8 * kMiB;
+// Below the size from which jemalloc unmaps a freed buffer at once. A larger record is a batch of its own.
+constexpr uint64_t kMaxBatchSize = 4 * kMiB;
 // A sync of preallocated space writes less file system metadata (journal/050-append-path.md).
 constexpr uint64_t kMinPreallocation = 4 * kMiB;
 constexpr uint64_t kMaxPreallocation = 64 * kMiB;
