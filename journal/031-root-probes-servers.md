@@ -43,3 +43,8 @@ Followers long-poll for the entries after their epoch and wait 100 to 200 ms aft
 changes costs each follower at most ten requests a second. A read of the map reads the header key, which every change
 writes; it therefore waits for uncommitted changes but otherwise needs no disk. In the simulator, 600 servers that
 start together with the metadata nodes are all up after 0.38 s of virtual time and 1,201 epochs.
+
+With real processes (`ridge local up --storage 600 --meta 5`, one run on a shared 32-core machine with a load average
+above 100): ready after 3.1 s, or 1.6 s on a restart; `ridge status` takes 0.14 to 0.18 s; a wiped metadata node is whole
+again after 1.7 s. Idle, a storage process uses 0.4 ms of CPU a second, and the five metadata nodes 0.44 cores together.
+No probe failed.

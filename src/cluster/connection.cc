@@ -89,8 +89,17 @@ class ClusterConnection::Implementation {
     const TargetInfo* target = map_->find_target(target_id);
     if (target == nullptr)
       co_return make_error(ErrorCode::kUnreachable, "target {} is not in the cluster map", target_id);
-    Result<ReceivedMessage> reply = co_await client_.call_encoded(target->address, get_route(target_id),
-                                                                  method, std::move(request), call_options);
+    const TimePoint start_time = get_time();
+    Result<ReceivedMessage> reply =
+        co_await client_.call_encoded(target->address, get_route(target_id), method, request, call_options);
+    // A connection from before the server's power loss is reset at its first use, though the server is back.
+    const Duration elapsed_time = get_time() - start_time;
+    if (reply.has_error_code(ErrorCode::kUnreachable) &&
+        elapsed_time < std::min(call_options.silence_timeout, call_options.timeout)) {
+      call_options.timeout -= elapsed_time;
+      reply = co_await client_.call_encoded(map_->find_target(target_id)->address, get_route(target_id),
+                                            method, std::move(request), call_options);
+    }
     if (reply) co_return reply;
     Error error = reply.error();
     if (error.code == ErrorCode::kNotLeader)

@@ -48,8 +48,9 @@ class ClusterConnection {
         call_shard_encoded(shard_id, Request::kMethod, encode_message(request)));
   }
 
-  // Sends the request once. The message of an error names the server. A target that its server does not have
-  // is kUnreachable.
+  // Sends the request, and once more only if its connection is closed or refused; every request to a target
+  // is safe to retry. The message of an error names the server. A target that its server does not have is
+  // kUnreachable.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_target(TargetId target_id, const Request& request,
                                                     CallOptions options = {}) {

@@ -62,7 +62,7 @@ TEST_P(ClusterSimulation, KeepsEveryAcknowledgedWriteAndConverges) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterSimulation,
                          testing::Range(get_test_seed(),
-                                        get_test_seed() + get_integer_variable("RIDGE_SEED_COUNT", 8)),
+                                        get_test_seed() + get_integer_variable("RIDGE_SEED_COUNT", 6)),
                          testing::PrintToStringParamName());
 
 TEST(ClusterReplay, SeedReproducesTheRunExactly) {

@@ -73,6 +73,16 @@ SIMULATION_TEST_F(Connection, TargetErrorNamesTheServer) {
                ErrorCode::kUnreachable);
 }
 
+SIMULATION_TEST_F(Connection, FirstCallAfterAServerRebootSucceeds) {
+  CO_ASSERT_OK(co_await start_cluster());
+  const TargetId target_id = get_targets("storage-2")[0].id;
+  CO_ASSERT_OK(co_await cluster->get_connection().call_target(target_id, CheckBlobsRequest{}));
+  cluster->get_host("storage-2").crash();
+  cluster->start_node("storage-2");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_OK(co_await cluster->get_connection().call_target(target_id, CheckBlobsRequest{}));
+}
+
 TEST(MapChanges, RejectsGapsAndDanglingIds) {
   const ClusterMap map{.epoch = 1,
                        .meta_thread_count = 1,

@@ -160,6 +160,15 @@ SIMULATION_TEST_F(StorageMembership, RefreshedStatusShowsAKilledServerAtOnce) {
     EXPECT_EQ(report.is_reachable, get_server_name(status.map, report.id) != "storage-0");
 }
 
+SIMULATION_TEST_F(StorageMembership, RefreshedStatusShowsARebootedServerAtOnce) {
+  CO_ASSERT_OK(co_await start_cluster({.storage_count = 1}));
+  cluster->get_host("storage-0").crash();
+  cluster->start_node("storage-0");
+  co_await sleep_for(300ms);
+  CO_ASSERT_ASSIGN(const auto status, co_await call_root(GetClusterStatusRequest{.should_refresh = true}));
+  EXPECT_TRUE(status.targets[0].is_reachable);
+}
+
 SIMULATION_TEST_F(StorageMembership, ScrubRequestReachesEveryTarget) {
   CO_ASSERT_OK(co_await start_cluster());
   CO_ASSERT_ASSIGN(const StartScrubReply reply, co_await call_root(StartScrubRequest{}));
