@@ -65,7 +65,7 @@ def test_missing_files(shared_cluster: Cluster, tmp_path: Path) -> None:
 
 def test_key_of_another_cluster(shared_cluster: Cluster, tmp_path: Path) -> None:
     addresses = re.findall(r'"(127[^"]+)"', shared_cluster.config_path.read_text())
-    run_ridge("init", tmp_path, "--meta", ",".join(addresses), "--domains", 1)
+    run_ridge("init", tmp_path, "--meta", ",".join(addresses), "--domains", 1, "--meta-threads", 2)
     for arguments in (["status"], ["ls", "ridge:/"]):
         errors = run_ridge(*arguments, config_path=tmp_path / "ridge.toml", exit_code=1).stderr
         assert b"key" in errors and b"cluster" in errors

@@ -142,7 +142,8 @@ def test_corrupt_unit_is_never_returned_and_is_repaired_by_scrub(
     for path, data in contents.items():
         cluster.write_file(path, data)
     cluster.wait_for_resync()
-    cluster.run_local("down")
+    cluster.run_local("down")  # Empties the caches.
+    cluster.run_local("up")
     for data in contents.values():
         assert (
             sum(corrupt_stored_bytes(path, data[9000:9032]) for path in cluster.directory.glob("storage-*"))

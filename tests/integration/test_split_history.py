@@ -6,6 +6,7 @@ RIDGE_SPLIT_FILE_COUNT overrides the number of files.
 import concurrent.futures
 import os
 import random
+import re
 import threading
 import time
 from collections.abc import Callable
@@ -68,17 +69,28 @@ class Writer:
             self.has_rewritten.set()
 
 
-def check_decision(result: JsonObject) -> int | None:
-    """Checks a split against the layout at its commit. Returns the generation of the new file, if there is one."""
+def check_refusal(result: JsonObject, final_generation: int) -> None:
+    """Checks the generations that a refusal gives against the file's policy and its acknowledged writes."""
+    policy_name = Path(result["path"]).parent.name
+    assert result["result"] == "refused" and policy_name != "preferred", result
+    [generation] = map(int, re.findall(r"generation (\d+)", result["reason"]))
+    stale_generations = [int(text) for text in re.findall(r"mirror \d+ holds (\d+)", result["reason"])]
+    assert len(stale_generations) == {"single": 0, "parity": 0, "nosync": 0, "triple": 2}.get(
+        policy_name, 1
+    ), result
+    assert max(stale_generations, default=0) < generation <= final_generation, result
+
+
+def check_split(result: JsonObject, final_generation: int) -> int:
+    """Checks a split against the layout at its commit, and returns the generation of the new file."""
+    assert Path(result["path"]).parent.name not in ("single", "parity", "nosync"), result
     layout = result["previous_layout"]
-    copies = {mirror["id"]: mirror for mirror in layout["mirrors"] if mirror["kind"] == "data"}
-    split_mirror = copies.pop(1)
-    has_remaining_copy = any(
-        mirror["generation"] == layout["data_generation"] and "nosync" not in mirror["flags"]
-        for mirror in copies.values()
-    )
-    assert result["result"] == ("ok" if has_remaining_copy else "refused"), result
-    return int(split_mirror["generation"]) if has_remaining_copy else None
+    generations = {
+        mirror["id"]: mirror["generation"] for mirror in layout["mirrors"] if mirror["kind"] == "data"
+    }
+    split_generation: int = generations.pop(1)
+    assert max(generations.values()) == layout["data_generation"] <= final_generation, result
+    return split_generation
 
 
 def test_each_split_is_right_for_its_file_at_its_commit(
@@ -112,16 +124,21 @@ def test_each_split_is_right_for_its_file_at_its_commit(
             rewrite.result()
 
     results = parse_json_lines((tmp_path / "history").read_bytes())
-    expected_contents = {
-        f"{writer.directory}/{name}": make_contents(f"{writer.directory}/{name}", generation)
+    generations = {
+        f"{writer.directory}/{name}": value
         for writer in writers
-        for name, generation in writer.generations.items()
+        for name, value in writer.generations.items()
     }
-    assert exit_code == 3 and sorted(result["path"] for result in results) == sorted(expected_contents)
-    assert {result["result"] for result in results} == {"ok", "refused"}
+    expected_contents = {path: make_contents(path, generation) for path, generation in generations.items()}
+    assert exit_code == 3 and sorted(result["path"] for result in results) == sorted(generations)
     for result in results:
-        if (generation := check_decision(result)) is not None:
-            expected_contents[result["new_path"]] = make_contents(result["path"], generation)
+        path = result["path"]
+        if result["result"] == "ok":
+            expected_contents[result["new_path"]] = make_contents(
+                path, check_split(result, generations[path])
+            )
+        else:
+            check_refusal(result, generations[path])
 
     cluster.run("cp", "-r", "ridge:/tree", tmp_path / "tree")
     assert {
