@@ -15,5 +15,6 @@ add_executable(ridge main.cc)
 target_link_libraries(ridge PRIVATE ridge_cli)
 # The sanitizers replace the allocator.
 if(NOT RIDGE_SANITIZER)
-  target_link_libraries(ridge PRIVATE PkgConfig::jemalloc)
+  target_link_libraries(ridge_cli PUBLIC PkgConfig::jemalloc)
+  target_compile_definitions(ridge_cli PRIVATE RIDGE_HAS_JEMALLOC)
 endif()

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "cli/allocator.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
 
@@ -42,6 +43,7 @@ void configure_logging() {
 
 int main(int argument_count, char** arguments) {
   using namespace ridge;
+  configure_allocator();
   reserve_standard_descriptors();
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);

@@ -18,6 +18,9 @@
 namespace ridge {
 namespace {
 
+// A real server has far more memory for each target than one of hundreds of processes on a host.
+constexpr uint64_t kInitialTargetCacheBytes = 256 * kMiB;
+
 struct NodeArguments {
   std::string name;
   std::optional<Address> address;
@@ -82,6 +85,7 @@ Result<ExitCode> run_storage(const GlobalOptions& global, const NodeArguments& a
 
 Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& arguments) {
   NodeConfig config{.format = arguments.format};
+  config.target.cache_bytes = kInitialTargetCacheBytes;
   config.node.transport.is_tls_enabled = !arguments.is_tls_disabled;
   for (const std::string& text : arguments.meta_addresses) {
     const Result<Address> address = parse_node_address(text, kDefaultMetaPort);

@@ -149,7 +149,6 @@ def test_corrupt_unit_is_never_returned_and_is_repaired_by_scrub(
             sum(corrupt_stored_bytes(path, data[9000:9032]) for path in cluster.directory.glob("storage-*"))
             > 0
         )
-    cluster.run_local("up")
     assert cluster.read_file("/read") == contents["/read"]
 
     cluster.run("scrub", "start")

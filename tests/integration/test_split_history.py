@@ -34,19 +34,19 @@ def make_contents(path: str, generation: int) -> bytes:
 
 
 class Writer:
-    """The only writer of one directory, so the n-th acknowledged write of a file is its generation n."""
+    """The only writer of one directory, so it knows the generation of each acknowledged write."""
 
     def __init__(self, cluster: Cluster, local_directory: Path) -> None:
         self._cluster = cluster
         self._local_directory = local_directory
         self.directory = f"/tree/{local_directory.name}"
-        self.generations = dict.fromkeys(NAMES, 0)
+        self.generations = dict.fromkeys(NAMES, -1)
         self.has_rewritten = threading.Event()
         local_directory.mkdir()
 
     def write_files(self, names: list[str]) -> None:
         for name in names:
-            self.generations[name] += 1
+            self.generations[name] += 2  # An overwrite is a truncation and a write.
             (self._local_directory / name).write_bytes(
                 make_contents(f"{self.directory}/{name}", self.generations[name])
             )

@@ -187,7 +187,7 @@ class LocalEndpoint final : public Endpoint {
     RIDGE_CO_TRY(write_status);
     TaskGroup writes;
     while (true) {
-      Result<Extent> extent = co_await source.read_next_extent();
+      Result<FileExtent> extent = co_await source.read_next_extent();
       co_await writes.join();
       RIDGE_CO_TRY(write_status);
       if (!extent) co_return extent.error();
@@ -196,7 +196,7 @@ class LocalEndpoint final : public Endpoint {
     }
   }
 
-  Task<> write_extent(std::shared_ptr<LocalTarget> target, Extent extent, Status& status) {
+  Task<> write_extent(std::shared_ptr<LocalTarget> target, FileExtent extent, Status& status) {
     status =
         co_await thread_pool_.run([target, extent = std::move(extent)] { return target->write(extent); });
   }

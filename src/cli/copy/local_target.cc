@@ -112,7 +112,7 @@ Status LocalTarget::write_in_place(uint64_t offset, const ByteChain& data) {
   return {};
 }
 
-Status LocalTarget::write(const Extent& extent) {
+Status LocalTarget::write(const FileExtent& extent) {
   if (temporary_path_.empty()) return write_in_place(extent.offset, extent.data);
   for (const ByteRange range : find_nonzero_ranges(extent.data)) {
     const int error_number = write_fully(descriptor_.get(), extent.data.slice(range.begin, range.size()),

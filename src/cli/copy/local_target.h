@@ -18,7 +18,7 @@ class LocalTarget {
 
   Status open();
   // Extents must come in order. Runs of zeros become holes.
-  Status write(const Extent& extent);
+  Status write(const FileExtent& extent);
   // Returns the path of the regular file, or an empty string if it was written in place.
   Result<std::string> finish(uint64_t size);
 

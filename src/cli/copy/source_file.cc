@@ -29,13 +29,13 @@ Task<Result<ByteChain>> SourceFile::read_and_report(ByteRange range) {
   co_return std::move(*data);
 }
 
-Task<Result<Extent>> SourceFile::read_next_extent() {
+Task<Result<FileExtent>> SourceFile::read_next_extent() {
   RIDGE_CO_ASSIGN(ByteRange range, co_await find_data(next_offset_));
-  if (range.empty()) co_return Extent{get_size(), {}};
+  if (range.empty()) co_return FileExtent{get_size(), {}};
   range = intersect_range(range, get_chunk_range(range.begin / kChunkSize));
   RIDGE_CO_ASSIGN(ByteChain data, co_await read_and_report(range));
   next_offset_ = range.begin + data.size();
-  co_return Extent{range.begin, std::move(data)};
+  co_return FileExtent{range.begin, std::move(data)};
 }
 
 Task<Result<ByteChain>> SourceFile::read_range(ByteRange range) {

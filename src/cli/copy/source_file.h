@@ -10,7 +10,7 @@
 
 namespace ridge {
 
-struct Extent {
+struct FileExtent {
   uint64_t offset = 0;
   ByteChain data;
 };
@@ -30,7 +30,7 @@ class SourceFile {
   uint64_t get_size() const { return size_.value_or(next_offset_); }
 
   // Returns the next bytes that are not a hole, at most a chunk of them. They are empty at the end.
-  Task<Result<Extent>> read_next_extent();
+  Task<Result<FileExtent>> read_next_extent();
   // Not for streams. The result is empty if all of `range` is a hole. Calls may run concurrently.
   Task<Result<ByteChain>> read_range(ByteRange range);
 

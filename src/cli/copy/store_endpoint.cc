@@ -156,7 +156,7 @@ class StoreEndpoint final : public Endpoint {
   // Moves the start of the stream to `contents.data`, and resets `contents.file` if that is all of it.
   static Task<Status> buffer_stream(SourceContents& contents) {
     while (contents.data.size() < kMaxBufferedStreamBytes) {
-      RIDGE_CO_ASSIGN(const Extent extent, co_await contents.file->read_next_extent());
+      RIDGE_CO_ASSIGN(const FileExtent extent, co_await contents.file->read_next_extent());
       contents.data.append(extent.data);
       if (!extent.data.empty()) continue;
       contents.file.reset();
@@ -198,7 +198,7 @@ class StoreEndpoint final : public Endpoint {
     uint64_t written_end = contents.data.size();
     if (written_end > 0) RIDGE_CO_TRY(co_await file.write(0, std::move(contents.data)));
     while (true) {
-      RIDGE_CO_ASSIGN(Extent extent, co_await contents.file->read_next_extent());
+      RIDGE_CO_ASSIGN(FileExtent extent, co_await contents.file->read_next_extent());
       if (extent.data.empty()) break;
       written_end = extent.offset + extent.data.size();
       RIDGE_CO_TRY(co_await file.write(extent.offset, std::move(extent.data)));
