@@ -54,7 +54,7 @@ not have and which keep space from the file system.
   Whole segments for 600 targets would take 19 GB.
 - **Segments of 32 MiB or more.** Small segments double the CPU, and are not needed to save space, because the file grows in
   steps. The directory sync runs concurrently with the first batch, and the footer with the next ones.
-- **One batch in flight.** On the shared disk, batch size decides: 16 in flight beat 4. A second batch would halve it. Recovery
+- **One batch in flight.** On the shared disk, batch size decides: 16 in flight beat 4 in three of four runs. A second batch would halve it. Recovery
   also relies on only the last batch being in doubt. A lone target pays for this: about half of the probe (757 of
   1,490 MB/s in the quietest run). Pipelining was not built.
 - **Batches of at most 4 MiB.** With 8 MiB, one target used 40 to 42 µs a blob and wrote 330 to 350 MB/s. jemalloc 5.3

@@ -28,7 +28,7 @@ format was chosen by reasoning; the bugs below came from the simulator.
 
 ## Planted bugs
 
-Each was put into the source by hand and removed again.
+Each was put into the source alone, and removed again.
 
 | Bug | Model test, default seeds | Directed test |
 | --- | --- | --- |
