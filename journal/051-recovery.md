@@ -25,6 +25,10 @@ format was chosen by reasoning; the bugs below came from the simulator.
 2. **That fix lost data.** It padded the last block with zeros. If a passing read error had hidden the next record from the
    scan, its header was erased. The model test failed on 5 of 12 seed ranges, but not on the default one. Recovery now writes
    whole blocks back as it read them, and a directed test covers it.
+3. **Footer and scan disagreed.** Footers left out deleted blobs, to bring fewer back. When a footer was unreadable for
+   one start, the scan found such a record, it won as the newest, and compaction removed the older copy. The next start read
+   the footer, and the blob was gone. One of 1,200 seeds showed it, after the same 1,200 had passed with other timing.
+   A footer now lists every record.
 
 ## Planted bugs
 

@@ -104,6 +104,23 @@ SIMULATION_TEST_F(Recovery, SealedSegmentIsLoadedFromItsFooterOrElseScanned) {
   EXPECT_OK(co_await verify_blobs(std::span(blobs).subspan(1)));
 }
 
+SIMULATION_TEST_F(Recovery, FooterAndScanFindTheSameRecords) {
+  options.capacity_bytes = kMinCapacity;
+  CO_ASSERT_OK(co_await open_store());
+  const std::vector<TestBlob> blobs = {{0, 100}, {1, 400000}, {2, 400000}};
+  CO_ASSERT_OK(co_await put_blobs(std::span(blobs).first(2)));
+  store->delete_blob(blobs[0].get_id());
+  // It does not fit, so the first segment is sealed.
+  CO_ASSERT_OK(co_await store->put_blob(blobs[2].make_put()));
+  co_await sleep_for(100ms);
+  CO_ASSERT_OK(co_await open_store());
+  const uint64_t footer_blob_count = store->get_status().blob_count;
+  const uint64_t file_size = store->get_index().get_segments().begin()->second.stored_bytes;
+  get_disk().corrupt_byte(get_segment_path(blobs[1]), file_size - 1);
+  CO_ASSERT_OK(co_await open_store());
+  EXPECT_EQ(store->get_status().blob_count, footer_blob_count);
+}
+
 SIMULATION_TEST_F(Recovery, UnreadableSegmentIsKeptForTheNextRestart) {
   CO_ASSERT_OK(co_await open_store());
   const std::vector<TestBlob> blobs = make_test_blobs(10, 5000);
