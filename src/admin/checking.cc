@@ -78,9 +78,7 @@ Task<Result<uint64_t>> count_leaked_blobs(ClusterConnection& connection, TargetI
 }
 
 Task<> check_target(ClusterConnection& connection, TargetId target_id, CheckReport& report) {
-  Result<uint64_t> leaked_count = co_await count_leaked_blobs(connection, target_id);
-  // The connection may have dated from before a restart of the server.
-  if (!leaked_count) leaked_count = co_await count_leaked_blobs(connection, target_id);
+  const Result<uint64_t> leaked_count = co_await count_leaked_blobs(connection, target_id);
   if (leaked_count && *leaked_count == 0) co_return;
   const std::string name = get_server_name(*connection.get_map(), target_id);
   add_violations(report, 1,

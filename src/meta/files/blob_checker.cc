@@ -22,9 +22,7 @@ Task<> check_target_blobs(ClusterConnection& connection, TargetId target_id, std
     blob_ids = blob_ids.subspan(batch.size());
     const CheckBlobsRequest request{{batch.begin(), batch.end()}, should_read};
     const CallOptions options = should_read ? CallOptions{.timeout = kReadTimeout} : CallOptions();
-    Result<CheckBlobsReply> reply = co_await connection.call_target(target_id, request, options);
-    // The connection may have dated from before a restart of the server.
-    if (!reply) reply = co_await connection.call_target(target_id, request, options);
+    const Result<CheckBlobsReply> reply = co_await connection.call_target(target_id, request, options);
     is_reachable = reply.has_value();
     if (reply) check.missing_blob_ids.insert(reply->missing_blob_ids.begin(), reply->missing_blob_ids.end());
   }

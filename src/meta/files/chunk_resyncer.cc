@@ -109,7 +109,7 @@ class ChunkResyncer::ChunkLock {
 std::optional<ChunkSnapshot> ChunkResyncer::read_snapshot(InodeId inode_id, ChunkIndex index) {
   const BackgroundTransaction transaction(state_.leadership);
   std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
-  std::optional<Chunk> chunk = inode ? ChunkTable::load_chunk(*transaction, *inode, index) : std::nullopt;
+  std::optional<Chunk> chunk = inode ? state_.chunks.load_chunk(*transaction, *inode, index) : std::nullopt;
   if (!chunk) return std::nullopt;
   normalize_chunk(inode->contents.layout, *chunk);
   return ChunkSnapshot{std::move(inode->contents.layout), std::move(*chunk)};

@@ -29,35 +29,38 @@ uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) 
   return load_percent;
 }
 
-std::optional<Chunk> ChunkTable::load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index) {
+std::optional<Chunk> ChunkTable::load_chunk(Transaction& transaction, const Inode& inode,
+                                            ChunkIndex index) const {
   if (index == 0) return inode.contents.first_chunk;
   if (!has_later_chunks(inode)) return std::nullopt;
-  return load_record<Chunk>(transaction, make_key(FileKey::kChunk, inode.id, index));
+  return cache_.load_chunk(transaction, inode.id, index);
 }
 
 ChunkTable::Page ChunkTable::scan_later_chunks(Transaction& transaction, InodeId inode_id,
                                                ChunkIndex first_index, ChunkIndex end_index, size_t limit,
-                                               size_t max_encoded_bytes) {
+                                               size_t max_encoded_bytes) const {
   Page page{.end_index = std::max(first_index, end_index)};
   if (first_index >= end_index) return page;
   size_t encoded_bytes = 0;
-  transaction.scan(make_key(FileKey::kChunk, inode_id, first_index),
-                   make_key(FileKey::kChunk, inode_id, end_index),
-                   [&](std::string_view key, std::string_view value) {
-                     if (page.chunks.size() == limit || encoded_bytes >= max_encoded_bytes) {
-                       key.remove_prefix(sizeof(FileKey) + sizeof(InodeId));
-                       page.end_index = take_key_component<ChunkIndex>(key);
-                       return false;
-                     }
-                     encoded_bytes += value.size();
-                     page.chunks.push_back(decode_record<Chunk>(value));
-                     return true;
-                   });
+  transaction.scan(
+      make_key(FileKey::kChunk, inode_id, first_index), make_key(FileKey::kChunk, inode_id, end_index),
+      [&](std::string_view key, std::string_view value) {
+        key.remove_prefix(sizeof(FileKey) + sizeof(InodeId));
+        const auto index = take_key_component<ChunkIndex>(key);
+        if (page.chunks.size() == limit || encoded_bytes >= max_encoded_bytes) {
+          page.end_index = index;
+          return false;
+        }
+        encoded_bytes += value.size();
+        const Chunk* cached_chunk = cache_.find_chunk(inode_id, index);
+        page.chunks.push_back(cached_chunk != nullptr ? *cached_chunk : decode_record<Chunk>(value));
+        return true;
+      });
   return page;
 }
 
 ChunkTable::Page ChunkTable::scan_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
-                                         ChunkIndex end_index, size_t limit, size_t max_encoded_bytes) {
+                                         ChunkIndex end_index, size_t limit, size_t max_encoded_bytes) const {
   if (limit == 0 || first_index >= end_index) return {.end_index = first_index};
   const bool has_first_chunk = first_index == 0 && inode.contents.first_chunk;
   Page page{.end_index = end_index};
@@ -70,7 +73,7 @@ ChunkTable::Page ChunkTable::scan_chunks(Transaction& transaction, const Inode& 
 }
 
 ChunkTable::Page ChunkTable::read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
-                                         ChunkIndex end_index, size_t limit) {
+                                         ChunkIndex end_index, size_t limit) const {
   Page page = scan_chunks(transaction, inode, first_index, end_index, limit, kMaxReplyPageBytes);
   for (Chunk& chunk : page.chunks) normalize_chunk(inode.contents.layout, chunk);
   return page;
@@ -136,9 +139,9 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
   if (index == 0) return;
 
   if (new_chunk != nullptr) {
-    transaction.put(make_key(FileKey::kChunk, inode_id, index), encode(*new_chunk));
+    cache_.store_chunk(transaction, inode_id, *new_chunk);
   } else {
-    transaction.erase(make_key(FileKey::kChunk, inode_id, index));
+    cache_.erase_chunk(transaction, inode_id, index);
   }
   if (needs_work(old_chunk) == needs_work(new_chunk)) return;
   if (needs_work(new_chunk)) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "meta/files/chunk_cache.h"
 #include "meta/files/deletion_queue.h"
 #include "meta/files/file_options.h"
 #include "meta/files/target_index.h"
@@ -30,15 +31,15 @@ class ChunkTable {
       : totals_(totals), target_index_(target_index), deletions_(deletions), options_(options) {}
 
   // These return chunks as they are stored.
-  static std::optional<Chunk> load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index);
-  static Page scan_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
-                          ChunkIndex end_index, size_t limit, size_t max_encoded_bytes = SIZE_MAX);
+  std::optional<Chunk> load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index) const;
+  Page scan_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index, ChunkIndex end_index,
+                   size_t limit, size_t max_encoded_bytes = SIZE_MAX) const;
   // Leaves out chunk 0, and also works for a deleted file.
-  static Page scan_later_chunks(Transaction& transaction, InodeId inode_id, ChunkIndex first_index,
-                                ChunkIndex end_index, size_t limit, size_t max_encoded_bytes = SIZE_MAX);
+  Page scan_later_chunks(Transaction& transaction, InodeId inode_id, ChunkIndex first_index,
+                         ChunkIndex end_index, size_t limit, size_t max_encoded_bytes = SIZE_MAX) const;
   // Returns a page of normalized chunks that fits a reply.
-  static Page read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
-                          ChunkIndex end_index, size_t limit);
+  Page read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index, ChunkIndex end_index,
+                   size_t limit) const;
   // Returns the indexes, from `first_index` on, of up to `limit` chunks with ChunkFlags::needs_work().
   static std::vector<ChunkIndex> list_chunks_with_work(Transaction& transaction, const Inode& inode,
                                                        ChunkIndex first_index, size_t limit);
@@ -49,6 +50,7 @@ class ChunkTable {
   // Notes a new live blob, which is dropped unless the transaction attaches it.
   void offer_blob(const BlobRef& blob) { reference_changes_.push_back({blob.blob_id, blob.target_id, -1}); }
   void queue_dropped_blobs();
+  void flush(Transaction& transaction) { cache_.flush(transaction); }
 
   // The chunks of the file that were at their bounds when they were last stored in this term, with their
   // get_patch_load_percent().
@@ -68,6 +70,7 @@ class ChunkTable {
   TargetIndex& target_index_;
   DeletionQueue& deletions_;
   const FileOptions& options_;
+  ChunkCache cache_;
   std::vector<ReferenceChange> reference_changes_;  // Of the present transaction.
   absl::btree_map<std::pair<InodeId, ChunkIndex>, uint64_t> overfull_chunks_;
 };

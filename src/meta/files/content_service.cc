@@ -22,7 +22,8 @@ Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
     for (const Layer& layer : chunk.extra_layers) visit_layer_blobs(layer, add_blob);
   }
   if (write.chunks.size() > kMaxCommitChunkCount || blobs.size() > kMaxCommitBlobCount) {
-    return make_error(ErrorCode::kTooLarge, "a commit of {} chunks and {} blobs is past the limits of {} and {}",
+    return make_error(ErrorCode::kTooLarge,
+                      "a commit of {} chunks and {} blobs is past the limits of {} and {}",
                       write.chunks.size(), blobs.size(), kMaxCommitChunkCount, kMaxCommitBlobCount);
   }
   if (const auto missing = std::ranges::find_if(blobs, &BlobRef::is_missing); missing != blobs.end()) {
@@ -93,14 +94,15 @@ Status ContentService::check_backpressure(const Inode& inode, const FileWrite& w
   const uint64_t backlog = counts.exposed_queue_length + counts.redundant_queue_length;
   if (backlog >= state_.options.max_backlog_file_count && !inode.contents.queue_entry &&
       !state_.is_resync_paused()) {
-    return make_error(ErrorCode::kBusy, "{} files of shard {} wait for resync", backlog, state_.shard.get_id());
+    return make_error(ErrorCode::kBusy, "{} files of shard {} wait for resync", backlog,
+                      state_.shard.get_id());
   }
   if (write.should_truncate) return {};
   for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(inode.id)) {
     const auto chunk = std::ranges::find(write.chunks, index, &ChunkWrite::index);
-    const bool adds_patch = write.assumed_append_offset
-                                ? index == inode.contents.layout.size / kChunkSize
-                                : chunk != write.chunks.end() && count_bytes(chunk->layer.ranges) < kChunkSize;
+    const bool adds_patch = write.assumed_append_offset ? index == inode.contents.layout.size / kChunkSize
+                                                        : chunk != write.chunks.end() &&
+                                                              count_bytes(chunk->layer.ranges) < kChunkSize;
     if (!adds_patch) continue;
     if (!is_parked(inode.contents.queue_entry)) {
       scheduler_.expedite_file(inode.id);
@@ -108,7 +110,8 @@ Status ContentService::check_backpressure(const Inode& inode, const FileWrite& w
     }
     if (load_percent >= kMaxParkedLoadPercent) {
       return make_error(ErrorCode::kDataUnavailable,
-                        "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
+                        "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'",
+                        index);
     }
   }
   return {};
@@ -165,7 +168,8 @@ Task<Result<AcquireGrantReply>> ContentService::acquire_grant(const Identity& id
           return make_error(ErrorCode::kInvalidArgument, "a grant needs a session");
         }
         RIDGE_TRY(state_.shard.activate_session(context));
-        RIDGE_ASSIGN(const GrantId grant_id, state_.grants.open_grant(context.transaction, context.session_id));
+        RIDGE_ASSIGN(const GrantId grant_id,
+                     state_.grants.open_grant(context.transaction, context.session_id));
         return AcquireGrantReply{grant_id, state_.options.grant_lifetime};
       });
 }
@@ -184,7 +188,8 @@ Task<Result<RenewGrantsReply>> ContentService::renew_grants(const Identity& iden
           state_.grants.close_grant(context.transaction, context.session_id, grant_id);
         }
         for (const GrantId grant_id : request.renewed_grant_ids) {
-          if (!state_.grants.renew_grant(context.session_id, grant_id)) reply.closed_grant_ids.push_back(grant_id);
+          if (!state_.grants.renew_grant(context.session_id, grant_id))
+            reply.closed_grant_ids.push_back(grant_id);
         }
         return reply;
       });
@@ -209,8 +214,9 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;
   const Generation old_generation = layout.data_generation;
-  RIDGE_TRY(write_file(context.transaction, inode, context.session_id, std::move(request.write),
-                       {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing}));
+  RIDGE_TRY(
+      write_file(context.transaction, inode, context.session_id, std::move(request.write),
+                 {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing}));
   if (layout.data_generation != old_generation || should_truncate) {
     record_content_change(context.caller, context.now, inode);
     inode.modification_time = request.modification_time.value_or(context.now);
@@ -229,7 +235,8 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
-      identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<ChangeContentsReply> {
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) -> Result<ChangeContentsReply> {
         RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
         FileEdit edit(state_, context.transaction, inode);
         RIDGE_TRY(edit.get_editor().punch_hole(request.range));
@@ -265,9 +272,9 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
         if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
         GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
         if (inode.contents.layout.layout_version == request.known_layout_version) return reply;
-        ChunkTable::Page page =
-            ChunkTable::read_chunks(context.transaction, inode, request.first_chunk_index,
-                                    request.end_chunk_index, std::min(request.chunk_limit, kMaxChunkPageSize));
+        ChunkTable::Page page = state_.chunks.read_chunks(context.transaction, inode,
+                                                          request.first_chunk_index, request.end_chunk_index,
+                                                          std::min(request.chunk_limit, kMaxChunkPageSize));
         reply.layout = std::move(inode.contents.layout);
         reply.chunks = std::move(page.chunks);
         reply.end_chunk_index = page.end_index;
@@ -277,7 +284,8 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
   co_return result;
 }
 
-Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identity, ResyncFileRequest request) {
+Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identity,
+                                                          ResyncFileRequest request) {
   const PassOptions options{.scope = {.only_mirror_ids = std::move(request.only_mirror_ids)},
                             .first_index = request.first_chunk_index,
                             .deadline = get_time() + kResyncRequestTime};
@@ -286,7 +294,8 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     RIDGE_TRY(validate_resync_scope(inode.contents.layout, options.scope));
     return EmptyReply();
   };
-  RIDGE_CO_TRY(co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request));
+  RIDGE_CO_TRY(
+      co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request));
   PassResult result;
   if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(request.inode_id)) {
     result = co_await pass_runner_.run_pass(std::move(*inode), options);
@@ -299,8 +308,9 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     if (!result.failure) return ResyncFileReply{result.next_index};
     // The client would retry the codes of transport errors for a long time.
     const Error& error = result.failure->error;
-    return Error{result.failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
-                 error.message};
+    return Error{
+        result.failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
+        error.message};
   };
   co_return co_await state_.shard.run_read<ResyncFileReply>(identity, request.header, request.inode_id,
                                                             finish_request);

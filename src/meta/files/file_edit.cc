@@ -27,11 +27,11 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
       old_truncating_session_id_(inode.contents.layout.truncating_session_id) {}
 
 std::optional<Chunk> FileEdit::load_chunk(ChunkIndex index) {
-  return ChunkTable::load_chunk(transaction_, inode_, index);
+  return state_.chunks.load_chunk(transaction_, inode_, index);
 }
 
 std::vector<Chunk> FileEdit::scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) {
-  return ChunkTable::scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
+  return state_.chunks.scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
 }
 
 void FileEdit::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {

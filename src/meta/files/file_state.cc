@@ -55,10 +55,12 @@ std::vector<FileChunks> FileState::scan_target_chunks(Transaction& transaction, 
     const uint64_t inode_count = has_first_chunks ? ChunkGroup::kInodeCount : 1;
     const uint64_t chunk_count = has_first_chunks ? 1 : ChunkGroup::kChunkCount;
     const InodeId end_inode_id{to_integer(group.first_inode_id) + inode_count};
-    for (Inode& inode : shard.get_inodes().scan(transaction, group.first_inode_id, end_inode_id, inode_count)) {
+    for (Inode& inode :
+         shard.get_inodes().scan(transaction, group.first_inode_id, end_inode_id, inode_count)) {
       std::vector<Chunk> selected_chunks =
-          ChunkTable::scan_chunks(transaction, inode, group.first_chunk_index,
-                                  group.first_chunk_index + chunk_count, chunk_count)
+          chunks
+              .scan_chunks(transaction, inode, group.first_chunk_index, group.first_chunk_index + chunk_count,
+                           chunk_count)
               .chunks;
       std::erase_if(selected_chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
       for (Chunk& chunk : selected_chunks) normalize_chunk(inode.contents.layout, chunk);
@@ -79,6 +81,7 @@ void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> b
 }
 
 void FileState::flush(Transaction& transaction) {
+  chunks.flush(transaction);
   grants.flush(transaction);
   deletions.flush(transaction);
   target_index.flush(transaction);

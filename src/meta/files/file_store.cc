@@ -69,7 +69,7 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
 
 std::vector<Chunk> FileStore::list_chunks(Transaction& transaction, const Inode& inode, size_t limit) {
   const size_t page_size = std::min<size_t>(limit, kMaxChunkPageSize);
-  return ChunkTable::read_chunks(transaction, inode, 0, kEndChunkIndex, page_size).chunks;
+  return implementation_->state->chunks.read_chunks(transaction, inode, 0, kEndChunkIndex, page_size).chunks;
 }
 
 }  // namespace ridge

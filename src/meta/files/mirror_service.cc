@@ -15,17 +15,19 @@ constexpr Duration kWaitRequestTime = 1s;
 // Reads a file's chunks and discards changes, for a dry run.
 class ReadOnlyChunkStore final : public ChunkStore {
  public:
-  ReadOnlyChunkStore(Transaction& transaction, const Inode& inode) : transaction_(transaction), inode_(inode) {}
+  ReadOnlyChunkStore(const FileState& state, Transaction& transaction, const Inode& inode)
+      : state_(state), transaction_(transaction), inode_(inode) {}
 
   std::optional<Chunk> load_chunk(ChunkIndex index) override {
-    return ChunkTable::load_chunk(transaction_, inode_, index);
+    return state_.chunks.load_chunk(transaction_, inode_, index);
   }
   std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) override {
-    return ChunkTable::scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
+    return state_.chunks.scan_chunks(transaction_, inode_, first_index, end_index, limit).chunks;
   }
   void replace_chunk(const Chunk* /*old_chunk*/, const Chunk* /*new_chunk*/) override {}
 
  private:
+  const FileState& state_;
   Transaction& transaction_;
   const Inode& inode_;
 };
@@ -40,7 +42,8 @@ Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
            get_mirror_state(layout, mirror) == MirrorState::kStale;
   });
   if (!has_stale_other && layout.chunk_counts.needing_resync == 0 && layout.sweeps.empty()) return {};
-  return make_error(ErrorCode::kConflict, "mirror {} was kept, because the file is not synchronized", mirror_id);
+  return make_error(ErrorCode::kConflict, "mirror {} was kept, because the file is not synchronized",
+                    mirror_id);
 }
 
 // A split is only checked.
@@ -52,7 +55,8 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
     case MirrorAction::kAddDataMirrors:
       return editor.add_data_mirrors(change.count, change.geometry);
     case MirrorAction::kExtendToTotal:
-      return editor.add_data_mirrors(change.count - std::min(change.count, data_mirror_count), change.geometry);
+      return editor.add_data_mirrors(change.count - std::min(change.count, data_mirror_count),
+                                     change.geometry);
     case MirrorAction::kAddParity:
       return editor.add_parity_mirror(change.mirror_id, change.geometry);
     case MirrorAction::kSetFlags:
@@ -71,14 +75,15 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
                     to_integer(change.action), to_integer(change.sync_mode));
 }
 
-bool has_unreadable_bytes(Transaction& transaction, const Inode& inode, const ClusterMap& map) {
+bool has_unreadable_bytes(const FileState& state, Transaction& transaction, const Inode& inode) {
   const FileLayout& layout = inode.contents.layout;
   if (layout.chunk_counts.lost > 0) return true;
   // A chunk that needs no work has all its redundancy, and the snapshot has nothing better for it.
-  for (const ChunkIndex index : ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
-    Chunk chunk = *ChunkTable::load_chunk(transaction, inode, index);
+  for (const ChunkIndex index :
+       ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
+    Chunk chunk = *state.chunks.load_chunk(transaction, inode, index);
     normalize_chunk(layout, chunk);
-    const ChunkHealth health = assess_chunk(layout, chunk, map);
+    const ChunkHealth health = assess_chunk(layout, chunk, state.shard.get_map());
     if (!health.lost_ranges.empty() || !health.unavailable_ranges.empty()) return true;
   }
   return false;
@@ -106,7 +111,8 @@ void MirrorService::add_handlers(RpcService& service, InodeCreator& inode_creato
   service.add_handler(this, &MirrorService::wait_for_file);
 }
 
-Result<Inode> MirrorService::load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id) {
+Result<Inode> MirrorService::load_owned_file(Transaction& transaction, const Caller& caller,
+                                             InodeId inode_id) {
   RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(transaction, inode_id));
   RIDGE_TRY(check_owner(caller, inode));
   return inode;
@@ -124,12 +130,13 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
       const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
       if (!inode) co_return confirmation;
       const ChunkTable::Page page =
-          ChunkTable::read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
+          state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
       next_index = page.end_index;
       for (const Chunk& chunk : page.chunks) {
         for (const ChunkCopy& copy : chunk.copies) {
           if (copy.mirror_id == request.change.mirror_id) continue;
-          for (const Layer& layer : copy.layers) blobs.insert(blobs.end(), layer.units.begin(), layer.units.end());
+          for (const Layer& layer : copy.layers)
+            blobs.insert(blobs.end(), layer.units.begin(), layer.units.end());
           mirror_ids.resize(blobs.size(), copy.mirror_id);
         }
       }
@@ -138,7 +145,8 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
     for (size_t index = 0; index < blobs.size(); ++index) {
       Confirmation::MirrorBlobs& mirror = confirmation.mirrors[mirror_ids[index]];
       mirror.target_ids.insert(blobs[index].target_id);
-      mirror.has_missing_blob |= blobs[index].is_missing || check.missing_blob_ids.contains(blobs[index].blob_id) ||
+      mirror.has_missing_blob |= blobs[index].is_missing ||
+                                 check.missing_blob_ids.contains(blobs[index].blob_id) ||
                                  check.unreachable_target_ids.contains(blobs[index].target_id);
     }
   }
@@ -146,7 +154,8 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
   co_return confirmation;
 }
 
-Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(const Confirmation& confirmation) const {
+Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
+    const Confirmation& confirmation) const {
   // A restore makes retained blobs current, and those were not asked for.
   if (!confirmation.is_complete || confirmation.restore_count != restore_count_) {
     return make_error(ErrorCode::kBusy, "the file changed while its blobs were being confirmed");
@@ -157,7 +166,8 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(const Conf
   };
   std::vector<MirrorId> mirror_ids;
   for (const auto& [mirror_id, mirror] : confirmation.mirrors) {
-    if (mirror.has_missing_blob || !std::ranges::all_of(mirror.target_ids, is_up)) mirror_ids.push_back(mirror_id);
+    if (mirror.has_missing_blob || !std::ranges::all_of(mirror.target_ids, is_up))
+      mirror_ids.push_back(mirror_id);
   }
   return mirror_ids;
 }
@@ -195,7 +205,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
     RIDGE_TRY(split_file(context.transaction, inode, change.mirror_id, unconfirmed_mirror_ids, *new_inode));
     reply.new_inode_id = new_inode->id;
   } else if (change.is_dry_run) {
-    ReadOnlyChunkStore store(context.transaction, inode);
+    ReadOnlyChunkStore store(state_, context.transaction, inode);
     LayoutEditor editor(layout, store, state_.shard.get_map());
     RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
   } else {
@@ -226,16 +236,16 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
     RIDGE_ASSIGN(const ChangeMirrorsReply reply, decide_change(context, request, confirmation, &new_inode));
     return encode(reply);
   };
-  RIDGE_CO_ASSIGN(const std::string reply, co_await inode_creator_->create_named_file(
-                                               identity, request.header, request.inode_id, change.new_link,
-                                               split_mirror));
+  RIDGE_CO_ASSIGN(const std::string reply,
+                  co_await inode_creator_->create_named_file(identity, request.header, request.inode_id,
+                                                             change.new_link, split_mirror));
   co_return decode<ChangeMirrorsReply>(reply);
 }
 
 Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, InodeId inode_id) {
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, inode_id));
   FileEdit edit(state_, context.transaction, inode);
-  if (!has_unreadable_bytes(context.transaction, inode, state_.shard.get_map())) {
+  if (!has_unreadable_bytes(state_, context.transaction, inode)) {
     return make_error(ErrorCode::kRefused,
                       "generation {} is not lost, and a restore would discard it; if its server is gone, run "
                       "'ridge server fail' first",
@@ -262,7 +272,8 @@ Task<Result<WaitForFileReply>> MirrorService::wait_for_file(const Identity& iden
   const uint64_t barrier = request.barrier != 0 ? request.barrier : state_.queue.take_timestamp();
   bool has_seen_job = false;
   const auto read_outcome = [&](RequestContext& context) -> Result<WaitForFileReply> {
-    RIDGE_ASSIGN(const Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
+    RIDGE_ASSIGN(const Inode inode,
+                 state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
     state_.map_tracker.update_map(context.transaction);
     const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
     const bool has_job = scheduler_.has_job(inode.id);
@@ -280,8 +291,9 @@ Task<Result<WaitForFileReply>> MirrorService::wait_for_file(const Identity& iden
     return reply;
   };
   for (Backoff backoff(4ms, 100ms);; co_await backoff.wait()) {
-    RIDGE_CO_ASSIGN(const WaitForFileReply reply, co_await state_.shard.run_read<WaitForFileReply>(
-                                                      identity, request.header, request.inode_id, read_outcome));
+    RIDGE_CO_ASSIGN(const WaitForFileReply reply,
+                    co_await state_.shard.run_read<WaitForFileReply>(identity, request.header,
+                                                                     request.inode_id, read_outcome));
     if (reply.outcome != WaitOutcome::kPending || get_time() >= deadline) co_return reply;
   }
 }

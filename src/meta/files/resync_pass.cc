@@ -55,7 +55,7 @@ std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const Pass
   // The flags of a chunk ignore mirrors with nosync.
   std::vector<ChunkIndex> indexes;
   for (const Chunk& chunk :
-       ChunkTable::scan_chunks(*transaction, *inode, first_index, kEndChunkIndex, kCandidatePageSize)
+       state_.chunks.scan_chunks(*transaction, *inode, first_index, kEndChunkIndex, kCandidatePageSize)
            .chunks) {
     indexes.push_back(chunk.index);
   }

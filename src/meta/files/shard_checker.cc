@@ -93,7 +93,7 @@ void ShardChecker::check_chunk_flags(const Inode& inode, const Chunk& chunk) {
 void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step& step) {
   const InodeContents& contents = inode.contents;
   const std::vector<Chunk> chunks =
-      ChunkTable::scan_chunks(transaction, inode, 0, kEndChunkIndex, SIZE_MAX).chunks;
+      state_.chunks.scan_chunks(transaction, inode, 0, kEndChunkIndex, SIZE_MAX).chunks;
   if (const Status status = check_layout_invariants(contents.layout, chunks, state_.shard.get_map());
       !status) {
     report_violation("inode {}: {}", inode.id, status.error().message);
@@ -128,7 +128,7 @@ void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode
   step.counts.reclaiming_file_count = deleted_inode_ids.size();
   for (const InodeId inode_id : deleted_inode_ids) {
     for (const Chunk& chunk :
-         ChunkTable::scan_later_chunks(transaction, inode_id, 0, kEndChunkIndex, SIZE_MAX).chunks) {
+         state_.chunks.scan_later_chunks(transaction, inode_id, 0, kEndChunkIndex, SIZE_MAX).chunks) {
       count_chunk(transaction, inode_id, chunk, step);
     }
   }
@@ -191,7 +191,7 @@ Task<> ShardChecker::check_stored_blobs(const Step& step, bool should_read_blobs
     const auto [inode_id, chunk_index] = step.blob_owners[index];
     const std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
     std::optional<Chunk> chunk =
-        inode ? ChunkTable::load_chunk(*transaction, *inode, chunk_index) : std::nullopt;
+        inode ? state_.chunks.load_chunk(*transaction, *inode, chunk_index) : std::nullopt;
     if (chunk) normalize_chunk(inode->contents.layout, *chunk);
     if (!chunk || !has_current_blob(*chunk, blob.blob_id)) continue;
     report_violation("blob {} of chunk {} of inode {} is {} {}", blob.blob_id, chunk_index, inode_id,

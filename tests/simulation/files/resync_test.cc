@@ -97,6 +97,31 @@ SIMULATION_TEST_F(Resync, AChunkThatIsBeingFilledIsFoldedOnce) {
   EXPECT_EQ((co_await get_status()).statistics.written_bytes, 30 * kRecordSize);
 }
 
+SIMULATION_TEST_F(Resync, ConcurrentPatchesOfALaterChunkSurviveALeaderChange) {
+  co_await start_cluster();
+  co_await set_paused(true);
+  TestFile file = co_await put_file("shared", 0, kTwoMirrors);
+  const std::string records = make_random_bytes(40 * kKiB);
+  file.contents = std::string(kChunkSize, 0) + records;
+  std::vector<std::unique_ptr<Client>> writers;
+  std::vector<OpenFile> handles;
+  for (uint64_t offset = 0; offset < records.size(); offset += kKiB) {
+    writers.push_back(co_await connect_client());
+    handles.push_back((co_await writers.back()->open_file({}, file.name, O_WRONLY)).value());
+    CO_ASSERT_OK(
+        co_await handles.back().write(kChunkSize + offset, Bytes::copy_from(records.substr(offset, kKiB))));
+  }
+  std::vector<Task<Status>> closes;
+  closes.reserve(handles.size());
+  for (OpenFile& handle : handles) closes.push_back(handle.close());
+  for (const Status& status : co_await when_all(std::move(closes))) EXPECT_OK(status);
+  co_await expect_contents(file);
+  co_await expect_clean_check();
+  co_await restart_leader();
+  co_await expect_contents(file);
+  co_await expect_clean_check();
+}
+
 SIMULATION_TEST_F(Resync, ASparseFileCostsWhatItStores) {
   co_await start_cluster();
   const TestFile file = co_await put_file("sparse", 0, kTwoMirrors);
@@ -112,7 +137,8 @@ SIMULATION_TEST_F(Resync, ASparseFileCostsWhatItStores) {
   CO_ASSERT_OK(co_await handle.write(5 * kTiB, Bytes::copy_from("new!")));
   CO_ASSERT_OK(co_await handle.sync());
   EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
-  EXPECT_EQ((co_await get_status()).statistics.completed_task_count, before.statistics.completed_task_count + 1);
+  EXPECT_EQ((co_await get_status()).statistics.completed_task_count,
+            before.statistics.completed_task_count + 1);
 
   // More chunks than one transaction visits.
   CO_ASSERT_OK(co_await handle.truncate(2));
