@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/table.h"
 #include "config/client_config.h"
@@ -59,6 +60,7 @@ Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments
   const auto override_setting = [](auto& setting, const auto& argument) {
     if (!argument.empty()) setting = argument;
   };
+  config.node.release_unused_memory = release_unused_memory;
   override_setting(config.node.name, arguments.name);
   override_setting(config.node.listen_host, arguments.listen_host);
   override_setting(config.data_directory, arguments.data_directory);

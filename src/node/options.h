@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct NodeOptions {
   std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
   ClusterSecret cluster_secret;
   TransportOptions transport;
+  // Optional. A real process calls it every few seconds on its main thread.
+  std::function<void()> release_unused_memory;
 };
 
 struct MetaNodeOptions {

@@ -13,12 +13,16 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kMemoryReleaseInterval = 5s;
+
 using ThreadBody = std::function<Task<Status>(uint32_t thread_index)>;
 
 // Runs a task on each of several event loops, the first of them on the calling thread. A termination signal
 // or the first error cancels all of them.
 class ThreadGroup {
  public:
+  explicit ThreadGroup(const NodeOptions& options) : options_(options) {}
+
   // Returns kInterrupted after a signal, and succeeds once every task has.
   Status run(uint32_t thread_count, const ThreadBody& body) {
     running_task_count_ = thread_count;
@@ -47,7 +51,12 @@ class ThreadGroup {
   Task<> run_main_loop(const ThreadBody& body) {
     TaskGroup tasks;
     tasks.spawn(stop_on_signal());
+    if (options_.release_unused_memory) tasks.spawn(release_memory_periodically());
     co_await run_until_stopped(body, 0, *main_stop_);
+  }
+
+  Task<> release_memory_periodically() {
+    for (;; options_.release_unused_memory()) co_await sleep_for(kMemoryReleaseInterval);
   }
 
   Task<> stop_on_signal() {
@@ -71,6 +80,7 @@ class ThreadGroup {
     if (!status || --running_task_count_ == 0) main_stop_->set();
   }
 
+  const NodeOptions& options_;
   RealRuntime main_runtime_;
   // Only the calling thread uses these.
   std::optional<Event> main_stop_;
@@ -99,7 +109,7 @@ Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& for
 }
 
 Status run_meta_node(const MetaNodeOptions& options) {
-  ThreadGroup threads;
+  ThreadGroup threads(options.node);
   MetaDirectory directory;
   const Status status =
       threads.run(1, [&](uint32_t /*thread_index*/) { return open_directory(options, directory); });
@@ -113,8 +123,9 @@ Status run_meta_node(const MetaNodeOptions& options) {
 
 Status run_storage_server(const StorageServerOptions& options) {
   RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  const Status status = ThreadGroup().run(
-      thread_count, [&](uint32_t thread_index) { return run_storage_thread(options, thread_index); });
+  const Status status = ThreadGroup(options.node).run(thread_count, [&](uint32_t thread_index) {
+    return run_storage_thread(options, thread_index);
+  });
   if (status)
     return make_error(ErrorCode::kIo, "none of the {} targets can be opened", options.targets.size());
   return ignore_interruption(status);
