@@ -118,21 +118,23 @@ std::vector<const TargetInfo*> list_domain_representatives(const ClusterMap& map
   return targets;
 }
 
-// True if replacing single blobs cannot restore a current, folded copy but writing it anew can: a lost unit
+// True if replacing single blobs cannot restore a current copy but writing it anew can: a lost unit
 // has no exact source, or on a small cluster the only free domain holds the same bytes of another mirror.
 bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& plan, const ClusterMap& map) {
+  const auto is_planned = [&](const BlobRef& blob) {
+    return std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0;
+  };
+  if (has_blob(copy, [&](const BlobRef& blob) { return is_blob_lost(blob, map) && !is_planned(blob); })) {
+    return true;
+  }
+  if (!is_copy_folded(copy)) return false;
   const Layer& layer = copy.layers.front();
   std::vector<UnitSlot> all_slots;
   std::vector<UnitSlot> replaced_slots;
-  bool has_unplanned_loss = false;
   visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
     all_slots.push_back(make_unit_slot(copy.mirror_id, layer, all_slots.size()));
-    if (std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0)
-      replaced_slots.push_back(all_slots.back());
-    else
-      has_unplanned_loss |= is_blob_lost(blob, map);
+    if (is_planned(blob)) replaced_slots.push_back(all_slots.back());
   });
-  if (has_unplanned_loss) return true;
   if (replaced_slots.empty()) return false;
   const ChunkPlacement placement(chunk, plan, map);
   const auto candidates = list_domain_representatives(map, placement.get_unit_count() + all_slots.size());
@@ -145,8 +147,8 @@ bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& 
 // Upgrades the plan for at most one copy, because the verdict for the others depends on its new placement.
 bool plan_rewrite(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
   for (const ChunkCopy& copy : chunk.copies) {
-    if (copy.generation != chunk.generation || copy.layers.empty() || !is_copy_folded(copy) ||
-        plan.rewrites_mirror(copy.mirror_id) || !needs_rewrite(chunk, copy, plan, map)) {
+    if (copy.generation != chunk.generation || copy.layers.empty() || plan.rewrites_mirror(copy.mirror_id) ||
+        !needs_rewrite(chunk, copy, plan, map)) {
       continue;
     }
     auto copy_plan = std::ranges::find(plan.copies, copy.mirror_id, &CopyPlan::mirror_id);

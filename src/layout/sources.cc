@@ -92,17 +92,18 @@ Chunk isolate_layer(const Chunk& chunk, const Layer& layer) {
   return result;
 }
 
-std::optional<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id) {
+std::vector<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id) {
+  std::vector<UnitLocation> locations;
   for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
     for (const ChunkCopy& copy : *copies) {
       for (const Layer& layer : copy.layers) {
         for (size_t index = 0; index < get_stripe_width(layer); ++index) {
-          if (get_unit(layer, index).blob_id == blob_id) return UnitLocation{copy.mirror_id, &layer, index};
+          if (get_unit(layer, index).blob_id == blob_id) locations.push_back({copy.mirror_id, &layer, index});
         }
       }
     }
   }
-  return std::nullopt;
+  return locations;
 }
 
 }  // namespace ridge

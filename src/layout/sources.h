@@ -39,7 +39,8 @@ struct UnitLocation {
   size_t unit_index = 0;
 };
 
-// Returns the first use of the blob. The result points into `chunk`.
-std::optional<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id);
+// Returns the uses of the blob, which point into `chunk`. After a restore they differ in their generation,
+// and so in their sources.
+std::vector<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id);
 
 }  // namespace ridge

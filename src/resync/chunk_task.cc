@@ -138,28 +138,35 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
 }
 
 Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {
-  const Chunk sources = isolate_layer(chunk_, layer);
-  if (unit_index < layer.units.size())
-    co_return co_await reader_.read_ranges(sources, get_unit_offsets(layer, unit_index));
-  RIDGE_CO_ASSIGN(const ByteChain contents, co_await reader_.read_ranges(sources, layer.ranges));
-  Layer encoded_layer = layer;
-  co_return std::move(encode_layer({}, encoded_layer, contents)[unit_index].data);
+  const bool is_parity = unit_index >= layer.units.size();
+  RIDGE_CO_ASSIGN(ByteChain data, co_await reader_.read_ranges(
+                                      isolate_layer(chunk_, layer),
+                                      is_parity ? layer.ranges : get_unit_offsets(layer, unit_index)));
+  if (is_parity) {
+    Layer encoded_layer = layer;
+    data = std::move(encode_layer({}, encoded_layer, data)[unit_index].data);
+  }
+  const BlobRef& blob = get_unit(layer, unit_index);
+  if (compute_checksum(data) == blob.checksum) co_return data;
+  co_return make_error(ErrorCode::kCorrupt,
+                       "the rebuilt bytes of blob {} do not match its write-time checksum", blob.blob_id);
 }
 
 Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
-  const std::optional<UnitLocation> location = locate_blob(chunk_, blob_id);
-  if (!location) co_return make_error(ErrorCode::kInvalidArgument, "blob {} is not in the chunk", blob_id);
-  const auto [mirror_id, layer, unit_index] = *location;
+  const std::vector<UnitLocation> locations = locate_blob(chunk_, blob_id);
+  if (locations.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "blob {} is not in the chunk", blob_id);
+  const auto [mirror_id, layer, unit_index] = locations.front();
   BlobRef new_blob{.checksum = get_unit(*layer, unit_index).checksum};
   PendingUnit unit{.slot = make_unit_slot(mirror_id, *layer, unit_index),
                    .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
                    .blob = &new_blob};
   RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, placement_));
-  RIDGE_CO_ASSIGN(unit.data, co_await rebuild_unit(*layer, unit_index));
-  if (compute_checksum(unit.data) != new_blob.checksum) {
-    co_return make_error(ErrorCode::kCorrupt,
-                         "the rebuilt bytes of blob {} do not match its write-time checksum", blob_id);
+  Result<ByteChain> data = Error{};
+  for (const UnitLocation& location : locations) {
+    if (!data) data = co_await rebuild_unit(*location.layer, location.unit_index);
   }
+  RIDGE_CO_ASSIGN(unit.data, std::move(data));
   RIDGE_CO_TRY(co_await blob_writer_.store_units(
       {std::move(unit)}, placement_, *this,
       {.io_class = IoClass::kResync, .excluded_target_ids = request_.excluded_target_ids}));

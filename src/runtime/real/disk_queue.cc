@@ -72,6 +72,9 @@ class DiskQueue::Ring {
                      operation->transfer.file->get(), operation->vectors.data(), operation->vectors.size(),
                      operation->transfer.offset);
     entry->rw_flags = operation->transfer.flags;
+    // An inline submission blocks this thread while the device's queue is full, for seconds under a burst.
+    // See journal/005-overload.md.
+    io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     io_uring_sqe_set_data(entry, operation.get());
     operation->kernel_reference = operation;
     ++in_flight_count_;

@@ -80,6 +80,16 @@ TEST_F(Editor, LosesOnlyTheBytesOfALostPatchAndRestoresOnRequest) {
   EXPECT_TRUE(is_file_protected(file.layout));
 }
 
+TEST_F(Editor, RepairsAPatchedCopyWhoseLostUnitHasNoExactSource) {
+  FakeFile file(disks, {.geometry = {2, 1}});
+  ASSERT_TRUE(file.write({{0, 1}, {1, 1}}));
+  ASSERT_TRUE(file.edit().truncate(kCellSize));
+  file.set_target_state(get_top_layer(file, 1).units.back().target_id, TargetState::kFailed);
+  ASSERT_EQ(file.layout.chunk_counts.degraded, 1);
+  file.resync({.is_repair_only = true});
+  EXPECT_EQ(file.layout.chunk_counts.needing_repair, 0);
+}
+
 TEST_F(Editor, KeepsTheSnapshotWhileATruncatingWriterIsOpen) {
   FakeFile file = make_file({.data_mirror_count = 2});
   file.edit().set_truncating_session(SessionId{7});

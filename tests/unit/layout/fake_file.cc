@@ -70,7 +70,7 @@ ResyncResult FakeDisks::run_plan(const Chunk& chunk, const ResyncPlan& plan) {
   };
 
   for (const BlobId blob_id : plan.replaced_blob_ids) {
-    auto [mirror_id, layer, unit_index] = *locate_blob(chunk, blob_id);
+    auto [mirror_id, layer, unit_index] = locate_blob(chunk, blob_id).front();
     Layer moved_layer = *layer;
     if (place_units(mirror_id, moved_layer, unit_index, unit_index + 1)) {
       result.replacements.push_back({blob_id, get_unit(moved_layer, unit_index)});
