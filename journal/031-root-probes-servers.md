@@ -47,4 +47,4 @@ start together with the metadata nodes are all up after 0.38 s of virtual time a
 With real processes (`ridge local up --storage 600 --meta 5`, one run on a shared 32-core machine with a load average
 above 100): ready after 3.1 s, or 1.6 s on a restart; `ridge status` takes 0.14 to 0.18 s; a wiped metadata node is whole
 again after 1.7 s. Idle, a storage process uses 0.4 ms of CPU a second, and the five metadata nodes 0.44 cores together.
-No probe failed.
+No target was marked down after the first start.
