@@ -211,12 +211,11 @@ Task<> SegmentWriter::close_segment() {
 // The footer lists deleted blobs too. Otherwise a recovery that had to scan this segment could rely on a
 // record, and remove its other copy, although the next recovery would not find it.
 Task<> SegmentWriter::seal_segment(OpenSegment segment) {
-  });
-const Result<uint64_t> size = co_await write_footer(*segment.file, segment.entries,
-                                                    directory_.get_position(segment.id, segment.end_offset));
-if (!size) record_failure(size.error());
-index_.get_segment(segment.id).state = SegmentState::kSealed;
-index_.set_segment_size(segment.id, size ? *size : segment.end_offset);
+  const Result<uint64_t> size = co_await write_footer(
+      *segment.file, segment.entries, directory_.get_position(segment.id, segment.end_offset));
+  if (!size) record_failure(size.error());
+  index_.get_segment(segment.id).state = SegmentState::kSealed;
+  index_.set_segment_size(segment.id, size ? *size : segment.end_offset);
 }
 
 // The kernel may drop data after a failed write or sync and report success later, so nothing is retried.

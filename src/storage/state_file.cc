@@ -15,7 +15,7 @@ constexpr size_t kPrefixSize = kMagic.size() + 3 * sizeof(uint32_t);
 constexpr size_t kCopySize = 512;
 
 Result<std::string> decode_copy(std::string_view copy, const std::string& path) {
-  const Error damage = make_error(ErrorCode::kCorrupt, "{} is damaged", path);
+  Error damage = make_error(ErrorCode::kCorrupt, "{} is damaged", path);
   if (copy.size() != kCopySize || !copy.starts_with(kMagic)) return damage;
   copy.remove_prefix(kMagic.size());
   const auto checksum = take_key_component<uint32_t>(copy);
