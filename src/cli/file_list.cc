@@ -38,6 +38,7 @@ void FileListParser::finish_entry(std::vector<std::string>& paths) {
   if (separator_ == '\n') {
     if (entry.starts_with(kByteOrderMark)) entry.erase(0, kByteOrderMark.size());
     while (entry.ends_with('\r')) entry.pop_back();
+    if (entry.find_first_not_of(" \t") == std::string::npos) entry.clear();
   }
   ++entry_number_;
   if (!entry.empty()) paths.push_back(std::move(entry));

@@ -9,7 +9,7 @@
 namespace ridge {
 
 // Splits the input of --files-from into paths, incrementally. Empty entries are skipped. With newline
-// separators, a leading UTF-8 byte order mark and a carriage return at the end of a line are dropped.
+// separators, blank lines, a UTF-8 byte order mark and a carriage return at the end of a line are dropped.
 class FileListParser {
  public:
   explicit FileListParser(bool is_nul_separated) : separator_(is_nul_separated ? '\0' : '\n') {}

@@ -24,7 +24,7 @@ Result<std::vector<std::string>> parse_list(std::string_view text, bool is_nul_s
 }
 
 TEST(FileListTest, AcceptsWindowsTextInAnyBlocks) {
-  const std::string_view text = "\xEF\xBB\xBFridge:/a\r\n\r\nridge:/b c \r\n\nlast";
+  const std::string_view text = "\xEF\xBB\xBFridge:/a\r\n\r\nridge:/b c \r\n \t\nlast";
   for (size_t block_size = 1; block_size <= text.size(); ++block_size) {
     EXPECT_THAT(parse_list(text, false, block_size).value(), ElementsAre("ridge:/a", "ridge:/b c ", "last"));
   }
