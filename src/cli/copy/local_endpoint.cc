@@ -18,7 +18,7 @@ constexpr size_t kThreadCount = 8;
 constexpr size_t kDirectoryPageSize = 256;
 // Up to this many changed files and directories are synced one by one. Past it, one syncfs() is faster,
 // although it also waits for the writes of other programs.
-constexpr size_t kMaxSeparateSyncCount = 64;
+constexpr size_t kMaxSeparateSyncCount = 256;
 
 struct ListedNode {
   std::string path;
