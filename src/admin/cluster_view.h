@@ -9,13 +9,13 @@
 
 namespace ridge {
 
-// While servers are down, a wait that finds unplaceable files continues for this long, in case they return.
+// A wait that finds unplaceable files continues for this long if servers or space may be about to return.
 inline constexpr Duration kUnplaceableGracePeriod = 10s;
 // Even a wait with a deadline that has passed has this long to find that nothing is pending.
 inline constexpr Duration kMinWaitTime = 250ms;
 
 struct ClusterView {
-  ClusterMap map;  // The targets of `unreachable_target_ids` are kDown in it.
+  ClusterMap map;                                // The targets of `unreachable_target_ids` are kDown in it.
   std::vector<TargetId> unreachable_target_ids;  // Up in the root group's map, but they did not answer.
   std::vector<TargetReport> target_reports;
 };

@@ -73,15 +73,19 @@ class ClusterWait {
       if (is_repair_only_) RIDGE_CO_TRY(co_await wait_for_servers());
       RIDGE_CO_TRY(co_await connection_.refresh_map());
       const uint64_t map_epoch = connection_.get_map()->epoch;
-      RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(connection_,
-                                                      std::bind_front(&ClusterWait::wait_for_shard, this, map_epoch)));
+      RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(
+          connection_, std::bind_front(&ClusterWait::wait_for_shard, this, map_epoch)));
       WaitResult& verdict = verdict_.emplace(get_progress());
       verdict.outcome = verdict.lost_file_count > 0          ? WaitOutcome::kLost
                         : verdict.unplaceable_file_count > 0 ? WaitOutcome::kUnplaceable
                                                              : WaitOutcome::kProtected;
       if (verdict.outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return {};
       RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
-      if (!has_down_target(view.map) && view.map.epoch == map_epoch) co_return {};
+      RIDGE_CO_ASSIGN(const ShardStatus status,
+                      co_await get_file_status(connection_, StatusDetail::kCounters));
+      const bool may_free_space =
+          status.counts.pending_deletion_count + status.counts.reclaiming_file_count > 0;
+      if (!has_down_target(view.map) && view.map.epoch == map_epoch && !may_free_space) co_return {};
       co_await sleep_for(kProgressInterval);
     }
   }

@@ -20,7 +20,9 @@ bool DeferralRule::should_defer(const FileLayout& layout, const Chunk& chunk,
     return false;
   }
   const uint64_t length = intersect_range(get_chunk_range(chunk.index), {0, layout.size}).size();
-  if (copy.data_ranges != RangeList{{0, length}}) return !is_file_idle;
+  // A single write with small gaps, such as an HDF5 file, is complete.
+  const bool is_one_dense_write = copy.layers.size() == 1 && 4 * count_bytes(copy.data_ranges) >= 3 * length;
+  if (copy.data_ranges != RangeList{{0, length}} && !is_one_dense_write) return !is_file_idle;
   uint64_t written_bytes = 0;
   for (const Layer& layer : copy.layers) written_bytes += count_bytes(layer.ranges);
   const bool is_filled_once = length == kChunkSize && written_bytes == length;

@@ -16,12 +16,21 @@ uint64_t get_wall_time_us() {
 
 }  // namespace
 
+ResyncQueue::ResyncQueue(FileTotals& totals)
+    : totals_(totals),
+      last_timestamp_(totals.get().last_queue_timestamp),
+      start_timestamp_(std::max(last_timestamp_, get_wall_time_us())) {}
+
+uint64_t ResyncQueue::read_clock() const {
+  return std::max<uint64_t>(last_timestamp_, start_timestamp_ + (get_time() - start_time_) / 1us);
+}
+
 uint64_t ResyncQueue::take_timestamp() {
-  return last_timestamp_ = std::max(last_timestamp_ + 1, get_wall_time_us());
+  return last_timestamp_ = std::max(last_timestamp_ + 1, read_clock());
 }
 
 Duration ResyncQueue::get_age(uint64_t timestamp) const {
-  return std::chrono::microseconds(std::max({last_timestamp_, get_wall_time_us(), timestamp}) - timestamp);
+  return std::chrono::microseconds(std::max(read_clock(), timestamp) - timestamp);
 }
 
 std::string ResyncQueue::make_entry_key(const QueueEntry& entry) {
@@ -100,8 +109,8 @@ uint64_t ResyncQueue::add_barrier() {
   absl::erase_if(barriers_,
                  [&](const auto& entry) { return now - entry.second.last_use_time > kBarrierIdleTimeout; });
   if (barriers_.size() == kMaxBarrierCount) {
-    barriers_.erase(
-        std::ranges::min_element(barriers_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+    barriers_.erase(std::ranges::min_element(barriers_, {},
+                                             [](const auto& entry) { return entry.second.last_use_time; }));
   }
   return barriers_.emplace(take_timestamp(), Barrier{get_lengths(), now}).first->first;
 }

@@ -23,9 +23,10 @@ inline bool is_parked(const std::optional<QueueEntry>& entry) { return entry && 
 // crosses the erased keys behind it, and is not scanned at all while its reader keeps up.
 class ResyncQueue {
  public:
-  explicit ResyncQueue(FileTotals& totals) : totals_(totals) {}
+  explicit ResyncQueue(FileTotals& totals);
 
-  // Returns the wall time in microseconds, raised as needed to make the results strictly increasing.
+  // Returns strictly increasing microseconds. They start at the wall time of the election, unless an earlier
+  // leader was past it, and then follow the monotonic clock.
   uint64_t take_timestamp();
   Duration get_age(uint64_t timestamp) const;
 
@@ -61,11 +62,14 @@ class ResyncQueue {
     TimePoint last_use_time;
   };
 
+  uint64_t read_clock() const;
   void fill_buffer(Leadership& leadership, QueueSection section);
   void count_in_barriers(const QueueEntry& entry, int sign);
 
   FileTotals& totals_;
-  uint64_t last_timestamp_ = totals_.get().last_queue_timestamp;
+  uint64_t last_timestamp_;
+  uint64_t start_timestamp_;
+  TimePoint start_time_ = get_time();
   std::array<Reader, kQueueSectionCount> readers_;
   absl::btree_map<uint64_t, Barrier> barriers_;
   Condition work_added_;

@@ -18,6 +18,43 @@ class Mirrors : public FileCluster {
     for (const uint32_t id : ids) mirror_ids.push_back(MirrorId{id});
     return admin->resync_mirrors(file.id, mirror_ids);
   }
+
+  Task<> rewrite_file(TestFile& file, std::map<Generation, std::string>& history) {
+    for (int count = 0; count < 10; ++count) {
+      co_await sleep_for(get_random_duration(0s, 600ms));
+      file.contents = make_random_bytes(1000);
+      CO_ASSERT_ASSIGN(const Attributes attributes,
+                       co_await client->put_file({}, file.name, Bytes::copy_from(file.contents)));
+      history[attributes.data_generation] = file.contents;
+    }
+  }
+
+  Task<> split_during_rewrites(TestFile& file) {
+    std::map<Generation, std::string> history{{0, ""}, {1, file.contents}};
+    TaskGroup writer;
+    writer.spawn(rewrite_file(file, history));
+    std::map<std::string, Generation> split_generations;
+    for (uint32_t id = 1; id <= 3; ++id) {
+      co_await sleep_for(get_random_duration(0s, 1s));
+      const std::string name = fmt::format("{}.mirror~{}", file.name, id);
+      const Result<ChangeMirrorsReply> reply = co_await split_mirror(file, id, name);
+      ++(reply ? split_count : refusal_count);
+      if (reply) {
+        split_generations[name] = find_mirror(reply->previous_layout, MirrorId{id})->generation;
+      } else {
+        EXPECT_ERROR(reply, ErrorCode::kRefused);
+        EXPECT_ERROR(co_await read_file(name), ErrorCode::kNotFound);
+      }
+    }
+    co_await writer.join();
+    EXPECT_LT(split_generations.size(), 3);
+    for (const auto& [name, generation] : split_generations) {
+      EXPECT_EQ((co_await read_file(name)).value(), history.at(generation));
+    }
+  }
+
+  int split_count = 0;
+  int refusal_count = 0;
 };
 
 SIMULATION_TEST_F(Mirrors, EachSplitIsDecidedOnItsOwnLayout) {
@@ -44,6 +81,20 @@ SIMULATION_TEST_F(Mirrors, EachSplitIsDecidedOnItsOwnLayout) {
   co_await expect_clean_check();
 }
 
+SIMULATION_TEST_F(Mirrors, SplitsAreRightWhileWritersRewriteTheFiles) {
+  co_await start_cluster({.storage_count = 8});
+  std::vector<TestFile> files = co_await put_files(60, 1000, kThreeMirrors);
+  TaskGroup tasks;
+  for (TestFile& file : files) tasks.spawn(split_during_rewrites(file));
+  co_await restart_leader();
+  co_await tasks.join();
+  EXPECT_GT(split_count, 0);
+  EXPECT_GT(refusal_count, 0);
+  co_await expect_contents(files);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await expect_clean_check();
+}
+
 SIMULATION_TEST_F(Mirrors, ASplitMovesParityAndNoDataAndKeepsAttributes) {
   co_await start_paused();
   TestFile file = co_await put_protected_file("file", kFileSize, kTwoMirrorsWithParity);
@@ -56,11 +107,13 @@ SIMULATION_TEST_F(Mirrors, ASplitMovesParityAndNoDataAndKeepsAttributes) {
   EXPECT_ERROR(co_await split_mirror(file, 4, "parity"), ErrorCode::kRefused);
   EXPECT_ERROR(co_await split_mirror(file, 2, "file"), ErrorCode::kAlreadyExists);
   // Directories are spread over the shards.
-  CO_ASSERT_ASSIGN(const InodeReply directory, co_await client->get_namespace().make_directory({}, kRootInode, "dir", 0755));
-  CO_ASSERT_ASSIGN(const ChangeMirrorsReply reply,
-                   co_await admin->change_mirrors(file.id, {.action = MirrorAction::kSplit,
-                                                            .mirror_id = MirrorId{2},
-                                                            .new_link = {directory.attributes.inode_id, "old"}}));
+  CO_ASSERT_ASSIGN(const InodeReply directory,
+                   co_await client->get_namespace().make_directory({}, kRootInode, "dir", 0755));
+  CO_ASSERT_ASSIGN(
+      const ChangeMirrorsReply reply,
+      co_await admin->change_mirrors(file.id, {.action = MirrorAction::kSplit,
+                                               .mirror_id = MirrorId{2},
+                                               .new_link = {directory.attributes.inode_id, "old"}}));
   const TestFile new_file{"dir/old", reply.new_inode_id, old_file.contents};
   EXPECT_EQ(co_await get_states(new_file), "in-sync in-sync");
   EXPECT_EQ(co_await get_states(file), "in-sync stale");
@@ -179,7 +232,8 @@ SIMULATION_TEST_F(Mirrors, ALateResultOrSplitForADeletedMirrorIsRejected) {
   co_await start_paused();
   const TestFile file = co_await put_file("file", 1000, kTwoMirrors);
   for (const std::string& name : cluster->get_storage_names()) {
-    if (name != co_await get_server(file, 1)) cluster->get_host(name).get_disk().set_conditions({.latency = {1s, 1s}});
+    if (name != co_await get_server(file, 1))
+      cluster->get_host(name).get_disk().set_conditions({.latency = {1s, 1s}});
   }
   std::optional<Status> late_resync;
   TaskGroup tasks;
@@ -218,9 +272,11 @@ SIMULATION_TEST_F(Mirrors, ADryRunDecidesAndChangesNothing) {
   };
   using enum MirrorAction;
   EXPECT_OK(co_await try_change({.action = kDelete, .mirror_id = MirrorId{1}}));
-  EXPECT_OK(co_await try_change({.action = kSplit, .mirror_id = MirrorId{1}, .new_link = {kRootInode, "new"}}));
-  EXPECT_ERROR(co_await try_change({.action = kSplit, .mirror_id = MirrorId{1}, .new_link = {kRootInode, "file"}}),
-               ErrorCode::kAlreadyExists);
+  EXPECT_OK(
+      co_await try_change({.action = kSplit, .mirror_id = MirrorId{1}, .new_link = {kRootInode, "new"}}));
+  EXPECT_ERROR(
+      co_await try_change({.action = kSplit, .mirror_id = MirrorId{1}, .new_link = {kRootInode, "file"}}),
+      ErrorCode::kAlreadyExists);
   EXPECT_ERROR(co_await try_change({.action = kAddParity, .mirror_id = MirrorId{1}, .geometry = {8, 2}}),
                ErrorCode::kRefused);
   EXPECT_EQ((co_await try_change({.action = kExtendToTotal, .count = 3})).value().added_mirror_ids.size(), 1);
@@ -268,7 +324,8 @@ SIMULATION_TEST_F(Mirrors, FiltersSelectByStateServerAndCount) {
   co_await start_paused();
   const TestFile file = co_await put_file("file", 1000, kTwoMirrors);
   LayoutReport report = co_await describe_layout(file);
-  EXPECT_TRUE(matches_filter(report, {.state = MirrorState::kStale, .is_unprotected = true, .data_mirror_count = 2}));
+  EXPECT_TRUE(
+      matches_filter(report, {.state = MirrorState::kStale, .is_unprotected = true, .data_mirror_count = 2}));
   EXPECT_FALSE(matches_filter(report, {.state = MirrorState::kInSync}));
   EXPECT_FALSE(matches_filter(report, {.data_mirror_count = 1}));
   EXPECT_TRUE(matches_filter(report, {.server_name = report.mirrors[0].server_names.at(0)}));

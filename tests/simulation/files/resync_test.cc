@@ -11,6 +11,10 @@ class Resync : public FileCluster {
     }
   }
 
+  Task<> rewrite_slowly(TestFile& file) {
+    for (;; co_await sleep_for(50ms)) co_await write_range(file, 0, 100);
+  }
+
   bool is_stopped = false;
 };
 
@@ -84,6 +88,19 @@ SIMULATION_TEST_F(Resync, WaitReturnsWhileWritersContinue) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(Resync, AHotFileProgressesAfterTheWallClockIsSetBack) {
+  co_await start_cluster();
+  TestFile file = co_await put_protected_file("hot", 100'000, kTwoMirrors);
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_clock().jump_wall_time(-1h);
+  TaskGroup writer;
+  writer.spawn(rewrite_slowly(file));
+  co_await sleep_for(1s);
+  const Generation generation = (co_await describe_layout(file)).layout.data_generation;
+  co_await sleep_for(8s);
+  EXPECT_GE((co_await describe_layout(file)).layout.mirrors[1].generation, generation);
+}
+
 SIMULATION_TEST_F(Resync, AChunkThatIsBeingFilledIsFoldedOnce) {
   co_await start_cluster();
   TestFile file = co_await put_file("shared", 0, kParityPolicy);
@@ -147,6 +164,18 @@ SIMULATION_TEST_F(Resync, ASparseFileCostsWhatItStores) {
   EXPECT_LE((co_await get_status()).counts.stored_bytes, 8);
   EXPECT_EQ((co_await read_mirror(file, 2)).value(), "da");
   co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(Resync, WaitReportsAnUnplaceableFileWhileItIsBeingWritten) {
+  co_await start_cluster({.storage_count = 3});
+  co_await destroy_server("storage-2");
+  TestFile file = co_await put_file("hot", 100'000, kTwoMirrors);
+  co_await change_server("storage-1", ServerAction::kDrain);
+  uint64_t commit_count = 0;
+  TaskGroup writer;
+  writer.spawn(patch_until_stopped(file, commit_count));
+  co_await sleep_for(100ms);
+  EXPECT_EQ(co_await wait_for_resync(3s), WaitOutcome::kUnplaceable);
 }
 
 SIMULATION_TEST_F(Resync, AnUnplaceableFileFinishesWithoutANewWrite) {

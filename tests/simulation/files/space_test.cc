@@ -106,6 +106,30 @@ SIMULATION_TEST_F(Space, ReturnsAfterOverwritesAndDeletionsDespiteCrashes) {
   co_await expect_clean_check();
 }
 
+SIMULATION_TEST_F(Space, AFullClusterFinishesResyncAndRecovers) {
+  co_await start_cluster({.target = {.capacity_bytes = 32 * kMiB}});
+  co_await set_paused(true);
+  std::vector<TestFile> files;
+  while (true) {
+    TestFile file{.name = "file" + std::to_string(files.size()), .contents = make_random_bytes(500'000)};
+    const PutOptions options{.policy = kTwoMirrors};
+    const Result<Attributes> result =
+        co_await client->put_file({}, file.name, Bytes::copy_from(file.contents), options);
+    if (!result) {
+      EXPECT_ERROR(result, ErrorCode::kNoSpace);
+      break;
+    }
+    files.push_back(std::move(file));
+  }
+  co_await set_paused(false);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await expect_contents(files);
+  for (const TestFile& file : files) co_await remove_file(file);
+  co_await sleep_for(1min);
+  co_await put_files(files.size() / 2, 500'000, kTwoMirrors);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+}
+
 Task<> truncate_and_wait(ConnectionOptions options, Event& is_truncated) {
   CO_ASSERT_ASSIGN(const auto client, co_await Client::connect({.connection = options}));
   CO_ASSERT_ASSIGN(const OpenFile handle, co_await client->open_file({}, "file", O_WRONLY | O_TRUNC));

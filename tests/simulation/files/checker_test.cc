@@ -1,0 +1,119 @@
+// Plants damage in a shard's keys, and requires ShardChecker to report it.
+
+#include <map>
+
+#include "base/checksum.h"
+#include "meta/files/file_edit.h"
+#include "meta/files/shard_checker.h"
+#include "protocol/storage_messages.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+// A shard's store without replication.
+class MemoryLeadership final : public Leadership, public Transaction {
+ public:
+  ShardId get_shard_id() const override { return ShardId{1}; }
+  uint64_t get_term() const override { return 1; }
+  Transaction& begin_transaction() override { return *this; }
+  Task<> commit_transaction() override { co_return; }
+  void commit_transaction_without_waiting() override {}
+  void mark_transaction_as_write() override {}
+  Task<> wait_for_capacity() override { co_return; }
+
+  std::optional<std::string> get(std::string_view key) override {
+    const auto entry = values.find(key);
+    return entry == values.end() ? std::nullopt : std::optional(entry->second);
+  }
+  void scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) override {
+    auto entry = values.lower_bound(begin);
+    while (entry != values.end() && entry->first < end && visitor(entry->first, entry->second)) ++entry;
+  }
+  void put(std::string key, std::string value) override { values[std::move(key)] = std::move(value); }
+  void erase(std::string key) override { values.erase(key); }
+
+  std::map<std::string, std::string, std::less<>> values;
+};
+
+class Checker : public FileCluster {
+ protected:
+  static constexpr InodeId kFileId = make_inode_id(ShardId{1}, 1000);
+
+  // Stores a stale file with chunks 0 and 1, in a closed grant.
+  Task<> store_file() {
+    Shard shard(store, get_connection(), {});
+    FileState state(shard, store, {});
+    const SessionId session_id{1};
+    const GrantId grant_id = state.grants.open_grant(store, session_id).value();
+    FileWrite write;
+    std::vector<BlobRef> blobs;
+    for (const ChunkIndex index : {0, 1}) {
+      const BlobRef& blob =
+          blobs.emplace_back(TargetId{1}, make_blob_id(grant_id, index), compute_checksum("data"));
+      const PutBlobRequest request{
+          .blob_id = blob.blob_id, .checksum = blob.checksum, .data = Bytes::copy_from("data")};
+      CO_ASSERT_OK(co_await get_connection().call_target(blob.target_id, request));
+      write.chunks.push_back({index, {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}}});
+    }
+    Inode inode{.id = kFileId};
+    FileEdit edit(state, store, inode);
+    inode.contents.layout = make_file_layout(kTwoMirrors);
+    CO_ASSERT_OK(edit.get_editor().apply_write(write));
+    state.claim_blobs(store, blobs);
+    edit.finish_and_store();
+    state.grants.close_grant(store, session_id, grant_id);
+    state.flush(store);
+  }
+
+  Task<std::vector<std::string>> find_violations() {
+    Shard shard(store, get_connection(), {});
+    FileState state(shard, store, {});
+    const CheckShardReply reply = (co_await ShardChecker(state).continue_check({})).value();
+    EXPECT_TRUE(reply.is_finished);
+    co_return reply.violations;
+  }
+
+  MemoryLeadership store;
+};
+
+SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
+  co_await start_cluster();
+  co_await store_file();
+  EXPECT_THAT(co_await find_violations(), testing::IsEmpty());
+  const auto intact_values = store.values;
+  const auto expect_violation = [](const std::vector<std::string>& violations, const char* text) {
+    EXPECT_THAT(violations, testing::Contains(testing::HasSubstr(text)));
+  };
+
+  using enum FileKey;
+  for (const auto& [prefix, text] : {std::pair(kChunk, "stored chunks"),
+                                     {kChunkWork, "work index"},
+                                     {kQueueEntry, "resync queue"},
+                                     {kTargetGroup, "target index"},
+                                     {kGrant, "grant does not keep"},
+                                     {kTotals, "file counters"}}) {
+    store.values = intact_values;
+    store.values.erase(store.values.lower_bound(make_key(prefix)));
+    expect_violation(co_await find_violations(), text);
+  }
+
+  const InodeId other_id{to_integer(kFileId) + 1};
+  const auto copy_first_value = [&](FileKey prefix) {
+    return intact_values.lower_bound(make_key(prefix))->second;
+  };
+  for (const auto& [key, value, text] :
+       {std::tuple(make_key(kChunk, other_id, ChunkIndex{1}), copy_first_value(kChunk), "chunk keys"),
+        {make_key(kChunkWork, other_id, ChunkIndex{1}), "", "work index"},
+        {ResyncQueue::make_entry_key({.position = 1}), make_key(kFileId), "stray key"},
+        {make_key(kTruncatedFile, SessionId{1}, kFileId), "", "stray key"},
+        {make_key(kGrant, make_grant_id(ShardId{1}, 9)), copy_first_value(kGrant),
+         "the grants keep 4 blobs"}}) {
+    store.values = intact_values;
+    store.values[key] = value;
+    expect_violation(co_await find_violations(), text);
+  }
+}
+
+}  // namespace
+}  // namespace ridge
