@@ -7,6 +7,7 @@ ridge_add_library(cli absl::random_random CLI11::CLI11 nlohmann_json::nlohmann_j
   ridge_bench
   ridge_client
   ridge_config
+  ridge_fuse
   ridge_local
   ridge_node
 )

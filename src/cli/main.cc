@@ -10,6 +10,7 @@
 #include "cli/allocator.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
+#include "cli/mount_command.h"
 
 namespace ridge {
 namespace {
@@ -50,6 +51,7 @@ int main(int argument_count, char** arguments) {
   configure_logging();
 
   CommandLine command_line;
+  add_mount_command(command_line);
   add_copy_command(command_line);
   add_listing_commands(command_line);
   add_namespace_commands(command_line);

@@ -1,0 +1,131 @@
+#include <sys/xattr.h>
+
+#include "fuse/operations.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kStatfsBlockSize = 4096;
+// df(1) gets the last known figures if the root group does not answer in this time.
+constexpr Duration kMapRefreshTimeout = 2s;
+
+void reply_with_attributes(Request& request, const Attributes& attributes) {
+  const struct stat status = to_stat(attributes);
+  request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
+}
+
+Task<Status> handle_getattr(Request& request, InodeId inode_id) {
+  RIDGE_CO_ASSIGN(InodeReply reply,
+                  co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  request.get_client().apply_buffered_writes(reply.attributes);
+  reply_with_attributes(request, reply.attributes);
+  co_return {};
+}
+
+Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
+  reply_with_attributes(request, attributes);
+  co_return {};
+}
+
+Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access) {
+  const Credentials credentials = request.get_credentials();
+  Result<InodeReply> reply =
+      co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access});
+  RIDGE_CO_TRY(reply);
+  co_return {};
+}
+
+Task<Status> handle_statfs(Request& request) {
+  ClusterConnection& connection = request.get_client().get_connection();
+  std::ignore = co_await with_timeout(kMapRefreshTimeout, connection.refresh_map());
+  struct statvfs space{};
+  space.f_bsize = space.f_frsize = kStatfsBlockSize;
+  space.f_namemax = kMaxNameLength;
+  for (const TargetInfo& target : connection.get_map()->targets) {
+    if (target.state == TargetState::kFailed) continue;
+    space.f_blocks += target.capacity_bytes / kStatfsBlockSize;
+    space.f_bfree += target.available_bytes / kStatfsBlockSize;
+    if (is_target_writable(target)) space.f_bavail += target.available_bytes / kStatfsBlockSize;
+  }
+  request.reply(fuse_reply_statfs, &space);
+  co_return {};
+}
+
+// `ls -l` and execve(2) ask for ACLs and security labels, which are refused without a round trip.
+Status check_xattr_namespace(std::string_view name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return Error{ErrorCode::kUnsupported, "only the user and trusted namespaces of attributes are supported"};
+}
+
+// A `capacity` of zero asks for the size.
+void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t capacity) {
+  if (capacity == 0) {
+    request.reply(fuse_reply_xattr, bytes.size());
+  } else if (capacity < bytes.size()) {
+    request.reply(fuse_reply_err, ERANGE);
+  } else {
+    request.reply(fuse_reply_buf, bytes.data(), bytes.size());
+  }
+}
+
+Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
+  RIDGE_CO_TRY(check_xattr_namespace(name));
+  RIDGE_CO_ASSIGN(const std::string value, co_await request.get_namespace().get_xattr(
+                                               request.get_credentials(), inode_id, std::move(name)));
+  reply_with_xattr_bytes(request, value, capacity);
+  co_return {};
+}
+
+Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacity) {
+  RIDGE_CO_ASSIGN(const std::vector<std::string> names,
+                  co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id));
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  reply_with_xattr_bytes(request, list, capacity);
+  co_return {};
+}
+
+Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string name,
+                             std::optional<std::string> value, int flags) {
+  RIDGE_CO_TRY(check_xattr_namespace(name));
+  XattrCondition condition = XattrCondition::kNone;
+  if ((flags & XATTR_CREATE) != 0) condition = XattrCondition::kCreate;
+  if ((flags & XATTR_REPLACE) != 0) condition = XattrCondition::kReplace;
+  co_return co_await request.get_namespace().set_xattr(request.get_credentials(), inode_id, std::move(name),
+                                                       std::move(value), condition);
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* /*file*/) {
+    start_request(request, handle_getattr, to_inode_id(node));
+  };
+  operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int changed_fields,
+                          fuse_file_info* file) {
+    AttributeChange change = to_attribute_change(*values, changed_fields);
+    change.is_open_for_writing = file != nullptr;
+    start_request(request, handle_setattr, to_inode_id(node), change);
+  };
+  operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
+    start_request(request, handle_access, to_inode_id(node), mask);
+  };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { start_request(request, handle_statfs); };
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
+    start_request(request, handle_getxattr, to_inode_id(node), name, capacity);
+  };
+  operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t capacity) {
+    start_request(request, handle_listxattr, to_inode_id(node), capacity);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
+                           size_t size, int flags) {
+    start_request(request, handle_setxattr, to_inode_id(node), name, std::string(value, size), flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    start_request(request, handle_setxattr, to_inode_id(node), name, std::nullopt, 0);
+  };
+}
+
+}  // namespace ridge

@@ -1,0 +1,109 @@
+#include <algorithm>
+
+#include "fuse/operations.h"
+
+namespace ridge {
+namespace {
+
+// Offsets 0 and 1 are "." and "..". Any other is a DirectoryCursor plus this value.
+constexpr off_t kFirstEntryOffset = 2;
+
+// Packs directory entries for the kernel.
+class EntryBuffer {
+ public:
+  EntryBuffer(const Request& request, size_t capacity) : request_(request), bytes_(capacity) {}
+
+  // Returns false if the entry does not fit.
+  bool add_entry(const std::string& name, InodeId inode_id, FileType type, off_t next_offset) {
+    struct stat status{};
+    status.st_ino = to_integer(inode_id);
+    status.st_mode = get_stat_mode(type, 0);
+    const size_t free_size = bytes_.size() - size_;
+    const size_t entry_size = fuse_add_direntry(request_.get_native_handle(), bytes_.data() + size_,
+                                                free_size, name.c_str(), &status, next_offset);
+    if (entry_size <= free_size) size_ += entry_size;
+    return entry_size <= free_size;
+  }
+
+  const char* data() const { return bytes_.data(); }
+  size_t size() const { return size_; }
+
+ private:
+  const Request& request_;
+  Buffer bytes_;
+  size_t size_ = 0;
+};
+
+// Returns the entries from `cursor` on. The result is empty only at the end of the directory.
+Task<Result<std::span<const DirectoryEntry>>> read_entries(NamespaceClient& names, DirectoryHandle& handle,
+                                                           DirectoryCursor cursor) {
+  while (cursor < kEndCursor) {
+    if (!handle.page || cursor < handle.page_cursor || cursor >= handle.page->next_cursor) {
+      RIDGE_CO_ASSIGN(handle.page,
+                      co_await names.read_directory(handle.credentials, handle.inode_id, cursor, false));
+      handle.page_cursor = cursor;
+    }
+    const std::vector<DirectoryEntry>& entries = handle.page->entries;
+    const auto first = std::ranges::upper_bound(entries, cursor, {}, &DirectoryEntry::next_cursor);
+    if (first != entries.end()) co_return std::span<const DirectoryEntry>(first, entries.end());
+    cursor = handle.page->next_cursor;
+  }
+  co_return std::span<const DirectoryEntry>();
+}
+
+Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info file) {
+  Credentials credentials = request.get_credentials();
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
+  credentials.is_prechecked = true;
+  auto& directories = request.get_context().directories;
+  file.fh = directories.add(
+      std::make_shared<DirectoryHandle>(std::move(credentials), inode_id, reply.attributes.parent_id));
+  if (!request.reply(fuse_reply_open, &file)) directories.remove(file.fh);
+  co_return {};
+}
+
+Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacity, off_t offset) {
+  const std::shared_ptr<DirectoryHandle> handle = request.get_context().directories.get(handle_id);
+  // rewinddir(3) must see the present contents.
+  if (offset == 0) handle->page.reset();
+  const DirectoryCursor cursor = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
+  const auto entries = co_await read_entries(request.get_namespace(), *handle, cursor);
+  // A directory that was removed is empty.
+  if (entries.has_error_code(ErrorCode::kStaleHandle))
+    co_return Error{ErrorCode::kNotFound, entries.error().message};
+  RIDGE_CO_TRY(entries);
+
+  EntryBuffer buffer(request, capacity);
+  if (offset < 1) buffer.add_entry(".", handle->inode_id, FileType::kDirectory, 1);
+  if (offset < 2) buffer.add_entry("..", handle->parent_id, FileType::kDirectory, kFirstEntryOffset);
+  for (const DirectoryEntry& entry : *entries) {
+    const off_t next_offset = static_cast<off_t>(entry.next_cursor) + kFirstEntryOffset;
+    if (!buffer.add_entry(entry.name, entry.inode_id, entry.type, next_offset)) break;
+  }
+  request.reply(fuse_reply_buf, buffer.data(), buffer.size());
+  co_return {};
+}
+
+Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
+  request.get_context().directories.remove(handle_id);
+  co_return {};
+}
+
+}  // namespace
+
+// There is no fsyncdir, which the kernel takes for success: each change of a name is durable when it returns.
+void add_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    start_request(request, handle_opendir, to_inode_id(node), *file);
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t capacity, off_t offset,
+                          fuse_file_info* file) {
+    start_request(request, handle_readdir, file->fh, capacity, offset);
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
+    start_request(request, handle_releasedir, file->fh);
+  };
+}
+
+}  // namespace ridge

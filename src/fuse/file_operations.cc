@@ -1,0 +1,182 @@
+#include <absl/container/inlined_vector.h>
+#include <linux/falloc.h>
+
+#include <climits>
+
+#include "fuse/operations.h"
+#include "fuse/session.h"
+
+namespace ridge {
+namespace {
+
+// The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
+constexpr int kExecuteFlag = 0x20;
+constexpr uint64_t kMaxCopySize = 8 * kMiB;
+
+std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
+  return request.get_context().files.get(handle_id);
+}
+
+void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
+  info.fh = context.files.add(std::make_shared<FileHandle>(std::move(file)));
+  info.direct_io = context.uses_page_cache ? 0 : 1;
+}
+
+Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
+  Credentials credentials = request.get_credentials();
+  if ((info.flags & kExecuteFlag) != 0) {
+    RIDGE_CO_TRY(
+        co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
+    credentials.is_prechecked = true;
+  }
+  RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
+  register_file(request.get_context(), std::move(file), info);
+  if (!request.reply(fuse_reply_open, &info)) request.get_context().files.remove(info.fh);
+  co_return {};
+}
+
+Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
+  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
+                                                                  info.flags | O_CREAT, mode & ALLPERMS);
+  // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
+  if (file.has_error_code(ErrorCode::kSymlinkLoop))
+    co_return Error{ErrorCode::kStaleHandle, file.error().message};
+  RIDGE_CO_TRY(file);
+  const fuse_entry_param entry = to_entry(file->get_cached_attributes());
+  register_file(request.get_context(), std::move(*file), info);
+  if (!request.reply(fuse_reply_create, &entry, &info)) request.get_context().files.remove(info.fh);
+  co_return {};
+}
+
+Task<Status> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t size) {
+  const auto handle = get_handle(request, handle_id);
+  RIDGE_CO_ASSIGN(ByteChain data, co_await handle->file.read(offset, size));
+  // libfuse adds one vector for the header.
+  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
+  absl::InlinedVector<iovec, 16> vectors;
+  for (const Bytes& slice : data.get_slices())
+    vectors.push_back({const_cast<char*>(slice.data()), slice.size()});
+  request.reply(fuse_reply_iov, vectors.data(), static_cast<int>(vectors.size()));
+  co_return {};
+}
+
+Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
+  const auto handle = get_handle(request, info.fh);
+  const size_t size = data.size();
+  // For O_APPEND the kernel's offset is only the size that this host saw last.
+  if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
+    RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));
+  } else {
+    RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data)));
+  }
+  // The kernel sends no fsync for O_SYNC and O_DSYNC on a file with direct I/O.
+  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
+  request.reply(fuse_reply_write, size);
+  co_return {};
+}
+
+// Without this operation the kernel copies through its page cache, and trusts its last known size.
+Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_offset,
+                         fuse_file_info destination, uint64_t destination_offset, size_t size) {
+  const auto source_handle = get_handle(request, source_id);
+  const auto destination_handle = get_handle(request, destination.fh);
+  RIDGE_CO_ASSIGN(const ByteChain data,
+                  co_await source_handle->file.read(source_offset, std::min(size, kMaxCopySize)));
+  if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
+  request.reply(fuse_reply_write, data.size());
+  co_return {};
+}
+
+Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
+  const auto handle = get_handle(request, handle_id);
+  co_return co_await handle->file.sync();
+}
+
+// Each close(2) waits for this request, and gets its result.
+Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
+  const auto handle = get_handle(request, handle_id);
+  Status sync_status;
+  if (handle->file.is_writable()) sync_status = co_await handle->file.sync();
+  const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
+  co_return sync_status ? unlock_status : sync_status;
+}
+
+// Follows the last close(2) or munmap(2), which does not wait for it.
+Task<Status> handle_release(Request& request, uint64_t handle_id) {
+  const auto handle = request.get_context().files.remove(handle_id);
+  request.reply(fuse_reply_err, 0);
+  if (!handle->lock_owners.empty()) co_await release_handle_locks(request.get_context(), *handle);
+  co_return co_await handle->file.close();
+}
+
+// Blobs are immutable, so space cannot be reserved for later writes: only the size and the contents change.
+Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, ByteRange range) {
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
+    co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
+  }
+  const auto handle = get_handle(request, handle_id);
+  const Credentials credentials = request.get_credentials();
+  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) RIDGE_CO_TRY(co_await handle->file.punch_hole(range));
+  if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
+  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
+      credentials, handle->file.get_inode_id(),
+      {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
+  co_return {};
+}
+
+Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset, SeekTarget target) {
+  const auto handle = get_handle(request, handle_id);
+  RIDGE_CO_ASSIGN(const std::optional<uint64_t> found_offset, co_await handle->file.seek(offset, target));
+  if (found_offset) {
+    request.reply(fuse_reply_lseek, static_cast<off_t>(*found_offset));
+  } else {
+    request.reply(fuse_reply_err, ENXIO);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    start_request(request, handle_open, to_inode_id(node), *file);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    start_request(request, handle_create, to_link(directory, name), mode, *file);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
+                       fuse_file_info* file) { start_request(request, handle_read, file->fh, offset, size); };
+  operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t size, off_t offset,
+                        fuse_file_info* file) {
+    FuseSession& session = static_cast<MountContext*>(fuse_req_userdata(request))->session;
+    start_request(request, handle_write, *file, offset, session.keep_request_bytes({data, size}));
+  };
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t /*source_node*/, off_t source_offset,
+                                  fuse_file_info* source, fuse_ino_t /*destination_node*/,
+                                  off_t destination_offset, fuse_file_info* destination, size_t size,
+                                  int /*flags*/) {
+    start_request(request, handle_copy, source->fh, source_offset, *destination, destination_offset, size);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t /*node*/, int /*is_data_only*/, fuse_file_info* file) {
+    start_request(request, handle_fsync, file->fh);
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
+    start_request(request, handle_flush, file->fh, file->lock_owner);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
+    start_request(request, handle_release, file->fh);
+  };
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t /*node*/, int mode, off_t offset, off_t length,
+                            fuse_file_info* file) {
+    const auto begin = static_cast<uint64_t>(offset);
+    start_request(request, handle_fallocate, file->fh, mode, {begin, begin + length});
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t /*node*/, off_t offset, int whence,
+                        fuse_file_info* file) {
+    start_request(request, handle_lseek, file->fh, offset,
+                  whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
+  };
+}
+
+}  // namespace ridge

@@ -1,0 +1,102 @@
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "fuse/operations.h"
+
+namespace ridge {
+namespace {
+
+// close(2) returns before the kernel tells the mount to release a flock, so a program on another host that
+// opens the file right afterwards can meet that lock. A conflict is reported only if it lasts this long.
+constexpr Duration kFlockRetryDelay = 50ms;
+
+// The kernel has checked that the descriptor permits the lock.
+const Credentials kPrecheckedCredentials{.is_prechecked = true};
+
+// The next owner must read what this one wrote.
+Task<Status> commit_and_unlock(Client& client, InodeId inode_id, FileLock lock) {
+  co_await client.flush_file(inode_id);
+  co_return co_await client.get_namespace().set_lock(kPrecheckedCredentials, inode_id, lock);
+}
+
+Task<Status> acquire_lock(MountContext& context, InodeId inode_id, FileLock lock, bool should_wait) {
+  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
+  // It may replace an exclusive lock, and so admit readers.
+  if (lock.mode == LockMode::kShared) co_await context.client.flush_file(inode_id);
+  NamespaceClient& names = context.client.get_namespace();
+  Status status = co_await names.set_lock(kPrecheckedCredentials, inode_id, lock, should_wait);
+  if (lock.kind != LockKind::kFlock || !status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
+  co_await sleep_for(kFlockRetryDelay);
+  co_return co_await names.set_lock(kPrecheckedCredentials, inode_id, lock);
+}
+
+Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
+  const InodeId inode_id = handle->file.get_inode_id();
+  if (lock.mode == LockMode::kUnlocked) co_return co_await commit_and_unlock(context.client, inode_id, lock);
+  const auto record_owner = [&] {
+    handle->lock_owners.emplace(lock.kind, lock.owner_id);
+    if (lock.kind == LockKind::kPosix) context.posix_lock_owners.emplace(inode_id, lock.owner_id);
+  };
+  // Before, because an interrupted request may still take the lock. Also after, because another thread of the
+  // owner may close the file during the wait.
+  record_owner();
+  Task<Status> acquisition = acquire_lock(context, inode_id, lock, should_wait);
+  if (should_wait) acquisition = request.run_until_interrupted(std::move(acquisition));
+  RIDGE_CO_TRY(co_await acquisition);
+  record_owner();
+  co_return {};
+}
+
+Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
+  RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
+                  co_await request.get_namespace().test_lock(kPrecheckedCredentials, inode_id, lock));
+  struct flock result = to_flock(conflict.value_or(lock));
+  if (!conflict) result.l_type = F_UNLCK;
+  request.reply(fuse_reply_lock, &result);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
+  handle.lock_owners.erase({LockKind::kPosix, owner_id});
+  const InodeId inode_id = handle.file.get_inode_id();
+  if (context.posix_lock_owners.erase({inode_id, owner_id}) == 0) co_return {};
+  co_return co_await commit_and_unlock(context.client, inode_id, {.owner_id = owner_id});
+}
+
+Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
+  const InodeId inode_id = handle.file.get_inode_id();
+  context.unlocking_inode_ids.insert(inode_id);
+  const absl::Cleanup finish_unlock = [&] {
+    context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
+    context.unlock_finished.notify_all();
+  };
+  for (const auto& [kind, owner_id] : std::exchange(handle.lock_owners, {})) {
+    context.posix_lock_owners.erase({inode_id, owner_id});
+    const Status status =
+        co_await commit_and_unlock(context.client, inode_id, {.kind = kind, .owner_id = owner_id});
+    if (!status) spdlog::warn("cannot release a lock of inode {}: {}", inode_id, status.error().message);
+  }
+}
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, struct flock* lock) {
+    start_request(request, handle_getlk, to_inode_id(node), to_file_lock(*lock, file->lock_owner));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file, struct flock* lock,
+                        int should_wait) {
+    start_request(request, handle_setlk, file->fh, to_file_lock(*lock, file->lock_owner), should_wait != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file, int operation) {
+    FileLock lock{.kind = LockKind::kFlock, .owner_id = file->lock_owner};
+    if ((operation & LOCK_SH) != 0) lock.mode = LockMode::kShared;
+    if ((operation & LOCK_EX) != 0) lock.mode = LockMode::kExclusive;
+    start_request(request, handle_setlk, file->fh, lock, (operation & LOCK_NB) == 0);
+  };
+}
+
+}  // namespace ridge

@@ -1,0 +1,105 @@
+#include "fuse/mount.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "fuse/operations.h"
+#include "fuse/session.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+// Options for mount(8) or systemd, and those that name the default behaviour.
+constexpr auto kIgnoredOptions =
+    std::to_array<std::string_view>({"", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users",
+                                     "nouser", "owner", "group", "async", "atime", "relatime", "nodiratime"});
+constexpr auto kFuseOptions = std::to_array<std::string_view>(
+    {"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "noatime", "sync", "dirsync"});
+
+// How long the requests that were running at the unmount may take to finish.
+constexpr Duration kDrainTimeout = 5s;
+
+fuse_lowlevel_ops make_operations() {
+  fuse_lowlevel_ops operations{};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_file_operations(operations);
+  add_lock_operations(operations);
+  return operations;
+}
+
+Task<> stop_on_signal(Event& stopped) {
+  co_await get_real_runtime().wait_for_termination_signal();
+  stopped.set();
+}
+
+Task<bool> wait_for_requests(MountContext& context) {
+  co_await context.requests.join();
+  co_return true;
+}
+
+Task<Status> serve_mount(Client& client, const MountOptions& options,
+                         const std::function<void()>& report_ready) {
+  // The session outlives the context, whose cancelled requests reply through it.
+  FuseSession session;
+  MountContext context{.client = client, .session = session, .uses_page_cache = options.uses_page_cache};
+  Event stopped;
+  std::optional<Status> status;
+  TaskGroup tasks;
+  tasks.spawn(stop_on_signal(stopped));
+  RIDGE_CO_TRY(session.mount(options, make_operations(), context));
+  tasks.spawn(task_internal::store_result(session.serve(report_ready), status, &stopped));
+  co_await stopped.wait();
+  tasks.cancel_all();
+  co_await with_timeout(kDrainTimeout, wait_for_requests(context));
+  co_return status.value_or(Status());
+}
+
+}  // namespace
+
+Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
+  const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
+  bool allows_other_users = ::geteuid() == 0 && can_assert_users;
+  for (const std::string& name : names) {
+    if (name == "page_cache") {
+      options.uses_page_cache = true;
+    } else if (name == "allow_other" || name == "noallow_other") {
+      allows_other_users = name == "allow_other";
+    } else if (std::ranges::count(kFuseOptions, name) > 0) {
+      options.fuse_options.push_back(name);
+    } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
+               !name.starts_with("comment=") && !name.starts_with("user=")) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "unknown mount option '{}'; the options are page_cache, allow_other, noallow_other, {}", name,
+          fmt::join(kFuseOptions, ", "));
+    }
+  }
+  if (allows_other_users && !can_assert_users) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "allow_other needs a key of role mount; with this user key, every user would act as its owner"};
+  }
+  if (allows_other_users) options.fuse_options.emplace_back("allow_other");
+  return {};
+}
+
+Task<Status> run_mount(MountOptions options, std::function<void()> report_ready) {
+  RIDGE_CO_ASSIGN(const auto client, co_await Client::connect(options.client));
+  // A mount that cannot read its root would only fail later, with less explanation.
+  Status status;
+  if (const auto root = co_await client->get_namespace().get_inode({}, kRootInode); !root) {
+    status = root.error();
+  } else {
+    status = co_await serve_mount(*client, options, report_ready);
+  }
+  const Status close_status = co_await client->close();
+  co_return status ? close_status : status;
+}
+
+}  // namespace ridge

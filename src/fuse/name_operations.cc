@@ -1,0 +1,154 @@
+#include <cstdio>
+
+#include "fuse/operations.h"
+
+namespace ridge {
+namespace {
+
+// The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
+constexpr Duration kRetryTime = 2s;
+
+Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
+  co_await sleep_for(kRetryTime);
+  names.release_file(inode_id);
+}
+
+Status reply_with_entry(Request& request, Result<InodeReply> reply) {
+  RIDGE_TRY(reply);
+  Attributes& attributes = reply->attributes;
+  MountContext& context = request.get_context();
+  if (attributes.type == FileType::kDirectory)
+    context.directory_attributes.insert(attributes.inode_id, attributes);
+  if (!reply->symlink_target.empty())
+    context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
+  context.client.apply_buffered_writes(attributes);
+  const fuse_entry_param entry = to_entry(attributes);
+  request.reply(fuse_reply_entry, &entry);
+  return {};
+}
+
+// A rename may replace a file between the kernel's lookup and its open or stat. The kernel retries only once,
+// so the lookup of that retry keeps its file alive.
+Task<Status> handle_repeated_lookup(Request& request, Link link) {
+  Result<InodeReply> reply = co_await request.get_namespace().lookup(
+      request.get_credentials(), link.directory_id, std::move(link.name), {.should_keep_open = true});
+  if (reply && reply->attributes.type == FileType::kRegular) {
+    request.get_context().background_tasks.spawn(
+        release_file_later(request.get_namespace(), reply->attributes.inode_id));
+  }
+  co_return reply_with_entry(request, std::move(reply));
+}
+
+Task<Status> handle_lookup(Request& request, Link link) {
+  const MountContext& context = request.get_context();
+  const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
+  if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
+    co_return co_await handle_repeated_lookup(request, std::move(link));
+  }
+  const Credentials credentials = request.get_credentials();
+  Result<InodeReply> reply =
+      co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
+  if (reply && reply->is_remote) {
+    const InodeId inode_id = reply->attributes.inode_id;
+    if (const Attributes* directory = context.directory_attributes.find(inode_id)) {
+      reply->attributes = *directory;
+    } else {
+      reply = co_await request.get_namespace().get_inode(credentials, inode_id);
+    }
+  }
+  co_return reply_with_entry(request, std::move(reply));
+}
+
+Task<Status> handle_readlink(Request& request, InodeId inode_id) {
+  if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {
+    request.reply(fuse_reply_readlink, target->c_str());
+    co_return {};
+  }
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  request.reply(fuse_reply_readlink, reply.symlink_target.c_str());
+  co_return {};
+}
+
+Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
+  const std::optional<FileType> type = get_file_type(mode);
+  if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
+  co_return reply_with_entry(request,
+                             co_await request.get_namespace().create({.header = {request.get_credentials()},
+                                                                      .directory_id = link.directory_id,
+                                                                      .name = std::move(link.name),
+                                                                      .type = *type,
+                                                                      .mode = mode & ALLPERMS,
+                                                                      .device_number = device_number}));
+}
+
+Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
+  co_return reply_with_entry(
+      request, co_await request.get_namespace().make_directory(request.get_credentials(), link.directory_id,
+                                                               link.name, mode & ALLPERMS));
+}
+
+Task<Status> handle_symlink(Request& request, Link link, std::string target) {
+  co_return reply_with_entry(
+      request, co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id,
+                                                             link.name, std::move(target)));
+}
+
+Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
+  co_return reply_with_entry(request, co_await request.get_namespace().link(
+                                          request.get_credentials(), inode_id, link.directory_id, link.name));
+}
+
+Task<Status> handle_unlink(Request& request, Link link) {
+  return request.get_namespace().unlink(request.get_credentials(), link.directory_id, std::move(link.name));
+}
+
+Task<Status> handle_rmdir(Request& request, Link link) {
+  return request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
+                                                  std::move(link.name));
+}
+
+Task<Status> handle_rename(Request& request, Link source, Link destination, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
+  }
+  co_return co_await request.get_namespace().rename(
+      request.get_credentials(), std::move(source), std::move(destination),
+      flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace);
+}
+
+}  // namespace
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_request(request, handle_lookup, to_link(directory, name));
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
+    start_request(request, handle_readlink, to_inode_id(node));
+  };
+  operations.mknod = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                        dev_t device) {
+    start_request(request, handle_mknod, to_link(directory, name), mode, device);
+  };
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
+    start_request(request, handle_mkdir, to_link(directory, name), mode);
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
+    start_request(request, handle_symlink, to_link(directory, name), target);
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
+    start_request(request, handle_link, to_inode_id(node), to_link(directory, name));
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_request(request, handle_unlink, to_link(directory, name));
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_request(request, handle_rmdir, to_link(directory, name));
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
+                         const char* new_name, unsigned flags) {
+    start_request(request, handle_rename, to_link(directory, name), to_link(new_directory, new_name), flags);
+  };
+}
+
+}  // namespace ridge

@@ -1,0 +1,21 @@
+#pragma once
+
+// Each function fills its part of the table of FUSE operations.
+
+#include "fuse/conversions.h"
+#include "fuse/request.h"
+
+namespace ridge {
+
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+// Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
+Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
+// Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
+Task<> release_handle_locks(MountContext& context, FileHandle& handle);
+
+}  // namespace ridge

@@ -1,0 +1,102 @@
+#include "fuse/request.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <fstream>
+
+namespace ridge {
+namespace {
+
+// The kernel does not send supplementary groups, and reading them from /proc costs more than a request.
+constexpr Duration kGroupCacheTime = 1s;
+// A timer or SIGCHLD interrupts only a wait that lasts longer than a failover, because programs do not expect
+// EINTR from files.
+constexpr Duration kInterruptGraceTime = 10s;
+constexpr Duration kSignalPollInterval = 50ms;
+constexpr Duration kLogInterval = 200ms;
+
+// The kernel adds SIGKILL to the pending signals of each thread of a process that any signal ends.
+bool has_termination_signal(pid_t thread_id) {
+  uint64_t termination_mask = 0;
+  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) {
+    termination_mask |= uint64_t{1} << (signal_number - 1);
+  }
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  uint64_t pending_mask = 0;
+  for (std::string line; std::getline(status, line);) {
+    const auto parse_mask = [&line] { return std::strtoull(line.c_str() + line.find(':') + 1, nullptr, 16); };
+    if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending_mask |= parse_mask();
+    if (line.starts_with("SigBlk:")) pending_mask &= ~parse_mask();
+  }
+  return (pending_mask & termination_mask) != 0;
+}
+
+std::vector<uint32_t> read_supplementary_groups(fuse_req_t request) {
+  std::vector<uint32_t> group_ids(64);
+  while (true) {
+    const size_t capacity = group_ids.size();
+    group_ids.resize(std::max(fuse_req_getgroups(request, static_cast<int>(capacity), group_ids.data()), 0));
+    if (group_ids.size() <= capacity) return group_ids;
+  }
+}
+
+}  // namespace
+
+Request::Request(fuse_req_t request)
+    : request_(request),
+      context_(*static_cast<MountContext*>(fuse_req_userdata(request))),
+      caller_(*fuse_req_ctx(request)) {
+  fuse_req_interrupt_func(request_, handle_interrupt, this);
+}
+
+Credentials Request::get_credentials() const {
+  Credentials credentials{.user_id = caller_.uid, .group_id = caller_.gid};
+  if (caller_.uid == 0 || request_ == nullptr) return credentials;
+  const ThreadCredentials* cached = context_.thread_credentials.find(caller_.pid);
+  if (cached != nullptr && get_time() < cached->expiry_time && cached->credentials.user_id == caller_.uid &&
+      cached->credentials.group_id == caller_.gid) {
+    return cached->credentials;
+  }
+  credentials.supplementary_group_ids = read_supplementary_groups(request_);
+  context_.thread_credentials.insert(caller_.pid, {credentials, get_time() + kGroupCacheTime});
+  return credentials;
+}
+
+void Request::finish(const Status& status) {
+  const int error_number = status ? 0 : get_error_number(status.error().code);
+  if (error_number == ESTALE) context_.stale_error_times.insert(caller_.pid, get_time());
+  // The application gets only the number, so the log has to name the cause.
+  if ((error_number == EIO || error_number == ENOSPC) && get_time() >= context_.next_log_time) {
+    context_.next_log_time = get_time() + kLogInterval;
+    spdlog::warn("a request of thread {} failed: {}", caller_.pid, status.error().message);
+  }
+  reply(fuse_reply_err, error_number);
+}
+
+Task<Status> Request::run_until_interrupted(Task<Status> task) {
+  std::optional<Status> status;
+  TaskGroup group;
+  group.spawn(task_internal::store_result(std::move(task), status, &wait_ended_));
+  co_await wait_ended_.wait();
+  co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
+}
+
+void Request::handle_interrupt(fuse_req_t /*request*/, void* self) {
+  Request& request = *static_cast<Request*>(self);
+  request.wait_ended_.set();
+  if (request.interrupt_monitor_.size() == 0)
+    request.interrupt_monitor_.spawn(request.abandon_after_interrupt());
+}
+
+// The kernel reports only the first signal, and even SIGKILL waits for the reply, so later signals are
+// polled.
+Task<> Request::abandon_after_interrupt() {
+  const TimePoint deadline = get_time() + kInterruptGraceTime;
+  do {
+    co_await sleep_for(kSignalPollInterval);
+  } while (get_time() < deadline && !has_termination_signal(caller_.pid));
+  reply(fuse_reply_err, EINTR);
+}
+
+}  // namespace ridge

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "fuse/mount_context.h"
+
+namespace ridge {
+
+// One request of the kernel. It sends exactly one reply.
+//
+// An interrupted request may be answered with EINTR while its handler runs on, as a local file system's
+// write-back would. The handler's own reply is then dropped.
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+  Request(const Request&) = delete;
+  ~Request() { reply(fuse_reply_err, EIO); }
+
+  MountContext& get_context() const { return context_; }
+  Client& get_client() const { return context_.client; }
+  NamespaceClient& get_namespace() const { return context_.client.get_namespace(); }
+  pid_t get_thread_id() const { return caller_.pid; }
+  Credentials get_credentials() const;
+  // Null once the reply is sent.
+  fuse_req_t get_native_handle() const { return request_; }
+
+  // Calls one of the fuse_reply functions. Returns false if the kernel did not get the reply.
+  template <typename... Parameters>
+  bool reply(int (*function)(fuse_req_t, Parameters...), std::type_identity_t<Parameters>... arguments) {
+    return request_ != nullptr && function(std::exchange(request_, nullptr), arguments...) == 0;
+  }
+  // Replies with the errno value of `status`, unless a reply was sent.
+  void finish(const Status& status);
+
+  // Returns the result of `task`, or cancels it and returns kInterrupted when the caller gets any signal.
+  Task<Status> run_until_interrupted(Task<Status> task);
+
+ private:
+  static void handle_interrupt(fuse_req_t request, void* self);
+  Task<> abandon_after_interrupt();
+
+  fuse_req_t request_;
+  MountContext& context_;
+  fuse_ctx caller_;
+  Event wait_ended_;
+  TaskGroup interrupt_monitor_;
+};
+
+template <typename... Parameters>
+Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, Parameters...),
+                   std::type_identity_t<Parameters>... arguments) {
+  Request request(native_request);
+  request.finish(co_await handler(request, std::move(arguments)...));
+}
+
+// Starts `handler`. The arguments become its parameters, which must not point into the kernel's request.
+template <typename... Parameters>
+void start_request(fuse_req_t request, Task<Status> (*handler)(Request&, Parameters...),
+                   std::type_identity_t<Parameters>... arguments) {
+  static_cast<MountContext*>(fuse_req_userdata(request))
+      ->requests.spawn(run_request(request, handler, std::move(arguments)...));
+}
+
+}  // namespace ridge

@@ -1,0 +1,134 @@
+#include "fuse/session.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <cstring>
+
+#include "fuse/mount_context.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxWriteSize = kMiB;
+constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
+constexpr unsigned kMaxBackgroundRequestCount = 1024;
+constexpr int kMaxRequestsPerIteration = 64;
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of `flags2`.
+constexpr uint32_t kDirectIoAllowMmap = uint32_t{1} << (36 - 32);
+
+constexpr unsigned kRequestedCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+    FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV;
+
+void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
+  std::array<char, 1024> text{};
+  std::vsnprintf(text.data(), text.size(), format, arguments);
+  spdlog::warn("{}", std::string(absl::StripTrailingAsciiWhitespace(text.data())));
+}
+
+// Returns true if `request` is a FUSE_INIT that offers kDirectIoAllowMmap.
+bool offers_direct_mmap(std::string_view request) {
+  struct {
+    fuse_in_header header;
+    fuse_init_in arguments;
+  } init{};
+  std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
+  return init.header.opcode == FUSE_INIT && (init.arguments.flags & FUSE_INIT_EXT) != 0 &&
+         (init.arguments.flags2 & kDirectIoAllowMmap) != 0;
+}
+
+}  // namespace
+
+struct FuseSession::Callbacks {
+  static void initialize(void* /*context*/, fuse_conn_info* connection) {
+    connection->want = connection->capable & kRequestedCapabilities;
+    connection->max_write = kMaxWriteSize;
+    connection->max_background = kMaxBackgroundRequestCount;
+    connection->congestion_threshold = kMaxBackgroundRequestCount;
+  }
+
+  // libfuse 3.14 cannot request kDirectIoAllowMmap, so the bit is added to its reply to FUSE_INIT.
+  static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
+    const FuseSession& self = static_cast<MountContext*>(context)->session;
+    if (self.is_initializing_ && self.should_allow_direct_mmap_ && count == 2 &&
+        vectors[1].iov_len >= sizeof(fuse_init_out)) {
+      auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
+      reply.flags |= FUSE_INIT_EXT;
+      reply.flags2 |= kDirectIoAllowMmap;
+    }
+    return ::writev(descriptor, vectors, count);
+  }
+
+  static ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*context*/) {
+    return ::read(descriptor, buffer, size);
+  }
+};
+
+FuseSession::~FuseSession() {
+  if (is_mounted_) fuse_session_unmount(session_);
+  if (session_ != nullptr) fuse_session_destroy(session_);
+}
+
+Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operations, MountContext& context) {
+  std::string option_list = fmt::format(
+      "-osubtype=ridge,fsname={}", absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}));
+  for (const std::string& option : options.fuse_options) option_list += "," + option;
+  std::string program_name = "ridge";
+  std::array<char*, 3> words = {program_name.data(), option_list.data(), nullptr};
+  fuse_args arguments = FUSE_ARGS_INIT(2, words.data());
+
+  fuse_set_log_func(log_libfuse_message);
+  operations.init = Callbacks::initialize;
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &context);
+  fuse_opt_free_args(&arguments);
+  is_mounted_ = session_ != nullptr && fuse_session_mount(session_, options.mount_point.c_str()) == 0;
+  if (!is_mounted_) {
+    return make_error(ErrorCode::kIo,
+                      "cannot mount on {}; it takes access to /dev/fuse, and for users other than root also "
+                      "fusermount3 and write permission on the directory",
+                      options.mount_point);
+  }
+  const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};
+  const int status = fuse_session_custom_io(session_, &io, fuse_session_fd(session_));
+  if (status != 0) return make_system_error(-status, "fuse_session_custom_io");
+  return {};
+}
+
+Task<Status> FuseSession::serve(std::function<void()> report_ready) {
+  const int descriptor = fuse_session_fd(session_);
+  RIDGE_CO_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(descriptor));
+  while (true) {
+    co_await watcher.wait_readable();
+    for (int count = 0; count < kMaxRequestsPerIteration; ++count) {
+      if (request_buffer_.size() == 0) request_buffer_ = Buffer(kRequestBufferSize);
+      const ssize_t length = ::read(descriptor, request_buffer_.data(), request_buffer_.size());
+      if (length < 0 && errno == ENODEV) co_return {};
+      // ENOENT: the request was interrupted before it was read.
+      if (length < 0 && (errno == EAGAIN || errno == EINTR || errno == ENOENT)) break;
+      if (length < 0) co_return make_system_error(errno, "cannot read /dev/fuse");
+
+      const fuse_buf request{.size = static_cast<size_t>(length), .mem = request_buffer_.data()};
+      if (is_initializing_)
+        should_allow_direct_mmap_ = offers_direct_mmap({request_buffer_.data(), request.size});
+      // keep_request_bytes() may give the buffer away, and its new owner may drop it at once.
+      const Buffer buffer_reference = request_buffer_;
+      fuse_session_process_buf(session_, &request);
+      if (fuse_session_exited(session_) != 0) co_return Error{ErrorCode::kIo, "libfuse ended the session"};
+      if (std::exchange(is_initializing_, false)) report_ready();
+    }
+  }
+}
+
+Bytes FuseSession::keep_request_bytes(std::string_view bytes) {
+  // Smaller ranges are copied, so that the write buffer's accounting stays close to the memory that it pins.
+  if (bytes.size() < kMaxWriteSize / 8 * 7) return Bytes::copy_from(bytes);
+  const Buffer buffer = std::exchange(request_buffer_, {});
+  return buffer.share(bytes.data() - buffer.data(), bytes.size());
+}
+
+}  // namespace ridge

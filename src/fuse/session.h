@@ -1,0 +1,39 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <functional>
+
+#include "fuse/mount.h"
+
+namespace ridge {
+
+struct MountContext;
+
+// The connection to the kernel. The destructor unmounts.
+class FuseSession {
+ public:
+  FuseSession() = default;
+  FuseSession(const FuseSession&) = delete;
+  ~FuseSession();
+
+  // `context` is the user data of each request.
+  Status mount(const MountOptions& options, fuse_lowlevel_ops operations, MountContext& context);
+  // Calls the operations until the file system is unmounted, and `report_ready` after the kernel's first
+  // request.
+  Task<Status> serve(std::function<void()> report_ready);
+
+  // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.
+  Bytes keep_request_bytes(std::string_view bytes);
+
+ private:
+  struct Callbacks;
+
+  fuse_session* session_ = nullptr;
+  bool is_mounted_ = false;
+  Buffer request_buffer_;
+  bool is_initializing_ = true;
+  bool should_allow_direct_mmap_ = false;
+};
+
+}  // namespace ridge

@@ -1,0 +1,14 @@
+"""Fixtures of the mount tests."""
+
+import uuid
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture
+def directories(shared_mounts: tuple[Path, Path]) -> tuple[Path, Path]:
+    """One new directory of the shared cluster, as seen through two mounts."""
+    name = uuid.uuid4().hex
+    (shared_mounts[0] / name).mkdir()
+    return shared_mounts[0] / name, shared_mounts[1] / name

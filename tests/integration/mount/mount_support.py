@@ -1,0 +1,84 @@
+"""Helper functions of the mount tests."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import stat
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from harness import COMMAND_TIMEOUT_S, Argument
+
+PYTHON = "/usr/bin/python3"
+FALLOC_FL_KEEP_SIZE = 0x01
+FALLOC_FL_PUNCH_HOLE = 0x02
+FALLOC_FL_ZERO_RANGE = 0x10
+KERNEL_VERSION = tuple(int(part) for part in os.uname().release.replace("-", ".").split(".")[:2])
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def check_libc_result(result: int) -> None:
+    if result != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def allocate_range(descriptor: int, mode: int, offset: int, length: int) -> None:
+    check_libc_result(libc.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)))
+
+
+def run_program(*arguments: Argument, **options: Any) -> bytes:
+    """Runs a program, asserts its success, and returns its stdout."""
+    words = [str(value) if isinstance(value, int) else value for value in arguments]
+    result = subprocess.run(words, capture_output=True, timeout=COMMAND_TIMEOUT_S, **options)
+    assert result.returncode == 0, f"{words} failed: {result.stderr[-4000:]!r} {result.stdout[-2000:]!r}"
+    return result.stdout
+
+
+@contextlib.contextmanager
+def open_descriptor(path: Path, flags: int, mode: int = 0o644) -> Iterator[int]:
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def expect_error(error_number: int) -> Iterator[None]:
+    with pytest.raises(OSError) as raised:
+        yield
+    assert errno.errorcode[raised.value.errno] == errno.errorcode[error_number]
+
+
+@contextlib.contextmanager
+def start_python(source: str, *arguments: Argument) -> Iterator[subprocess.Popen[str]]:
+    """Runs a script with pipes for stdin and stdout, and kills it at the end."""
+    with subprocess.Popen([PYTHON, "-u", "-c", source, *map(str, arguments)], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def describe_tree(root: Path, includes_times: bool = False) -> dict[str, tuple[object, ...]]:
+    """Returns the mode and contents of everything below `root`, by relative path."""
+    description: dict[str, tuple[object, ...]] = {}
+    for directory, directory_names, file_names in os.walk(root):
+        for path in (Path(directory, name) for name in directory_names + file_names):
+            status = path.lstat()
+            details: tuple[object, ...] = ()
+            if stat.S_ISLNK(status.st_mode):
+                details = (os.readlink(path),)
+            elif stat.S_ISREG(status.st_mode):
+                details = (status.st_size, status.st_nlink, hash(path.read_bytes()))
+            time = status.st_mtime_ns if includes_times else None
+            description[str(path.relative_to(root))] = (stat.filemode(status.st_mode), time, *details)
+    return description

@@ -1,0 +1,167 @@
+"""Starting and ending a mount, and a mount under faults."""
+
+import errno
+import os
+import random
+import signal
+import subprocess
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, wait_until
+from mount_support import expect_error, open_descriptor, run_program, start_python
+
+StartCluster = Callable[..., Cluster]
+
+
+def is_mounted(path: Path) -> bool:
+    """Sends no request to the mount."""
+    return f" {path} " in Path("/proc/self/mountinfo").read_text(errors="replace")
+
+
+def mount_in_foreground(cluster: Cluster, mount_point: Path) -> subprocess.Popen[bytes]:
+    process = cluster.spawn("mount", "--foreground", mount_point)
+    wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
+    assert process.poll() is None
+    return process
+
+
+@pytest.fixture
+def mount_point(tmp_path: Path):
+    path = tmp_path / "mount"
+    path.mkdir()
+    yield path
+    subprocess.run(["fusermount3", "-u", "-z", path], capture_output=True)
+
+
+def test_unmount_ends_the_process(shared_cluster: Cluster, mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    assert mount_point.is_dir()
+    run_program("fusermount3", "-u", mount_point)
+    assert process.wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_sigterm_saves_buffered_writes_and_unmounts(shared_cluster: Cluster, store_directory: str,
+                                                    mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    descriptor = os.open(f"{mount_point}{store_directory}/file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"buffered")
+    process.terminate()
+    assert process.wait(COMMAND_TIMEOUT_S) == 0
+    with expect_error(errno.ENOTCONN):
+        os.close(descriptor)
+    assert not is_mounted(mount_point)
+    assert shared_cluster.read_file(f"{store_directory}/file") == b"buffered"
+
+
+def test_mount_helper_accepts_fstab_options(shared_cluster: Cluster, mount_point: Path) -> None:
+    run_program(BUILD_DIRECTORY / "mount.fuse.ridge", shared_cluster.config_path, mount_point, "-n", "-o",
+                "ro,_netdev,nofail,x-systemd.after=network.target", "-t", "fuse.ridge", env={})
+    source_and_type = run_program("findmnt", "--noheadings", "--output", "SOURCE,FSTYPE", mount_point)
+    assert source_and_type.split() == [bytes(shared_cluster.config_path), b"fuse.ridge"]
+    with expect_error(errno.EROFS):
+        (mount_point / "file").touch()
+
+
+def test_bad_arguments_mount_nothing(shared_cluster: Cluster, mount_point: Path) -> None:
+    assert b"No such file" in shared_cluster.run("mount", mount_point / "missing", exit_code=1).stderr
+    assert b"Not a directory" in shared_cluster.run("mount", shared_cluster.config_path, exit_code=1).stderr
+    assert b"'fast'" in shared_cluster.run("mount", "-o", "ro,fast", mount_point, exit_code=2).stderr
+    assert not is_mounted(mount_point)
+
+
+def test_stopped_cluster_mounts_nothing(start_cluster: StartCluster, mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=1)
+    cluster.run_local("kill", "meta-0")
+    assert b"refused" in cluster.run("mount", mount_point, exit_code=1).stderr
+    assert not is_mounted(mount_point)
+
+
+def test_paused_mount_reads_what_was_saved_meanwhile(shared_cluster: Cluster, directories: tuple[Path, Path],
+                                                     mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    paused_directory = mount_point / directories[0].name
+    (directories[0] / "file").write_bytes(b"old")
+    with open_descriptor(paused_directory / "file", os.O_RDONLY) as reader, ThreadPoolExecutor(1) as pool:
+        assert os.pread(reader, 100, 0) == b"old"
+        process.send_signal(signal.SIGSTOP)
+        try:
+            (directories[0] / "file").write_bytes(b"newer")
+            (directories[0] / "file").rename(directories[0] / "renamed")
+            contents = pool.submit(os.pread, reader, 100, 0)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert contents.result() == b"newer"
+    assert os.listdir(paused_directory) == ["renamed"]
+
+
+def test_programs_get_no_error_while_nodes_restart(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=4, meta_count=3)
+    first, second = cluster.mount(), cluster.mount()
+    stopped = threading.Event()
+    saved_files: dict[str, bytes] = {}
+
+    def write_files(rank: int) -> None:
+        (first / str(rank)).mkdir()
+        while not stopped.wait(0.01):
+            name, contents = f"{rank}/{random.randbytes(8).hex()}", random.randbytes(20_000)
+            (first / name).write_bytes(contents)
+            saved_files[name] = contents
+
+    with ThreadPoolExecutor(4) as pool:
+        writers = [pool.submit(write_files, rank) for rank in range(4)]
+        try:
+            for node in ("meta-0", "storage-0", "meta-1", "storage-1", "meta-2"):
+                for action in ("kill", "start"):
+                    cluster.run_local(action, node)
+                    minimum_count = len(saved_files) + 20
+                    wait_until(lambda: len(saved_files) >= minimum_count or any(w.done() for w in writers),
+                               f"writes continue after '{action} {node}'")
+        finally:
+            stopped.set()
+        for writer in writers:
+            writer.result()
+    for name, contents in saved_files.items():
+        assert (second / name).read_bytes() == contents
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, signal_number: int) -> None:
+    cluster = start_cluster(storage_count=1)
+    mount_point = cluster.mount()
+    cluster.run_local("pause", "meta-0")
+    with start_python("import os, sys; os.stat(sys.argv[1])", mount_point / "file") as process:
+        wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(("request_wait", "fuse_")),
+                   "the program waits for the mount")
+        process.send_signal(signal_number)
+        # Without the interruption the call would fail only after the shard timeout of 60 s.
+        assert process.wait(45) == -signal_number
+    cluster.run_local("resume", "meta-0")
+    assert not (mount_point / "file").exists()
+
+
+def test_close_reports_a_full_cluster(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--capacity", "128M", storage_count=2)
+    mount_point = cluster.mount()
+    contents = random.randbytes(4 << 20)
+    saved_paths = []
+    with expect_error(errno.ENOSPC):
+        for index in range(100):
+            (mount_point / str(index)).write_bytes(contents)
+            saved_paths.append(mount_point / str(index))
+    assert saved_paths and all(path.read_bytes() == contents for path in saved_paths)
+
+
+def test_read_of_an_unavailable_file_fails_and_logs_the_cause(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"contents")
+    mount_point = cluster.mount("--log-file", tmp_path / "log")
+    cluster.run_local("kill", "storage-0")
+    with expect_error(errno.EIO):
+        (mount_point / "file").read_bytes()
+    assert "storage-0" in (tmp_path / "log").read_text()
+    cluster.run_local("start", "storage-0")
+    assert (mount_point / "file").read_bytes() == b"contents"

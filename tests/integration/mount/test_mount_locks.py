@@ -1,0 +1,110 @@
+"""flock and fcntl locks between two mounts."""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import COMMAND_TIMEOUT_S
+from mount_support import expect_error, open_descriptor, start_python
+
+Directories = tuple[Path, Path]
+FLOCK_FORMAT = "hhqqi4x"
+OPEN_FLAGS = os.O_RDWR | os.O_CREAT
+
+# Arguments: the path and the name of a function of the module fcntl.
+LOCK_SCRIPT = """
+import fcntl, signal, sys
+def raise_timeout(*_): raise TimeoutError
+signal.signal(signal.SIGALRM, raise_timeout)
+file = open(sys.argv[1], "r+")
+try:
+    signal.setitimer(signal.ITIMER_REAL, float(sys.argv[3]))
+    print("started")
+    getattr(fcntl, sys.argv[2])(file, fcntl.LOCK_EX)
+    print("locked")
+except TimeoutError:
+    print("interrupted")
+sys.stdin.read()
+"""
+
+
+def test_flock_conflicts_until_the_last_close(directories: Directories) -> None:
+    with open_descriptor(directories[1] / "file", OPEN_FLAGS) as second:
+        with open_descriptor(directories[0] / "file", OPEN_FLAGS) as first:
+            fcntl.flock(first, fcntl.LOCK_SH)
+            fcntl.flock(second, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            fcntl.flock(second, fcntl.LOCK_UN)
+            os.close(os.dup(first))
+            with expect_error(errno.EAGAIN):
+                fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(second, fcntl.LOCK_EX)
+
+
+def test_flock_is_free_on_the_same_mount_right_after_a_close(directories: Directories) -> None:
+    for _ in range(100):
+        with open_descriptor(directories[0] / "file", OPEN_FLAGS) as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            assert os.write(descriptor, b"x") == 1
+
+
+def test_byte_range_locks_conflict_only_where_they_overlap(directories: Directories) -> None:
+    with (open_descriptor(directories[0] / "file", OPEN_FLAGS) as first,
+          open_descriptor(directories[1] / "file", OPEN_FLAGS) as second):
+        fcntl.lockf(first, fcntl.LOCK_EX, 10, 100)
+        fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 0, 110)
+        with expect_error(errno.EAGAIN):
+            fcntl.lockf(second, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 109)
+        query = struct.pack(FLOCK_FORMAT, fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0)
+        conflict = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))
+        assert conflict == (fcntl.F_WRLCK, os.SEEK_SET, 100, 10, os.getpid())
+        # Closing any descriptor of the file releases the process's locks, and saves its writes first.
+        os.pwrite(first, b"x", 109)
+        os.close(os.open(directories[0] / "file", os.O_RDONLY))
+        fcntl.lockf(second, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 109)
+        assert os.pread(second, 1, 109) == b"x"
+
+
+def test_open_file_description_lock_ends_with_its_descriptor(directories: Directories) -> None:
+    lock = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    with open_descriptor(directories[0] / "file", OPEN_FLAGS) as second:
+        with open_descriptor(directories[0] / "file", OPEN_FLAGS) as first:
+            fcntl.fcntl(first, fcntl.F_OFD_SETLK, lock)
+            with expect_error(errno.EAGAIN):
+                fcntl.fcntl(second, fcntl.F_OFD_SETLK, lock)
+        fcntl.fcntl(second, fcntl.F_OFD_SETLK, lock)
+
+
+@pytest.mark.parametrize("function_name", ["flock", "lockf"])
+def test_lock_protects_a_counter_without_fsync(directories: Directories, function_name: str) -> None:
+    set_lock = getattr(fcntl, function_name)
+
+    def increment_repeatedly(directory: Path) -> None:
+        with open_descriptor(directory / "counter", OPEN_FLAGS) as descriptor:
+            for _ in range(50):
+                set_lock(descriptor, fcntl.LOCK_EX)
+                os.pwrite(descriptor, b"%d" % (int(os.pread(descriptor, 10, 0) or 0) + 1), 0)
+                set_lock(descriptor, fcntl.LOCK_UN)
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(increment_repeatedly, directories))
+    assert (directories[0] / "counter").read_text() == "100"
+
+
+@pytest.mark.parametrize("function_name", ["flock", "lockf"])
+def test_lock_wait_ends_by_a_signal_or_the_death_of_the_owner(directories: Directories,
+                                                              function_name: str) -> None:
+    (directories[0] / "file").touch()
+    with start_python(LOCK_SCRIPT, directories[0] / "file", function_name, 0) as owner:
+        assert [owner.stdout.readline() for _ in range(2)] == ["started\n", "locked\n"]
+        with start_python(LOCK_SCRIPT, directories[1] / "file", function_name, 0.5) as interrupted:
+            assert "interrupted\n" in iter(interrupted.stdout.readline, "")
+        with start_python(LOCK_SCRIPT, directories[1] / "file", function_name, 0) as waiter:
+            assert waiter.stdout.readline() == "started\n"
+            owner.kill()
+            assert owner.wait(COMMAND_TIMEOUT_S) == -signal.SIGKILL
+            assert waiter.stdout.readline() == "locked\n"
