@@ -20,7 +20,8 @@ namespace ridge {
 // release_file() drops. The other arguments of a call are owned by its task.
 class NamespaceClient {
  public:
-  explicit NamespaceClient(ShardCaller& caller) : caller_(caller), router_(caller.get_connection().get_map()->get_shard_count()) {}
+  explicit NamespaceClient(ShardCaller& caller)
+      : caller_(caller), router_(caller.get_connection().get_map()->get_shard_count()) {}
 
   // One round trip for a file that was created in its directory, and two for a directory.
   Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
@@ -74,6 +75,10 @@ class NamespaceClient {
   // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
   // close.
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
+  // False if releasing the owner's locks would send nothing.
+  bool may_hold_lock(InodeId inode_id, LockKind kind, uint64_t owner_id) const {
+    return lock_owners_.contains({inode_id, kind, owner_id});
+  }
   // Returns a lock of another owner that conflicts with `lock`.
   Task<Result<std::optional<FileLock>>> test_lock(Credentials credentials, InodeId inode_id, FileLock lock);
 

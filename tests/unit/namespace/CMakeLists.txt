@@ -1,0 +1,1 @@
+ridge_add_test(namespace ridge_client ridge_test_cluster)

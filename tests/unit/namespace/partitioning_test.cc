@@ -1,0 +1,111 @@
+#include <set>
+
+#include "unit/namespace/fixture.h"
+
+namespace ridge {
+namespace {
+
+struct Partitioning : NamespaceFixture {
+  Task<> add_files(NamespaceClient& writer, InodeId directory_id, std::string prefix, int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string name = fmt::format("{}-{}", prefix, index);
+      CO_ASSERT_ASSIGN(const InodeReply reply,
+                       co_await writer.create({.directory_id = directory_id, .name = name}));
+      expected_entries[name] = reply.attributes.inode_id;
+    }
+  }
+
+  std::map<std::string, InodeId> expected_entries;
+};
+
+TEST(NameHash, IsPartOfTheDiskFormat) {
+  EXPECT_EQ(hash_name(kRootInode, "checkpoint.nc"), 3727131277358179287U);
+}
+
+TEST(NameHash, PartitionsCoverAllPositions) {
+  for (const uint32_t partition_count : {1, 3, 7, 64}) {
+    EXPECT_EQ(get_partition_begin(partition_count, partition_count), kEndCursor);
+    for (uint32_t index = 0; index < partition_count; ++index) {
+      EXPECT_EQ(get_partition_index(get_partition_begin(index, partition_count), partition_count), index);
+      EXPECT_EQ(get_partition_index(get_partition_begin(index + 1, partition_count) - 1, partition_count),
+                index);
+    }
+  }
+}
+
+SIMULATION_TEST_F(Partitioning, SharedDirectoryIsPartitionedUnderLoadAndOneWritersIsNot) {
+  CO_ASSERT_OK(co_await start({.partition_entry_count = 1000, .shared_partition_entry_count = 20}));
+  const InodeId private_id = co_await create_directory(kRootInode, "private");
+  co_await add_files(*names, private_id, "file", 200);
+  EXPECT_EQ((co_await read_attributes(private_id)).partition_count, 0);
+  expected_entries.clear();
+
+  const InodeId shared_id = co_await create_directory(kRootInode, "shared");
+  std::vector<std::unique_ptr<TestClient>> writers;
+  TaskGroup tasks;
+  for (int index = 0; index < 4; ++index) {
+    writers.push_back(co_await connect_client());
+    tasks.spawn(add_files(writers.back()->names, shared_id, std::to_string(index), 100));
+  }
+  co_await tasks.join();
+  EXPECT_EQ((co_await read_attributes(shared_id)).partition_count, kTestShardCount);
+  std::set<ShardId> inode_shards;
+  for (const auto& [name, inode_id] : expected_entries) {
+    EXPECT_EQ(co_await find_inode_id(shared_id, name), inode_id);
+    inode_shards.insert(get_shard_id(inode_id));
+  }
+  EXPECT_EQ(inode_shards.size(), kTestShardCount);
+  EXPECT_EQ(co_await list_directory(shared_id, 7), expected_entries);
+  co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Partitioning, ListingIsStableWhileTheDirectoryChangesAndIsPartitioned) {
+  CO_ASSERT_OK(co_await start({.partition_entry_count = 100}));
+  const InodeId directory_id = co_await create_directory(kRootInode, "directory");
+  co_await add_files(*names, directory_id, "stable", 60);
+  const std::unique_ptr<TestClient> writer = co_await connect_client();
+  std::multiset<std::string> listed_names;
+  for (DirectoryCursor cursor = 0; cursor != kEndCursor;) {
+    CO_ASSERT_ASSIGN(const DirectoryPage page,
+                     co_await names->read_directory(kRoot, directory_id, cursor, false, 5));
+    if (page.entries.empty()) break;
+    // Continues inside the page, as the kernel does when its buffer is full.
+    listed_names.insert(page.entries.front().name);
+    cursor = page.entries.front().next_cursor;
+    CO_ASSERT_OK(co_await writer->names.unlink(kRoot, directory_id, page.entries.front().name));
+    if (listed_names.size() == 20) co_await add_files(writer->names, directory_id, "late", 100);
+  }
+  EXPECT_EQ((co_await read_attributes(directory_id)).partition_count, kTestShardCount);
+  for (int index = 0; index < 60; ++index) EXPECT_EQ(listed_names.count(fmt::format("stable-{}", index)), 1);
+}
+
+SIMULATION_TEST_F(Partitioning, AttributesTimesAndRemovalCoverAllPartitions) {
+  CO_ASSERT_OK(co_await start({.partition_entry_count = 10}));
+  const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0777);
+  co_await add_files(*names, directory_id, "file", 40);
+  const Policy policy{.sync_mode = SyncMode::kImmediate};
+  CO_ASSERT_OK(co_await names->set_attributes(kRoot, directory_id, {.mode = 0700, .policy = policy}));
+  for (const auto& [name, inode_id] : expected_entries) {
+    EXPECT_ERROR(co_await names->lookup({.user_id = 5}, directory_id, name), ErrorCode::kPermissionDenied);
+    CO_ASSERT_ASSIGN(const InodeReply file, co_await names->create({.directory_id = directory_id,
+                                                                    .name = name,
+                                                                    .create_mode = CreateMode::kReplace,
+                                                                    .open = {.access = kReadAccess}}));
+    EXPECT_EQ(file.layout->sync_mode, SyncMode::kImmediate);
+  }
+  for (const auto& [name, inode_id] : expected_entries) {
+    EXPECT_ERROR(co_await names->remove_directory(kRoot, kRootInode, "directory"), ErrorCode::kNotEmpty);
+    const WallTime start_time = get_runtime().get_wall_time();
+    CO_ASSERT_OK(co_await names->unlink(kRoot, directory_id, name));
+    co_await sleep_for(200ms);
+    EXPECT_GE((co_await read_attributes(directory_id)).modification_time, start_time);
+  }
+  CO_ASSERT_OK(co_await names->remove_directory(kRoot, kRootInode, "directory"));
+  for (const auto& [name, inode_id] : expected_entries) {
+    EXPECT_ERROR(co_await names->create({.directory_id = directory_id, .name = name}), ErrorCode::kNotFound);
+  }
+  co_await expect_consistent_namespace();
+}
+
+}  // namespace
+}  // namespace ridge

@@ -1,0 +1,173 @@
+#include "unit/namespace/fixture.h"
+
+namespace ridge {
+namespace {
+
+constexpr ShardId kShard = get_shard_id(kRootInode);
+constexpr OpenOptions kKeepOpen{.access = kReadAccess, .should_keep_open = true};
+constexpr FileLock kExclusiveLock{.mode = LockMode::kExclusive, .owner_id = 1, .process_id = 42};
+constexpr Duration kSessionTimeout = ShardOptions{}.session_timeout;
+
+struct Sessions : NamespaceFixture {
+  // A request of a session that sends no keep-alives.
+  static CreateRequest make_request(uint64_t sequence, SessionId session_id = SessionId{77}) {
+    return {.header = {.session_id = session_id, .sequence = sequence, .issue_time_s = get_wall_time_s()},
+            .directory_id = kRootInode,
+            .name = fmt::format("file-{}-{}", session_id, sequence)};
+  }
+  Task<Result<InodeReply>> send_request(const CreateRequest& request) {
+    return client->connection->call_shard(kShard, request);
+  }
+  Task<bool> has_inode(InodeId inode_id) { co_return (co_await read_attributes(inode_id)).inode_id == inode_id; }
+  static Task<> acquire_lock(NamespaceClient& locker, InodeId inode_id, bool& is_acquired) {
+    EXPECT_OK(co_await locker.set_lock(kRoot, inode_id, kExclusiveLock, true));
+    is_acquired = true;
+  }
+};
+
+// More requests than the reply journal has slots, so results come from both the records and the journal.
+SIMULATION_TEST_F(Sessions, RetryReturnsTheStoredResultAfterFailoverAndExpiry) {
+  CO_ASSERT_OK(co_await start());
+  std::vector<std::pair<CreateRequest, InodeId>> history;
+  for (uint64_t sequence = 1; sequence <= 700; ++sequence) {
+    const CreateRequest request = make_request(sequence);
+    CO_ASSERT_ASSIGN(const InodeReply reply, co_await send_request(request));
+    history.emplace_back(request, reply.attributes.inode_id);
+    if (sequence % 300 == 0) co_await fail_over(kShard);
+  }
+  for (const Duration silence : {Duration{}, 2 * kSessionTimeout}) {
+    co_await sleep_for(silence);
+    co_await fail_over(kShard);
+    for (const auto& [request, inode_id] : history) {
+      CO_ASSERT_ASSIGN(const InodeReply reply, co_await send_request(request));
+      CO_ASSERT_EQ(reply.attributes.inode_id, inode_id);
+    }
+  }
+}
+
+SIMULATION_TEST_F(Sessions, DuplicateOfAFailedOrAcknowledgedRequestDoesNotRun) {
+  CO_ASSERT_OK(co_await start());
+  const CreateRequest request = make_request(1);
+  co_await create_file(kRootInode, request.name);
+  EXPECT_ERROR(co_await send_request(request), ErrorCode::kAlreadyExists);
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, request.name));
+  EXPECT_ERROR(co_await send_request(request), ErrorCode::kAlreadyExists);
+  CreateRequest next_request = make_request(2);
+  next_request.header.acknowledged_sequence = 1;
+  CO_ASSERT_OK(co_await send_request(next_request));
+  co_await fail_over(kShard);
+  EXPECT_ERROR(co_await send_request(request), ErrorCode::kSessionExpired);
+  EXPECT_ERROR(co_await send_request(make_request(kSequenceWindow)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(co_await find_inode_id(kRootInode, request.name), InodeId{});
+}
+
+SIMULATION_TEST_F(Sessions, RetryIsRefusedOnceTheRecordIsPurged) {
+  CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
+  const CreateRequest request = make_request(1);
+  CO_ASSERT_OK(co_await send_request(request));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, request.name));
+  co_await sleep_for(60s);
+  co_await fail_over(kShard);
+  EXPECT_OK(co_await send_request(make_request(2)));
+  EXPECT_ERROR(co_await send_request(request), ErrorCode::kSessionExpired);
+  EXPECT_EQ(co_await find_inode_id(kRootInode, request.name), InodeId{});
+}
+
+SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {
+  CO_ASSERT_OK(co_await start());
+  const std::unique_ptr<TestClient> reader = co_await connect_client();
+  const InodeId open_id = co_await create_file(kRootInode, "open");
+  const InodeId closed_id = co_await create_file(kRootInode, "closed");
+  CO_ASSERT_OK(co_await reader->names.lookup(kRoot, kRootInode, "open", kKeepOpen));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "closed"));
+  EXPECT_FALSE(co_await has_inode(closed_id));
+
+  // The new leader has not heard of the open.
+  co_await fail_over(kShard);
+  co_await create_file(kRootInode, "replacement");
+  CO_ASSERT_OK(co_await names->rename(kRoot, {kRootInode, "replacement"}, {kRootInode, "open"}));
+  co_await sleep_for(2 * kSessionTimeout);
+  co_await fail_over(kShard);
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(open_id));
+  EXPECT_EQ((co_await read_attributes(open_id)).link_count, 0);
+  EXPECT_ERROR(co_await names->link(kRoot, open_id, kRootInode, "again"), ErrorCode::kNotFound);
+  co_await expect_consistent_namespace();
+
+  reader->names.release_file(open_id);
+  co_await sleep_for(3 * kKeepAliveInterval);
+  EXPECT_FALSE(co_await has_inode(open_id));
+}
+
+SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsSession) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId directory_id = co_await create_directory_on(ShardId{2});
+  const InodeId old_id = co_await create_file(directory_id, "file");
+  const CreateRequest request{
+      .directory_id = kRootInode, .name = "file", .create_mode = CreateMode::kUnnamed, .open = kKeepOpen};
+  std::unique_ptr<TestClient> crashing = co_await connect_client();
+  const std::unique_ptr<TestClient> closing = co_await connect_client();
+  CO_ASSERT_ASSIGN(const InodeReply linked, co_await crashing->names.create(request));
+  CO_ASSERT_ASSIGN(const InodeReply abandoned, co_await crashing->names.create(request));
+  CO_ASSERT_ASSIGN(const InodeReply closed, co_await closing->names.create(request));
+  EXPECT_EQ(co_await find_inode_id(kRootInode, "file"), InodeId{});
+  CO_ASSERT_OK(co_await crashing->names.link(kRoot, linked.attributes.inode_id, directory_id, "file", true));
+  crashing.reset();
+  co_await closing->caller.close();
+  co_await sleep_for(1s);
+  EXPECT_FALSE(co_await has_inode(closed.attributes.inode_id));
+  EXPECT_TRUE(co_await has_inode(abandoned.attributes.inode_id));
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_FALSE(co_await has_inode(abandoned.attributes.inode_id));
+  EXPECT_FALSE(co_await has_inode(old_id));
+  EXPECT_EQ(co_await find_inode_id(directory_id, "file"), linked.attributes.inode_id);
+  co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Sessions, LockSurvivesFailoverAndEndsWithItsSession) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> holder = co_await connect_client();
+  CO_ASSERT_OK(co_await holder->names.set_lock(kRoot, file_id, kExclusiveLock));
+  EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, kExclusiveLock), ErrorCode::kWouldBlock);
+  bool is_acquired = false;
+  TaskGroup waiters;
+  waiters.spawn(acquire_lock(*names, file_id, is_acquired));
+  co_await fail_over(kShard);
+  co_await sleep_for(3 * kSessionTimeout);
+  EXPECT_FALSE(is_acquired);
+  CO_ASSERT_ASSIGN(const auto conflict, co_await names->test_lock(kRoot, file_id, kExclusiveLock));
+  EXPECT_EQ(conflict, kExclusiveLock);
+  holder.reset();
+  EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 2 * kSessionTimeout));
+}
+
+SIMULATION_TEST_F(Sessions, ReleaseWakesAWaiterButNotACancelledOne) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  const std::unique_ptr<TestClient> cancelled = co_await connect_client();
+  const std::unique_ptr<TestClient> waiting = co_await connect_client();
+  CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock));
+  EXPECT_FALSE(co_await with_timeout(1s, cancelled->names.set_lock(kRoot, file_id, kExclusiveLock, true)));
+  bool is_acquired = false;
+  TaskGroup waiters;
+  waiters.spawn(acquire_lock(waiting->names, file_id, is_acquired));
+  co_await sleep_for(1s);
+  CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, {.owner_id = 1}));
+  EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 1s));
+}
+
+SIMULATION_TEST_F(Sessions, FailedFlockUpgradeDropsTheSharedLock) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  for (const uint64_t owner_id : {1, 2}) {
+    CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, {LockKind::kFlock, LockMode::kShared, owner_id}));
+  }
+  EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, {LockKind::kFlock, LockMode::kExclusive, 1}),
+               ErrorCode::kWouldBlock);
+  EXPECT_OK(co_await names->set_lock(kRoot, file_id, {LockKind::kFlock, LockMode::kExclusive, 2}));
+  EXPECT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock));
+}
+
+}  // namespace
+}  // namespace ridge

@@ -1,0 +1,73 @@
+// Drives the participant's side of two-phase commit directly, in the place of a coordinator.
+
+#include "meta/namespace/peer_messages.h"
+#include "unit/namespace/fixture.h"
+
+namespace ridge {
+namespace {
+
+struct Transactions : NamespaceFixture {
+  Task<Status> start_with_peer() {
+    RIDGE_CO_TRY(co_await start());
+    peer = co_await connect_client({.role = Role::kServer});
+    co_return {};
+  }
+  // The id is of a term that never existed, so its coordinator reports it as aborted.
+  PrepareRequest make_request(ShardChanges changes) {
+    return {.transaction_id = {ShardId{3}, 0, ++transaction_count}, .changes = std::move(changes)};
+  }
+  // Commits one half of an operation.
+  Task<> apply_on_one_shard(ShardId shard_id, ShardChanges changes) {
+    const PrepareRequest request = make_request(std::move(changes));
+    CO_ASSERT_ASSIGN(const PrepareReply reply, co_await peer->connection->call_shard(shard_id, request));
+    CO_ASSERT_OK(co_await peer->connection->call_shard(shard_id, FinishRequest{request.transaction_id, reply.token}));
+  }
+
+  std::unique_ptr<TestClient> peer;
+  uint64_t transaction_count = 0;
+};
+
+SIMULATION_TEST_F(Transactions, AbandonedPreparationIsAbortedAfterFailover) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  const ShardChanges removal{.entry_changes = {{{kRootInode, "file"}, file_id}}};
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)));
+  EXPECT_ERROR(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)), ErrorCode::kConflict);
+  EXPECT_FALSE(co_await with_timeout(100ms, names->lookup(kRoot, kRootInode, "file")));
+  EXPECT_FALSE(co_await with_timeout(100ms, names->read_directory(kRoot, kRootInode, 0, false)));
+  co_await fail_over(ShardId{1});
+  EXPECT_EQ(co_await find_inode_id(kRootInode, "file"), file_id);
+}
+
+SIMULATION_TEST_F(Transactions, DelayedDuplicatesAreNotAppliedTwice) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  const PrepareRequest prepare =
+      make_request({.link_changes = {{.inode_id = file_id, .added_link = Link{kRootInode, "second"}}}});
+  CO_ASSERT_ASSIGN(const PrepareReply reply, co_await peer->connection->call_shard(ShardId{1}, prepare));
+  const FinishRequest commit{prepare.transaction_id, reply.token};
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, commit));
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, prepare));
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, commit));
+  EXPECT_EQ((co_await read_attributes(file_id)).link_count, 2);
+}
+
+SIMULATION_TEST_F(Transactions, CheckerReportsHalfAppliedOperations) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const InodeId file_id = co_await create_file(kRootInode, "nameless");
+  co_await apply_on_one_shard(ShardId{1}, {.entry_changes = {{{kRootInode, "nameless"}, file_id}}});
+  const EntryRecord missing{make_inode_id(ShardId{2}, 5)};
+  co_await apply_on_one_shard(ShardId{1}, {.entry_changes = {{{kRootInode, "dangling"}, {}, missing}}});
+  const InodeId cyclic_id = co_await create_directory(kRootInode, "cyclic");
+  co_await apply_on_one_shard(get_shard_id(cyclic_id),
+                              {.link_changes = {{cyclic_id, Link{kRootInode, "cyclic"}, Link{cyclic_id, "self"}}}});
+  CO_ASSERT_ASSIGN(const CheckNamespaceReply report, co_await names->check_namespace());
+  for (const char* text : {"'nameless'", "'dangling'", "'self'", "is not below the root"}) {
+    EXPECT_THAT(report.violations, testing::Contains(testing::HasSubstr(text)));
+  }
+  EXPECT_ERROR(co_await names->lookup(kRoot, kRootInode, "dangling"), ErrorCode::kStaleHandle);
+  EXPECT_OK(co_await names->unlink(kRoot, kRootInode, "dangling"));
+}
+
+}  // namespace
+}  // namespace ridge
