@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "cli/allocator.h"
+#include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
 #include "cli/mount_command.h"
@@ -61,6 +62,7 @@ int main(int argument_count, char** arguments) {
   add_server_commands(command_line);
   add_repair_commands(command_line);
   add_metadata_commands(command_line);
+  add_backup_command(command_line);
   add_local_commands(command_line);
   add_node_commands(command_line);
   add_bench_command(command_line);

@@ -1,1 +1,1 @@
-ridge_add_library(node ridge_meta ridge_replica ridge_resync ridge_root ridge_storage)
+ridge_add_library(node ridge_backup ridge_meta ridge_replica ridge_resync ridge_root ridge_storage)

@@ -97,8 +97,7 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
 
 }  // namespace
 
-Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format,
-                                   StoreOpener open_store) {
+Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format, StoreOpener open_store, GroupFormatter create_groups) {
   RIDGE_CO_ASSIGN(format, complete_format(std::move(format)));
   const ClusterMap map = make_initial_map(format, options.node.cluster_secret.cluster_id);
   const auto node = std::ranges::find(map.meta_nodes, options.node.name, &MetaNodeInfo::name);
@@ -118,7 +117,7 @@ Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat
         groups.push_back({ShardId{id}, get_group_members(map, ShardId{id})});
     }
     RIDGE_CO_ASSIGN(const auto store, co_await open_thread_store(options, thread_index, open_store));
-    RIDGE_CO_TRY(co_await format_groups(*store, std::move(groups)));
+    RIDGE_CO_TRY(co_await create_groups(*store, std::move(groups)));
   }
   co_return co_await write_identity(options, {map.cluster_id, node->id, format.thread_count, format});
 }

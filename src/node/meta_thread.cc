@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/restore.h"
 #include "cluster/map_changes.h"
 #include "meta/shard_host.h"
 #include "node/server_connection.h"
@@ -65,7 +66,8 @@ class MetaThread {
    private:
     Task<> create_service(Leadership& leadership) {
       const MetaNodeOptions& options = thread_.options_;
-      if (shard_id_ == kRootShard) {
+      complete_restore(leadership, thread_.identity_.format);
+if (shard_id_ == kRootShard) {
         probe_client_.emplace(derive_server_key(options.node), options.node.transport);
         service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.identity_.format,
                                        thread_.identity_.cluster_id, options.root);

@@ -103,9 +103,9 @@ Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& direc
 
 }  // namespace
 
-Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format) {
+Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format, GroupFormatter create_groups) {
   return RealRuntime().run(
-      format_meta_directory(options, format, std::bind_front(open_real_store, RocksDbOptions{})));
+      format_meta_directory(options, format, std::bind_front(open_real_store, RocksDbOptions{}), std::move(create_groups)));
 }
 
 Status run_meta_node(const MetaNodeOptions& options) {

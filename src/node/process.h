@@ -11,7 +11,7 @@ namespace ridge {
 // Makes `options.data_directory` the disk of the initial node of `format` that has the name of `options`.
 // It needs no network. Call it once for each initial node, when the cluster is created, and never again for a
 // node that lost its disk. Fails with kAlreadyExists, changing nothing, unless the directory is new or empty.
-Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format);
+Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format, GroupFormatter create_groups = format_groups);
 
 // Runs a metadata node until SIGTERM or SIGINT. With an empty data directory it joins the running cluster as
 // a new node, and replaces the node of the same name if there is one. It waits for an unreachable cluster.

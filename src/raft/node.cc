@@ -244,7 +244,8 @@ void Node::receive_append(const Member& sender, Message message) {
 void Node::append_from_leader(uint64_t previous_index, std::vector<Entry> entries) {
   uint64_t index = previous_index;
   for (Entry& entry : entries) {
-    if (++index <= commit_index_ || log_.contains({entry.term, index})) continue;
+    ++index;
+    if (index <= commit_index_ || log_.contains({entry.term, index})) continue;
     log_.truncate_after(index - 1);
     submitted_index_ = std::min(submitted_index_, index - 1);
     pending_index_ = std::min(pending_index_, index - 1);

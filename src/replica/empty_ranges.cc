@@ -9,7 +9,9 @@ constexpr size_t kMaxRangeCount = 256;
 
 auto find_range(auto& ends_by_begin, std::string_view key) {
   auto iterator = ends_by_begin.upper_bound(key);
-  return iterator != ends_by_begin.begin() && key < (--iterator)->second ? iterator : ends_by_begin.end();
+  if (iterator == ends_by_begin.begin()) return ends_by_begin.end();
+  --iterator;
+  return key < iterator->second ? iterator : ends_by_begin.end();
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint32_t kMagic = 0x474c4452;  // "RDLG"
 constexpr uint32_t kFormatVersion = 1;
-constexpr std::string_view kSuffix = ".log";
+constexpr char kSuffix[] = ".log";
 constexpr uint64_t kMaxAllocationStepBytes = 16 * kMiB;
 
 struct BatchHeader {
@@ -120,7 +120,7 @@ Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> LogFile::replay(
   std::vector<uint64_t> sequences;
   for (absl::string_view name : names) {
     uint64_t sequence = 0;
-    if (absl::ConsumeSuffix(&name, kSuffix.data()) && absl::SimpleAtoi(name, &sequence)) {
+    if (absl::ConsumeSuffix(&name, kSuffix) && absl::SimpleAtoi(name, &sequence)) {
       sequences.push_back(sequence);
     }
   }
@@ -216,8 +216,7 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
     allocated_bytes_ = end_offset_ + std::min(end_offset_, kMaxAllocationStepBytes);
     RIDGE_CO_TRY(co_await file_->allocate(allocated_bytes_));
   }
-  RIDGE_CO_TRY(co_await file_->write(header.offset, buffer.share()));
-  co_return co_await file_->sync();
+  co_return co_await file_->write_durably(header.offset, buffer.share());
 }
 
 Task<Status> LogFile::remove_old_segments() {

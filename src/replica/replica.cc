@@ -168,7 +168,7 @@ Task<Status> Replica::send_snapshot(const GroupMember& receiver) {
 }
 
 Status Replica::receive_snapshot_part(const SnapshotPartRequest& request) {
-  const Error stall_error{ErrorCode::kBusy, "the store is stalled"};
+  Error stall_error{ErrorCode::kBusy, "the store is stalled"};
   if (!node_.can_install_snapshot(request.term, request.snapshot.position)) {
     return make_error(ErrorCode::kConflict, "the snapshot at index {} of term {} is not needed",
                       request.snapshot.position.index, request.term);

@@ -249,7 +249,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   options.level_compaction_dynamic_level_bytes = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(limits)));
   options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(64 * 1024, 60 * 1024, 0.5));
+      rocksdb::NewCompactOnDeletionCollectorFactory(64 * kKiB, 60 * kKiB, 0.5));
   return options;
 }
 

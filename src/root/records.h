@@ -6,6 +6,8 @@
 
 namespace ridge {
 
+inline constexpr char kRootHeaderKey[] = "h";
+
 struct RootHeader {
   uint32_t format_version = 0;
   uint64_t epoch = 0;

@@ -6,7 +6,7 @@ namespace ridge {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr char kHeaderKey[] = "h";
+
 
 template <typename Value>
 Value decode_stored_value(std::string_view bytes) {
@@ -29,7 +29,7 @@ auto get_changed_entries(const std::vector<Record>& records, uint64_t known_epoc
 RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>& format, uint64_t cluster_id)
     : leadership_(leadership) {
   Transaction& transaction = leadership_.begin_transaction();
-  if (const std::optional<std::string> header = transaction.get(kHeaderKey)) {
+  if (const std::optional<std::string> header = transaction.get(kRootHeaderKey)) {
     header_ = decode_stored_value<RootHeader>(*header);
     RIDGE_ASSERT(header_.format_version == kFormatVersion,
                  "the root group has format version {}, but this program supports {}; upgrade this node",
@@ -69,7 +69,7 @@ void RootState::put_settings(const ClusterSettings& settings) {
 Task<uint64_t> RootState::commit() {
   Transaction& transaction = leadership_.begin_transaction();
   // Every change writes the header, so reading it makes this transaction wait for all earlier changes.
-  transaction.get(kHeaderKey);
+  transaction.get(kRootHeaderKey);
   write_changes(transaction);
   const uint64_t epoch = header_.epoch;
   co_await leadership_.commit_transaction();
@@ -110,7 +110,7 @@ void RootState::write_changes(Transaction& transaction) {
   }
   for (auto& [key, value] : std::exchange(pending_writes_, {}))
     transaction.put(std::move(key), std::move(value));
-  transaction.put(kHeaderKey, encode(header_));
+  transaction.put(kRootHeaderKey, encode(header_));
 }
 
 }  // namespace ridge

@@ -6,12 +6,7 @@
 namespace ridge {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
 
-struct ShardHeader {
-  uint32_t format_version = kFormatVersion;
-  uint64_t next_run_sequence = kInodeRunLength;  // The first run is reserved, for the root directory.
-};
 
 bool is_run_exhausted(InodeId next_id) { return to_integer(next_id) % kInodeRunLength == 0; }
 
@@ -42,9 +37,9 @@ InodeAllocator::InodeAllocator(Shard& shard) : shard_(shard), directory_count_(g
                                 make_root_directory(shard_.get_connection().get_settings().default_policy));
     }
   }
-  RIDGE_ASSERT(header->format_version == kFormatVersion,
+  RIDGE_ASSERT(header->format_version == ShardHeader::kFormatVersion,
                "shard {} has format version {}, and this program reads version {}; upgrade it", shard_.get_id(),
-               header->format_version, kFormatVersion);
+               header->format_version, ShardHeader::kFormatVersion);
   next_run_sequence_ = header->next_run_sequence;
 }
 

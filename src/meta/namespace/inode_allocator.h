@@ -7,6 +7,13 @@
 
 namespace ridge {
 
+struct ShardHeader {
+  static constexpr uint32_t kFormatVersion = 1;
+
+  uint32_t format_version = kFormatVersion;
+  uint64_t next_run_sequence = kInodeRunLength;  // The first run is reserved, for the root directory.
+};
+
 // Hands out inode ids in runs. Only the start of the next run is stored, so a new term skips the unused ids.
 // An id may be revealed once the transaction that took it, or a later one, is committed.
 class InodeAllocator {

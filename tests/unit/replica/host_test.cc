@@ -39,7 +39,7 @@ SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderQuickly) {
     cluster.get_host(0).resume();
     CO_ASSERT_TRUE(co_await wait_for_convergence());
   }
-  testing::Test::RecordProperty("max_delay_ms", max_delay / 1ms);
+  testing::Test::RecordProperty("max_delay_ms", std::to_string(max_delay / 1ms));
   EXPECT_LT(max_delay, 2500ms);
 }
 

@@ -1,0 +1,1 @@
+ridge_add_library(backup ridge_cluster ridge_meta ridge_replica ridge_root)

@@ -1,0 +1,131 @@
+#include "backup/create.h"
+
+#include <deque>
+
+#include "base/checksum.h"
+#include "cluster/map_changes.h"
+#include "protocol/root_messages.h"
+#include "replica/export_messages.h"
+#include "replica/host.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kCutTimeout = 30s;
+constexpr size_t kMaxConcurrentReadCount = 16;
+
+struct GroupExport {
+  ShardId shard_id{};
+  Address leader_address;
+  uint64_t next_part_index = 0;
+};
+
+class BackupJob {
+ public:
+  BackupJob(ClusterConnection& connection, BackupWriter& writer)
+      : connection_(connection), client_(connection.get_rpc_client()), writer_(writer) {}
+
+  Task<Result<BackupSummary>> run() {
+    const TimePoint deadline = get_time() + kCutTimeout;
+    Result<BackupHeader> header = co_await start_exports();
+    for (Backoff backoff(200ms, 5s); !header; header = co_await start_exports()) {
+      if (get_time() >= deadline || header.has_error_code(ErrorCode::kPermissionDenied))
+        co_return header.error();
+      co_await backoff.wait();
+    }
+    RIDGE_CO_TRY(co_await writer_.write_header(std::move(*header)));
+    while (!exports_.empty()) RIDGE_CO_TRY(co_await copy_next_parts());
+    co_return co_await writer_.finish();
+  }
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_leader(const GroupExport& group, Request request) {
+    request.shard_id = group.shard_id;
+    request.export_id = export_id_;
+    return client_.call(group.leader_address, kReplicaRoute, request);
+  }
+
+  template <typename Request>
+  auto call_all_leaders() {
+    std::vector<Task<Result<typename Request::Reply>>> calls;
+    calls.reserve(exports_.size());
+    for (const GroupExport& group : exports_) calls.push_back(call_leader(group, Request{}));
+    return when_all(std::move(calls));
+  }
+
+  Task<Result<GroupExport>> find_leader(std::shared_ptr<const ClusterMap> map, ShardId shard_id) {
+    for (const MetaNodeId node_id : map->shards[to_integer(shard_id)].replicas) {
+      const Address address = get_replica_address(*map, *find_meta_node(*map, node_id), shard_id);
+      const auto reply = co_await client_.call(address, kNodeRoute, FindLeaderRequest{shard_id});
+      if (reply && reply->is_leader) co_return GroupExport{shard_id, address};
+    }
+    co_return make_error(ErrorCode::kUnreachable, "metadata group {} has no leader", shard_id);
+  }
+
+  // The leaders are found first, so that no group is paused for one that is unavailable.
+  Task<Result<BackupHeader>> start_exports() {
+    RIDGE_CO_TRY(co_await connection_.refresh_map());
+    const std::shared_ptr<const ClusterMap> map = connection_.get_map();
+    std::vector<Task<Result<GroupExport>>> searches;
+    searches.reserve(map->shards.size());
+    for (const ShardInfo& shard : map->shards) searches.push_back(find_leader(map, shard.id));
+    exports_.clear();
+    for (Result<GroupExport>& group : co_await when_all(std::move(searches))) {
+      RIDGE_CO_TRY(group);
+      exports_.push_back(std::move(*group));
+    }
+
+    export_id_ = get_runtime().get_random()();
+    const auto pauses = co_await call_all_leaders<PauseGroupRequest>();
+    BackupHeader header{map->cluster_id, get_runtime().get_wall_time()};
+    // These are sent after a failed pause too, because they end the others.
+    const auto starts = co_await call_all_leaders<StartExportRequest>();
+    for (const auto& pause : pauses) RIDGE_CO_TRY(pause);
+    for (const auto& start : starts) {
+      RIDGE_CO_TRY(start);
+      header.positions.push_back(start->position);
+    }
+    co_return header;
+  }
+
+  // The groups take turns, so that no export is idle for long.
+  Task<Status> copy_next_parts() {
+    std::vector<Task<Result<ReadExportRequest::Reply>>> reads;
+    for (GroupExport& group : exports_) {
+      reads.push_back(call_leader(group, ReadExportRequest{.part_index = group.next_part_index++}));
+      if (reads.size() == kMaxConcurrentReadCount) break;
+    }
+    for (const auto& part : co_await when_all(std::move(reads))) {
+      GroupExport group = std::move(exports_.front());
+      exports_.pop_front();
+      if (!part)
+        co_return add_context(part.error(), fmt::format("cannot copy metadata group {}", group.shard_id));
+      if (compute_checksum(part->write_list) != part->checksum) {
+        co_return make_error(ErrorCode::kCorrupt, "a part of metadata group {} has a wrong checksum",
+                             group.shard_id);
+      }
+      RIDGE_CO_TRY(co_await writer_.write_keys(group.shard_id, part->write_list.flatten()));
+      if (!part->is_last) exports_.push_back(std::move(group));
+    }
+    co_return {};
+  }
+
+  ClusterConnection& connection_;
+  RpcClient& client_;
+  BackupWriter& writer_;
+  uint64_t export_id_ = 0;
+  std::deque<GroupExport> exports_;
+};
+
+}  // namespace
+
+Task<Result<BackupSummary>> create_backup(ClusterConnection& connection, std::string path) {
+  RIDGE_CO_ASSIGN(BackupWriter writer, co_await BackupWriter::create(std::move(path)));
+  Result<BackupSummary> summary = co_await BackupJob(connection, writer).run();
+  if (!summary) (void)co_await writer.discard();  // The first error is the one to report.
+  co_return summary;
+}
+
+}  // namespace ridge

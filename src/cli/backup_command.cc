@@ -1,0 +1,102 @@
+#include "cli/backup_command.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "backup/create.h"
+#include "backup/restore.h"
+#include "cli/table.h"
+#include "config/client_config.h"
+#include "config/node_config.h"
+#include "config/quantities.h"
+#include "node/process.h"
+#include "runtime/real/real_runtime.h"
+
+namespace ridge {
+namespace {
+
+struct BackupArguments {
+  RestoreOptions restore;  // All commands use its path.
+  std::string node_name;
+  std::string data_directory;
+};
+
+Result<ExitCode> print_summary(const GlobalOptions& global, const std::string& path,
+                               const BackupSummary& summary) {
+  const auto creation_time_s = static_cast<std::time_t>(summary.header.creation_time.time_since_epoch() / 1s);
+  RIDGE_TRY(
+      print_text(format_fields({{"path", path},
+                                {"cluster_id", fmt::format("{:016x}", summary.header.cluster_id)},
+                                {"creation_time", fmt::format("{:%FT%TZ}", fmt::gmtime(creation_time_s))},
+                                {"shard_count", summary.header.positions.size() - 1},
+                                {"key_count", summary.key_count},
+                                {"size_bytes", summary.size_bytes}},
+                               global.is_json)));
+  return ExitCode::kSuccess;
+}
+
+Task<Result<BackupSummary>> connect_and_create_backup(ConnectionOptions options, std::string path) {
+  RIDGE_CO_ASSIGN(const auto connection, co_await ClusterConnection::connect(std::move(options)));
+  co_return co_await create_backup(*connection, std::move(path));
+}
+
+Result<ExitCode> run_create(const GlobalOptions& global, const BackupArguments& arguments) {
+  const std::string& path = arguments.restore.backup_path;
+  RIDGE_ASSIGN(ConnectionOptions options, load_client_config(global.config_path));
+  RIDGE_ASSIGN(const BackupSummary summary,
+               RealRuntime().run(connect_and_create_backup(std::move(options), path)));
+  return print_summary(global, path, summary);
+}
+
+Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& arguments) {
+  RIDGE_ASSIGN(const BackupSummary summary, RealRuntime().run(read_backup(arguments.restore.backup_path)));
+  return print_summary(global, arguments.restore.backup_path, summary);
+}
+
+Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments& arguments) {
+  RIDGE_ASSIGN(NodeConfig config,
+               load_node_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path));
+  if (!arguments.node_name.empty()) config.node.name = arguments.node_name;
+  if (!arguments.data_directory.empty()) config.data_directory = arguments.data_directory;
+  RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
+  RIDGE_ASSIGN(const RestorePlan plan,
+               RealRuntime().run(
+                   plan_restore(arguments.restore, config.format, options.node.cluster_secret.cluster_id)));
+  RIDGE_TRY(format_meta_node(options, plan.format, plan.load_groups));
+  RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
+  if (global.is_json) return ExitCode::kSuccess;
+  RIDGE_TRY(
+      print_text("\nRestore the same file on each other initial metadata node, and start them all. Every "
+                 "file is then as it\n"
+                 "was at creation_time. 'ridge repair wait' followed by 'ridge lost list' names those whose "
+                 "contents were\n"
+                 "overwritten or deleted since and no longer exist.\n"));
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+void add_backup_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<BackupArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto run) -> CLI::App& {
+    CLI::App& command = command_line.add_command(name, description, bind_arguments(run, arguments));
+    command.add_option("FILE", arguments->restore.backup_path, "The backup, a local file")->required();
+    return command;
+  };
+  command_line.add_group("backup", "Back up and restore the metadata");
+  add_command("backup create", "Write the metadata of the running cluster, as of one instant", run_create);
+  add_command("backup verify", "Check a backup's checksums and describe it", run_verify);
+  CLI::App& restore = add_command(
+      "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
+  restore.get_option("--config")
+      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  restore.add_option("--name", arguments->node_name, "Name of this node");
+  restore.add_option("--data", arguments->data_directory, "Data directory")->type_name("DIR");
+  add_parsed_option(restore, "--keep-newer-blobs", arguments->restore.newer_blob_retention, parse_duration,
+                    "How long the data written after the backup stays on the targets (default: 24h)")
+      ->type_name("DURATION");
+}
+
+}  // namespace ridge

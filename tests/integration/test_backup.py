@@ -1,0 +1,65 @@
+"""`ridge backup`: metadata backup and restore on real processes."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Cluster, run_ridge
+
+META_NAMES = ("meta-0", "meta-1", "meta-2")
+
+
+def restore_node(cluster: Cluster, name: str, backup_path: Path, exit_code: int = 0) -> bytes:
+    """Returns the command's stderr."""
+    return run_ridge("backup", "restore", backup_path, "--config", cluster.directory / "node.toml",
+                     "--name", name, "--data", cluster.directory / name, exit_code=exit_code).stderr
+
+
+def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., Cluster],
+                                                  tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=4, meta_count=3)
+    contents = os.urandom(1 << 20)
+    cluster.run("mkdir", "-p", "ridge:/run/a")
+    cluster.write_file("/run/a/kept", contents)
+    cluster.write_file("/run/deleted", b"deleted")
+    cluster.wait_for_resync()
+    backup_path = tmp_path / "metadata.backup"
+    summary = cluster.run_json("backup", "create", backup_path)
+    assert summary == cluster.run_json("backup", "verify", backup_path)
+    assert backup_path.stat().st_mode & 0o077 == 0
+
+    cluster.run("rm", "ridge:/run/deleted")
+    cluster.write_file("/run/created", b"created")
+    cluster.run_local("wipe", *META_NAMES)
+    cluster.run_local("down")
+    for name in META_NAMES:
+        restore_node(cluster, name, backup_path)
+    cluster.run_local("up")
+
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=None)
+    assert cluster.read_file("/run/a/kept") == contents
+    cluster.run("stat", "ridge:/run/created", exit_code=3)
+    # Its blobs may have outlived the cluster in their grace period.
+    lost_paths = [file["path"] for file in cluster.run_json("lost", "list", exit_code=None)]
+    assert lost_paths == ["/run/deleted"] or cluster.read_file("/run/deleted") == b"deleted"
+    cluster.run("rm", "ridge:/run/deleted")
+    cluster.write_file("/run/created", contents)
+    cluster.wait_for_resync()
+    assert cluster.read_file("/run/created") == contents
+    cluster.run("fsck")
+
+
+def test_bad_input_changes_nothing(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=1)
+    backup_path = tmp_path / "metadata.backup"
+    cluster.run("backup", "create", backup_path)
+    assert b"already exists" in cluster.run("backup", "create", backup_path, exit_code=1).stderr
+    cluster.run_local("down")
+    assert b"it contains" in restore_node(cluster, "meta-0", backup_path, exit_code=1)
+
+    cluster.run_local("wipe", "meta-0")
+    truncated_path = tmp_path / "truncated.backup"
+    truncated_path.write_bytes(backup_path.read_bytes()[:-1])
+    assert b"damaged" in restore_node(cluster, "meta-0", truncated_path, exit_code=1)
+    assert b"not a RidgeFS backup" in restore_node(cluster, "meta-0", cluster.config_path, exit_code=1)
+    assert not list((cluster.directory / "meta-0").iterdir())

@@ -1,0 +1,1 @@
+ridge_add_test(backup ridge_admin ridge_client ridge_test_cluster)
