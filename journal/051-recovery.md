@@ -44,4 +44,4 @@ Each was put into the source alone, and removed again.
 | Reads skip the block checksums | Caught | Caught |
 | Compaction drops a blob after a read error | Missed | Caught |
 
-After the fixes, 1,200 seeds of the model test passed, each with 20 restarts.
+After the fixes, 4620 seeds of the model test passed, each with 20 restarts.
