@@ -124,7 +124,7 @@ Task<ExitCode> FileBatch::finish() {
     report_.print_summary();
     co_return ExitCode::kSomeFilesFailed;
   }
-  if (options_.is_mutating && session_ != nullptr) {
+  if (options_.is_mutating && report_.get_result_count() > 0) {
     print_error(fmt::format("{}; {}, and the other files are unchanged", stop_cause_->message,
                             report_.format_counts()));
   } else if (!output_.is_pipe_broken()) {

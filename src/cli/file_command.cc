@@ -78,12 +78,15 @@ CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& time
 }
 
 Status check_placement(Session& session, const Policy& policy) {
-  return validate_policy(policy, count_usable_domains(*session.get_connection().get_map()));
+  const Status status = validate_policy(policy, count_usable_domains(*session.get_connection().get_map()));
+  if (status) return {};
+  return Error{ErrorCode::kRefused, status.error().message};
 }
 
 Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy) {
   Session& session = batch.get_session();
-  if (batch.get_arguments().is_dry_run) co_return check_placement(session, policy);
+  RIDGE_CO_TRY(check_placement(session, policy));
+  if (batch.get_arguments().is_dry_run) co_return {};
   RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(
       session.get_credentials(), directory.attributes.inode_id, {.policy = policy}));
   co_return {};

@@ -43,7 +43,7 @@ CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry);
 void add_policy_options(CLI::App& command, Policy& policy);
 CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& timeout);
 
-// For --dry-run: fails if the cluster has too few failure domains for the policy.
+// Returns kRefused if the policy is past a limit, or the cluster has too few failure domains for it.
 Status check_placement(Session& session, const Policy& policy);
 // With --dry-run, it only calls check_placement().
 Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy);

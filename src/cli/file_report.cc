@@ -52,7 +52,7 @@ std::string FileReport::format_progress() const {
 
 void FileReport::print_summary() const {
   if (options_.is_json) return print_error(fmt::format("{}; the first: {}", format_counts(), first_failure_));
-  if (success_count_ + refusal_count_ + error_count_ > 1) print_error(format_counts());
+  if (get_result_count() > 1) print_error(format_counts());
 }
 
 }  // namespace ridge

@@ -35,6 +35,7 @@ class FileReport {
   void count_success() { ++success_count_; }
   void count_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
 
+  uint64_t get_result_count() const { return success_count_ + refusal_count_ + error_count_; }
   bool has_failures() const { return refusal_count_ + error_count_ > 0; }
   // Returns text such as "39998 done, 2 refused, 0 failed".
   std::string format_counts() const;

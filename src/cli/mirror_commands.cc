@@ -31,12 +31,13 @@ Task<Status> visit_files(FileBatch& batch, const MirrorArguments& arguments) {
                              std::bind_front(Action, std::ref(batch), std::cref(arguments)));
 }
 
-Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, const Operand& operand) {
+Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, const Status& placement,
+                         const Operand& operand) {
   RIDGE_CO_TRY(batch.check_store_operand(operand));
   Session& session = batch.get_session();
   RIDGE_CO_ASSIGN(Link link, co_await batch.get_resolver().resolve_link(operand.store_path));
+  RIDGE_CO_TRY(placement);
   if (arguments.is_dry_run) {
-    RIDGE_CO_TRY(check_placement(session, arguments.policy));
     if (co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kNoFollow)) {
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     }
@@ -52,12 +53,13 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
   co_return {};
 }
 
-Task<> create_operand(FileBatch& batch, const MirrorArguments& arguments, Operand operand) {
-  co_await batch.run_job(get_file_name(operand), create_file(batch, arguments, operand));
+Task<> create_operand(FileBatch& batch, const MirrorArguments& arguments, Status placement, Operand operand) {
+  co_await batch.run_job(get_file_name(operand), create_file(batch, arguments, placement, operand));
 }
 
 Task<Status> run_create(FileBatch& batch, const MirrorArguments& arguments) {
-  return batch.visit_operands(std::bind_front(create_operand, std::ref(batch), std::cref(arguments)));
+  return batch.visit_operands(std::bind_front(create_operand, std::ref(batch), std::cref(arguments),
+                                              check_placement(batch.get_session(), arguments.policy)));
 }
 
 // An empty `description` reports the added mirrors.

@@ -22,7 +22,7 @@ void visit_characters(std::string_view text, Visitor visitor) {
       code_point = 0xdc00 + static_cast<uint8_t>(text.front());
       end = text.data() + 1;
     }
-    const std::string_view bytes(text.data(), end);
+    const std::string_view bytes = text.substr(0, end - text.data());
     visitor(bytes, code_point);
     text.remove_prefix(bytes.size());
   }

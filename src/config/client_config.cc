@@ -16,7 +16,7 @@ Result<std::string> find_client_config(const std::string& path) {
   const std::string named_path = path.empty() && variable != nullptr ? variable : path;
   if (!named_path.empty()) {
     std::error_code error;
-    const std::string absolute_path = std::filesystem::absolute(named_path, error);
+    std::string absolute_path = std::filesystem::absolute(named_path, error);
     if (error) return make_system_error(error.value(), named_path);
     return absolute_path;
   }

@@ -281,7 +281,7 @@ Status LocalCluster::wait_briefly_until_serving(std::vector<RunningNode>& watche
   const Duration timeout = has_all_meta_nodes                   ? kFullRestartTimeout
                            : 2 * active_meta_count > meta_count ? kMajorityRestartTimeout
                                                                 : kMinorityRestartTimeout;
-  const Status readiness = wait_until_serving(watched_nodes, nodes, timeout, has_all_meta_nodes);
+  Status readiness = wait_until_serving(watched_nodes, nodes, timeout, has_all_meta_nodes);
   if (!readiness.has_error_code(ErrorCode::kTimeout)) return readiness;
   spdlog::warn("{} of {} metadata nodes are running, and {}", active_meta_count, meta_count,
                readiness.error().message);

@@ -77,11 +77,13 @@ def test_read_fails_instead_of_returning_overwritten_bytes(
 
 
 class Burst:
-    """Uploads files whose names are supplied in two halves, so that a fault always hits an unfinished burst."""
+    """Uploads files whose names come in two halves, so that a fault always hits an unfinished burst."""
 
     def __init__(self, cluster: Cluster, directory: Path, file_count: int) -> None:
         self.contents = write_files(directory, file_count)
-        self._names = [f"{name}\n".encode() for name in self.contents]
+        names = [f"{name}\n".encode() for name in self.contents]
+        half_count = file_count // 2
+        self._second_half = b"".join(names[half_count:])
         cluster.run("mkdir", "ridge:/burst")
         self._output_path = directory.with_name("output")
         with self._output_path.open("wb") as output:
@@ -97,11 +99,11 @@ class Burst:
                 bufsize=0,
             )
         assert self.process.stdin is not None
-        self.process.stdin.write(b"".join(self._names[: file_count // 2]))
+        self.process.stdin.write(b"".join(names[:half_count]))
         wait_until(lambda: self._output_path.stat().st_size > 0, "a file is acknowledged", interval_s=0.001)
 
     def finish(self) -> int:
-        self.process.communicate(b"".join(self._names[len(self._names) // 2 :]), timeout=240)
+        self.process.communicate(self._second_half, timeout=240)
         return self.process.returncode
 
     def list_acknowledged_names(self) -> set[str]:

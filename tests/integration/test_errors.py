@@ -73,10 +73,10 @@ def test_key_of_another_cluster(shared_cluster: Cluster, tmp_path: Path) -> None
 
 def test_altered_key(shared_cluster: Cluster, tmp_path: Path) -> None:
     text = shared_cluster.config_path.read_text()
+    characters = list(text)
     index = text.rindex('"') - 12
-    config_path = write_config(
-        tmp_path / "ridge.toml", text[:index] + "01"[text[index] == "0"] + text[index + 1 :]
-    )
+    characters[index] = "1" if text[index] == "0" else "0"
+    config_path = write_config(tmp_path / "ridge.toml", "".join(characters))
     assert b"key" in run_ridge("status", config_path=config_path, exit_code=1).stderr
 
 
