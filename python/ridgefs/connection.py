@@ -33,7 +33,14 @@ class Request(NamedTuple):
     new_path: bytes = b""
 
 
-_clients: dict[str, _native.Client] = {}
+class Settings(NamedTuple):
+    """The fields of ridge_options. Empty and zero values select the defaults."""
+
+    config_path: str
+    unavailable_timeout_ms: int
+
+
+_clients: dict[Settings, _native.Client] = {}
 _clients_lock = threading.Lock()
 
 
@@ -56,20 +63,21 @@ def decode_name(name: bytes) -> str:
     return name.decode("utf-8", "surrogateescape")
 
 
-def get_client(config_path: str) -> _native.Client:
-    """Connects on first use, and again in a forked child. An empty `config_path` selects the default."""
+def get_client(settings: Settings) -> _native.Client:
+    """Connects on first use, and again in a forked child."""
     with _clients_lock:
-        if config_path not in _clients:
+        if settings not in _clients:
             try:
-                _clients[config_path] = _native.Client(os.fsencode(config_path))
+                _clients[settings] = _native.Client(os.fsencode(settings.config_path),
+                                                    settings.unavailable_timeout_ms)
             except OSError as error:
                 raise ConnectError(error.strerror) from error
-        return _clients[config_path]
+        return _clients[settings]
 
 
-def execute_requests(config_path: str, requests: Iterable[Request]) -> list[Any]:
+def execute_requests(settings: Settings, requests: Iterable[Request]) -> list[Any]:
     """Runs `requests` concurrently. Returns, in order, the value or the OSError of each."""
-    return get_client(config_path).execute_requests(tuple(requests))
+    return get_client(settings).execute_requests(tuple(requests))
 
 
 def raise_first_error(values: list[Any]) -> list[Any]:

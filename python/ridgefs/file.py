@@ -46,7 +46,7 @@ class RawFile(io.RawIOBase):
         self._is_unnamed = not autocommit and self.mode != "rb"
         if self._is_unnamed and not self.mode.startswith("w"):
             raise ValueError(f"mode {mode!r} is not supported in a transaction")
-        client = get_client(fs.config_path)
+        client = get_client(fs.settings)
         if self._is_unnamed:
             self._file = client.open_unnamed(encode_path(path))
         else:

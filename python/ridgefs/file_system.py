@@ -16,7 +16,8 @@ from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
 from ridgefs import _native, local_transfer
-from ridgefs.connection import Request, decode_name, encode_path, execute_requests, raise_first_error
+from ridgefs.connection import (Request, Settings, decode_name, encode_path, execute_requests,
+                                raise_first_error)
 from ridgefs.file import RawFile, add_buffer
 
 if TYPE_CHECKING:
@@ -57,20 +58,23 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """The store that the client configuration `config` names (default: $RIDGE_CONFIG).
 
     Nothing is cached, and calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
-    missing parent directories. An instance may be pickled, shared by threads, and used after a fork.
+    missing parent directories. A read waits `unavailable_timeout_s` for a server with its bytes to return.
+    An instance may be pickled, shared by threads, and used after a fork.
     """
 
     protocol = "ridge"
     root_marker = "/"
 
-    def __init__(self, config: Path | None = None, auto_mkdir: bool = True, **options: Any) -> None:
+    def __init__(self, config: Path | None = None, auto_mkdir: bool = True,
+                 unavailable_timeout_s: float = 30, **options: Any) -> None:
         super().__init__(**options)
         self._config = "" if config is None else os.path.abspath(config)
+        self._unavailable_timeout_ms = max(round(unavailable_timeout_s * 1000), 1)
         self._create_flags = _native.CREATE_PARENTS if auto_mkdir else 0
 
     @property
-    def config_path(self) -> str:
-        return self._config or os.environ.get("RIDGE_CONFIG", "")
+    def settings(self) -> Settings:
+        return Settings(self._config or os.environ.get("RIDGE_CONFIG", ""), self._unavailable_timeout_ms)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -83,7 +87,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return encode_path(self._strip_protocol(path))
 
     def _execute_requests(self, requests: Iterable[Request]) -> list[Any]:
-        return execute_requests(self.config_path, requests)
+        return execute_requests(self.settings, requests)
 
     def _execute_on_paths(self, operation: int, paths: Iterable[Path], flags: int = 0) -> list[Any]:
         return self._execute_requests(Request(operation, self._encode_path(path), flags) for path in paths)

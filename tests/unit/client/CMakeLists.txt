@@ -1,1 +1,1 @@
-ridge_add_test(client ridge_client ridge_test_support)
+ridge_add_test(client ridge_client ridge_admin ridge_test_cluster)

@@ -1,0 +1,4 @@
+# test_c_api.py runs it, because it needs a cluster.
+add_executable(c_api_test c_api_test.cc)
+target_link_libraries(c_api_test PRIVATE ridge_shared GTest::gtest_main GTest::gmock)
+set_target_properties(c_api_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

@@ -1,0 +1,159 @@
+#include "client/namespace/path_resolution.h"
+#include "unit/client/client_fixture.h"
+
+namespace ridge {
+namespace {
+
+using WholeFile = ClientFixture;
+
+// Data in the last 5 bytes of a file, after a hole.
+Task<Result<ByteChain>> read_sparse_source(uint64_t file_size, ByteRange range) {
+  ByteChain data;
+  if (range.end < file_size) co_return data;
+  data.append_zeros(range.size() - 5);
+  data.append(Bytes::copy_from("final"));
+  co_return data;
+}
+
+Task<Result<ByteChain>> read_failing_source(ByteRange range) {
+  if (range.begin > 0) co_return Error{ErrorCode::kIo, "the source failed"};
+  co_return to_chain(make_random_data(range.size()));
+}
+
+SIMULATION_TEST_F(WholeFile, RoundTripsEverySizeClass) {
+  CO_ASSERT_OK(co_await start(kParity));
+  for (const uint64_t size : {uint64_t{0}, uint64_t{1}, 100 * kKiB, kChunkSize, 2 * kChunkSize + 1}) {
+    const std::string data = make_random_data(size);
+    const Link link = in_root(std::to_string(size));
+    CO_ASSERT_ASSIGN(const Attributes attributes, co_await client->put_file(root_user, link, to_chain(data)));
+    EXPECT_EQ(attributes.size, size);
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, link), data));
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, link, {size / 2, size + 9}),
+                          data.substr(size / 2)));
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, link, {size + 1, size + 9}), ""));
+  }
+  EXPECT_OK(co_await client->close());
+  EXPECT_OK(co_await wait_until_protected());
+  EXPECT_OK(co_await check_consistency());
+}
+
+// More files than one grant has blob ids.
+SIMULATION_TEST_F(WholeFile, RunsThousandsOfPutsAndGetsByPath) {
+  constexpr int kFileCount = 5000;
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await make_directories(client->get_namespace(), root_user, "/a/b", 0755));
+  std::vector<Task<Result<Attributes>>> puts;
+  std::vector<Task<Result<FileContents>>> gets;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/a/b/{}", index);
+    puts.push_back(client->put_file(root_user, path, to_chain(path)));
+    gets.push_back(other_client->get_file(root_user, path));
+  }
+  for (const auto& result : co_await when_all(std::move(puts))) CO_ASSERT_OK(result);
+  const auto results = co_await when_all(std::move(gets));
+  for (int index = 0; index < kFileCount; ++index) {
+    CO_ASSERT_TRUE(has_bytes(results[index], fmt::format("/a/b/{}", index)));
+  }
+}
+
+SIMULATION_TEST_F(WholeFile, ObeysCreateMode) {
+  CO_ASSERT_OK(co_await start());
+  const Link link = in_root("a");
+  CO_ASSERT_ASSIGN(const Attributes first, co_await client->put_file(root_user, link, to_chain("the first")));
+  CO_ASSERT_ASSIGN(const Attributes second, co_await client->put_file(root_user, link, to_chain("second")));
+  EXPECT_EQ(second.inode_id, first.inode_id);
+  EXPECT_ERROR(
+      co_await client->put_file(root_user, link, to_chain("x"), {.create_mode = CreateMode::kExclusive}),
+      ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, link), "second"));
+  CO_ASSERT_ASSIGN(const Attributes third, co_await client->put_file(root_user, link, to_chain("3"),
+                                                                     {.create_mode = CreateMode::kReplace}));
+  EXPECT_NE(third.inode_id, first.inode_id);
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, link), "3"));
+}
+
+SIMULATION_TEST_F(WholeFile, OverwritesFileOfAnotherShard) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = client->get_namespace();
+  InodeId directory_id = kRootInode;
+  for (int index = 0; get_shard_id(directory_id) == get_shard_id(kRootInode); ++index) {
+    CO_ASSERT_ASSIGN(const InodeReply reply,
+                     co_await names.make_directory(root_user, kRootInode, std::to_string(index), 0755));
+    directory_id = reply.attributes.inode_id;
+  }
+  const Link moved_link{directory_id, "a"};
+  CO_ASSERT_ASSIGN(const Attributes first,
+                   co_await client->put_file(root_user, in_root("a"), to_chain("the first")));
+  CO_ASSERT_OK(co_await names.rename(root_user, in_root("a"), moved_link));
+  CO_ASSERT_ASSIGN(const Attributes second,
+                   co_await client->put_file(root_user, moved_link, to_chain("second")));
+  EXPECT_EQ(second.inode_id, first.inode_id);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, moved_link), "second"));
+}
+
+SIMULATION_TEST_F(WholeFile, FollowsSymlinksOnlyByPath) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->get_namespace().make_symlink(root_user, kRootInode, "link", "target"));
+  EXPECT_ERROR(co_await client->put_file(root_user, in_root("link"), to_chain("x")), ErrorCode::kSymlinkLoop);
+  CO_ASSERT_OK(co_await client->put_file(root_user, "/link", to_chain("data")));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/target"), "data"));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/link"), "data"));
+  EXPECT_ERROR(co_await client->get_file(root_user, "/"), ErrorCode::kIsDirectory);
+  EXPECT_ERROR(co_await client->get_file(root_user, "/target/x"), ErrorCode::kNotDirectory);
+  const auto missing = co_await client->put_file(root_user, "/missing/x", to_chain("x"));
+  CO_ASSERT_TRUE(missing.has_error_code(ErrorCode::kNotFound));
+  EXPECT_THAT(missing.error().message, testing::HasSubstr("/missing/x"));
+}
+
+SIMULATION_TEST_F(WholeFile, FailedSourceChangesNothing) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
+  EXPECT_ERROR(
+      co_await client->put_file(root_user, in_root("a"), FileSource{2 * kChunkSize, read_failing_source}),
+      ErrorCode::kIo);
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root("a")), "old"));
+}
+
+SIMULATION_TEST_F(WholeFile, StreamsSourceThatIsTooLargeForOneCommit) {
+  constexpr uint64_t kSize = kTiB + 100;
+  CO_ASSERT_OK(co_await start());
+  const WallTime time(123456789s);
+  const FileSource source{kSize, std::bind_front(read_sparse_source, kSize)};
+  CO_ASSERT_ASSIGN(const Attributes attributes,
+                   co_await client->put_file(root_user, in_root("a"), source, {.modification_time = time}));
+  EXPECT_EQ(attributes.size, kSize);
+  EXPECT_EQ(attributes.modification_time, time);
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root("a"), {kSize - 5, kSize}), "final"));
+  EXPECT_ERROR(co_await client->get_file(root_user, in_root("a")), ErrorCode::kTooLarge);
+}
+
+SIMULATION_TEST_F(WholeFile, UnnamedFileAppearsOnlyWhenPublished) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->create_unnamed_file(root_user, in_root("a")));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("new ")));
+  CO_ASSERT_OK(co_await file.sync());
+  co_await sleep_for(90s);
+  CO_ASSERT_OK(co_await file.write(4, to_chain("data")));
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "old"));
+  CO_ASSERT_OK(co_await file.publish());
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "new data"));
+}
+
+SIMULATION_TEST_F(WholeFile, AdoptsChangedPolicy) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("x")));
+  const Policy policy{.data_mirror_count = 2, .geometry = {2, 1}, .sync_mode = SyncMode::kImmediate};
+  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, kRootInode, {.policy = policy}));
+  // The first of these puts has the old policy as its hint.
+  for (const char* name : {"b", "c"}) {
+    CO_ASSERT_ASSIGN(const Attributes attributes,
+                     co_await client->put_file(root_user, in_root(name), to_chain(make_random_data(kMiB))));
+    CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_layout(attributes.inode_id));
+    EXPECT_EQ(reply.layout->mirrors.size(), 4);
+    EXPECT_TRUE(is_file_protected(*reply.layout));
+  }
+}
+
+}  // namespace
+}  // namespace ridge
