@@ -21,7 +21,8 @@ def fs(shared_cluster: Cluster) -> ridgefs.RidgeFileSystem:
     return connect_file_system(shared_cluster)
 
 
-def test_batches_round_trip(fs: ridgefs.RidgeFileSystem, shared_cluster: Cluster, store_directory: str) -> None:
+def test_batches_round_trip(fs: ridgefs.RidgeFileSystem, shared_cluster: Cluster,
+                            store_directory: str) -> None:
     contents = {f"{store_directory}/{index % 5}/{index}": os.urandom(index * 7) for index in range(1200)}
     contents[f"{store_directory}/large"] = os.urandom(17 * MIB)
     contents[f"{store_directory}/not UTF-8 \udcff\n"] = b"name"
@@ -35,7 +36,8 @@ def test_batches_round_trip(fs: ridgefs.RidgeFileSystem, shared_cluster: Cluster
     assert fs.glob(f"{store_directory}/?") == [f"{store_directory}/{name}" for name in "0234"]
 
 
-@pytest.mark.parametrize("start, end", [(None, None), (2, 5), (0, 0), (5, 2), (-3, None), (1, -1), (-99, 99), (20, 30)])
+@pytest.mark.parametrize("start, end",
+                         [(None, None), (2, 5), (0, 0), (5, 2), (-3, None), (1, -1), (-99, 99), (20, 30)])
 def test_ranges_act_as_slices(fs: ridgefs.RidgeFileSystem, store_directory: str, start: int | None,
                               end: int | None) -> None:
     data = b"0123456789"
@@ -64,7 +66,7 @@ def test_errors_are_those_of_a_local_file_system(fs: ridgefs.RidgeFileSystem, sh
         (FileNotFoundError, lambda: fs.open(missing_path)),
         (FileNotFoundError, lambda: fs.ls(missing_path)),
         (FileNotFoundError, lambda: fs.rm(missing_path, recursive=True)),
-        (FileNotFoundError, lambda: connect_file_system(shared_cluster, auto_mkdir=False).touch(missing_path)),
+        (FileNotFoundError, lambda: connect_file_system(shared_cluster, auto_mkdir=False).touch("/no/a")),
         (FileExistsError, lambda: fs.open(path, "xb")),
         (FileExistsError, lambda: fs.pipe_file(path, b"new", mode="create")),
         (FileExistsError, lambda: fs.mkdir(store_directory)),

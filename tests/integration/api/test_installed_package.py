@@ -46,7 +46,8 @@ def test_examples_build_with_pkg_config(prefix: Path, shared_cluster: Cluster, s
                                         tmp_path: Path) -> None:
     environment = {**os.environ, "PKG_CONFIG_PATH": str(find_file(prefix, "ridge.pc").parent)}
     flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", "ridge", environment=environment))
-    flags += ["-Wall", "-Wextra", "-Werror", "-pedantic", f"-Wl,-rpath,{find_file(prefix, 'libridge.so').parent}"]
+    flags += ["-Wall", "-Wextra", "-Werror", "-pedantic",
+              f"-Wl,-rpath,{find_file(prefix, 'libridge.so').parent}"]
     run_command("clang-19", "-std=c99", EXAMPLE_DIRECTORY / "checkpoint.c", *flags, "-o", tmp_path / "c")
     run_command("clang++-19", "-std=c++17", EXAMPLE_DIRECTORY / "records.cc", *flags, "-o", tmp_path / "cc")
     check_examples(shared_cluster, store_directory, tmp_path / "c", tmp_path / "cc")
@@ -72,7 +73,7 @@ def test_library_exports_exactly_the_header(prefix: Path) -> None:
 def test_fsspec_finds_the_installed_package(prefix: Path, shared_cluster: Cluster,
                                             store_directory: str) -> None:
     environment = {**shared_cluster.environment, "PYTHONPATH": str(find_file(prefix, "ridgefs").parent)}
-    program = f"import fsspec\nwith fsspec.open('ridge:/{store_directory}/a', 'w') as file: file.write('text')"
+    program = f"import fsspec\nwith fsspec.open('ridge:/{store_directory}/a', 'w') as f: f.write('text')"
     run_command("/usr/bin/python3", "-c", program, environment=environment)
     assert shared_cluster.read_file(f"{store_directory}/a") == b"text"
     assert find_file(prefix, "py.typed").parent.name == "ridgefs"

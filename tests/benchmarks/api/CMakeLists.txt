@@ -1,0 +1,3 @@
+add_executable(api_benchmark api_benchmark.cc)
+target_link_libraries(api_benchmark PRIVATE ridge_shared)
+set_target_properties(api_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
