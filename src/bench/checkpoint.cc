@@ -75,9 +75,11 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
   // The device may still be discarding the probe's blocks.
   ::sync();
 
-  RIDGE_ASSIGN(LocalCluster cluster,
-               LocalCluster::start(cluster_directory, {.storage_count = options.storage_count,
-                                                       .meta_count = options.meta_count}));
+  RIDGE_ASSIGN(
+      LocalCluster cluster,
+      LocalCluster::start(cluster_directory, {.storage_count = options.storage_count,
+                                              .meta_count = options.meta_count,
+                                              .resync_share_percent = options.resync_share_percent}));
   const absl::Cleanup kill_cluster = [&] {
     std::vector<std::string> names;
     for (const LocalNode& node : cluster.get_nodes()) names.push_back(node.name);

@@ -27,6 +27,7 @@ struct CheckpointOptions {
   // A new local cluster, in a new subdirectory of `directory`. Counts of zero follow the scale.
   std::string directory = ".";
   uint32_t storage_count = 0;
+  std::optional<uint32_t> resync_share_percent;  // Of the cluster that the benchmark starts.
   uint32_t meta_count = 0;
   Fault fault = Fault::kNone;
   Duration fault_delay = 2s;

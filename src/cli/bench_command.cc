@@ -105,6 +105,10 @@ void add_bench_command(CommandLine& command_line) {
       ->check(CLI::Range(1, 16384));
   add_parsed_option(command, "--window", options.max_byte_count, parse_size,
                     "Bytes that a client has in progress");
+  command
+      .add_option("--resync-share", options.resync_share_percent,
+                  "Percent of the clients' bytes that resync may write during a burst; 0 puts resync first")
+      ->check(CLI::Range(0, 10000));
   command.add_flag("--single-directory", options.workload.is_single_directory,
                    "Put all files of a burst in one directory");
   add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,

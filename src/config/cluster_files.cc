@@ -28,6 +28,7 @@ std::string format_node_config(const NodeConfig& config) {
   add_duration("disk_timeout", config.root.disk_timeout, defaults.root.disk_timeout);
   add_duration("scrub_interval", config.target.scrub_interval, defaults.target.scrub_interval);
   add_integer("scrub_rate", config.target.scrub_bytes_per_second, defaults.target.scrub_bytes_per_second);
+  add_integer("resync_share_percent", config.files.resync_share_percent, defaults.files.resync_share_percent);
   add_integer("meta_cache_size", config.meta_cache_bytes, defaults.meta_cache_bytes);
   add_integer("target_capacity", config.target.capacity_bytes, defaults.target.capacity_bytes);
   add_integer("target_cache_size", config.target.cache_bytes, defaults.target.cache_bytes);

@@ -35,6 +35,7 @@ void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_duration("failure_delay", config.root.failure_delay);
   reader.read_duration("meta_failure_delay", config.root.meta_failure_delay);
   reader.read_duration("disk_timeout", config.root.disk_timeout);
+  reader.read_count("resync_share_percent", config.files.resync_share_percent, 0, 10000);
   reader.read_count("domain_count", config.format.domain_count, 1, UINT32_MAX);
   reader.read_count("meta_thread_count", config.format.thread_count, 1, kMaxMetaThreadCount);
   reader.read_count("shard_count", config.format.shard_count, 0, kMaxShardCount);
@@ -105,7 +106,8 @@ Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
   return MetaNodeOptions{.node = std::move(node),
                          .data_directory = config.data_directory,
                          .root = config.root,
-                         .cache_bytes = config.meta_cache_bytes};
+                         .cache_bytes = config.meta_cache_bytes,
+                         .files = config.files};
 }
 
 Result<StorageServerOptions> make_storage_server_options(const NodeConfig& config) {

@@ -19,6 +19,7 @@ struct NodeConfig {
   // Metadata nodes.
   std::string data_directory;
   RootOptions root;
+  FileOptions files;
   uint64_t meta_cache_bytes = MetaNodeOptions{}.cache_bytes;
   ClusterFormat format;  // Entry i of `node.meta_addresses` is the initial node "meta-i".
   // Storage servers.

@@ -14,8 +14,6 @@ namespace {
 constexpr int kMaxAttemptCount = 2 * kMaxDataMirrorCount;
 constexpr int kMaxFailedAttemptCount = 3;
 constexpr size_t kMaxReplacementCount = 2048;
-// After a longer wait for a worker, the chunk may have changed, and its old blobs may be deleted.
-constexpr Duration kMaxSnapshotAge = 100ms;
 
 class GrantPin {
  public:
@@ -57,6 +55,18 @@ std::vector<BlobRef> list_new_blobs(const ResyncChunkRequest& request, const Res
   for (const BlobReplacement& replacement : result.replacements) blobs.push_back(replacement.new_blob);
   std::ranges::sort(blobs, {}, &BlobRef::blob_id);
   return blobs;
+}
+
+// Leaves out replaced blobs, because repair is not paced.
+uint64_t estimate_written_bytes(const Chunk& chunk, const ResyncPlan& plan) {
+  const uint64_t data_bytes = count_bytes(get_current_copy(chunk).data_ranges);
+  uint64_t byte_count = 0;
+  for (const CopyPlan& copy : plan.copies) {
+    if (copy.needs_data) byte_count += data_bytes;
+    if (copy.parity_mirror_id == MirrorId{} || data_bytes == 0) continue;
+    byte_count += data_bytes / get_unit_count(data_bytes, copy.geometry) * copy.geometry.parity_unit_count;
+  }
+  return byte_count;
 }
 
 uint64_t count_replaced_bytes(const Chunk& chunk, const ResyncResult& result) {
@@ -205,11 +215,15 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     co_await state_.leadership.wait_for_capacity();
     co_return commit_result(task, snapshot.layout, {}, {std::move(*result)}, outcome);
   }
-  const TimePoint snapshot_time = get_time();
+  const ResyncPacer::Charge charge(state_.pacer, estimate_written_bytes(snapshot.chunk, plan));
+  const auto get_versions = [&] {
+    return std::pair(state_.get_edit_count(task.inode_id), state_.map_tracker.get_placement_version());
+  };
+  const auto snapshot_versions = get_versions();
   const Result<WorkerPool::Slot> slot = co_await workers_.acquire_slot(snapshot.chunk);
   if (!slot) co_return Attempt{make_retry(slot.error())};
   if (task.is_pausable && state_.is_resync_paused()) co_return Attempt{make_pause_failure()};
-  if (get_time() - snapshot_time > kMaxSnapshotAge) {
+  if (get_versions() != snapshot_versions) {
     std::optional<ChunkSnapshot> new_snapshot = read_snapshot(task.inode_id, task.index);
     if (!new_snapshot) co_return Attempt();
     snapshot = std::move(*new_snapshot);

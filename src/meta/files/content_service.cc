@@ -129,6 +129,8 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
     ++state_.statistics.throttled_write_count;
     return status;
   }
+  uint64_t byte_count = 0;
+  for (const ChunkWrite& chunk : write.chunks) byte_count += count_bytes(chunk.layer.ranges);
   FileEdit edit(state_, transaction, inode);
   FileLayout& layout = inode.contents.layout;
   if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
@@ -138,6 +140,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
                            [&] { return editor.apply_write(std::move(write)); }));
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
+  state_.pacer.record_commit(byte_count);
   edit.finish(get_write_queue_update(inode));
   return {};
 }

@@ -62,6 +62,7 @@ std::optional<QueueEntry> FileEdit::make_queue_entry(const QueueUpdate& update) 
 }
 
 void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id) {
+  ++state_.get_edit_count(inode_.id);
   state_.chunks.queue_dropped_blobs();
   if (new_counts != old_counts_) {
     FileCounts change = new_counts;

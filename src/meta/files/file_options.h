@@ -14,7 +14,7 @@ struct FileOptions {
   Duration deletion_grace_period = 4s;
 
   // The files that are being resynced or wait for their next pass. The rest of the backlog is only on disk.
-  uint32_t max_job_count = 4096;
+  uint32_t max_job_count = 2048;
   // The chunks that are at workers. The bound in bytes rises with the number of targets for each shard.
   uint32_t max_task_count = 1024;
   uint64_t min_task_window_bytes = 128 * kMiB;
@@ -23,6 +23,13 @@ struct FileOptions {
   uint32_t max_worker_task_count = 256;
   uint64_t worker_window_bytes = 48 * kMiB;
   Duration task_timeout = 60s;
+
+  // While clients write and tasks take longer than `contended_task_time`, resync writes at most this share of
+  // the clients' bytes, unless the queue is older than `max_paced_age`. Zero puts resync first, which
+  // shortens exposure and lengthens the time to durable (journal/071-resync-pacing.md).
+  uint32_t resync_share_percent = 35;
+  Duration contended_task_time = 50ms;
+  Duration max_paced_age = 30s;
 
   // The passes over a file that keeps changing are this far apart, and skip chunks that changed meanwhile,
   Duration settle_time = 250ms;

@@ -6,6 +6,7 @@
 #include "meta/files/chunk_table.h"
 #include "meta/files/grant_table.h"
 #include "meta/files/map_tracker.h"
+#include "meta/files/resync_pacer.h"
 #include "meta/files/resync_queue.h"
 #include "meta/shard.h"
 
@@ -22,6 +23,11 @@ struct FileState {
   FileState(Shard& owner, Transaction& transaction, const FileOptions& file_options);
 
   bool is_resync_paused() const { return connection.get_settings().is_resync_paused; }
+  // Rises with each edit of the file, and of a few others. It tells that a snapshot is current without a
+  // read.
+  uint32_t& get_edit_count(InodeId inode_id) {
+    return edit_counts_[to_integer(inode_id) % edit_counts_.size()];
+  }
   // Returns nullopt if there is no such regular file.
   std::optional<Inode> find_file(Transaction& transaction, InodeId inode_id);
   // Returns the chunks with a blob on `target_ids` in the next few groups of the TargetIndex, and advances
@@ -44,7 +50,12 @@ struct FileState {
   ChunkTable chunks;
   MapTracker map_tracker;
   ResyncQueue queue;
+  ResyncPacer pacer{options, totals};
   ResyncStatistics statistics;
+
+ private:
+  // Direct-mapped by inode id. The size is a prime, because ids come in aligned runs.
+  std::array<uint32_t, 16381> edit_counts_{};
 };
 
 }  // namespace ridge

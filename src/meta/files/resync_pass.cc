@@ -109,12 +109,16 @@ Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {
   }
 
   const Generation generation = contents.layout.data_generation;
+  // A pass without a deferral rule is overdue, or someone waits for it.
+  const TimePoint pacing_end = get_time() + (options.deferral_rule ? state_.options.max_paced_age : 0s);
   TaskGroup tasks;
   bool is_stopped = false;
   for (ChunkIndex next_index = options.first_index; !is_stopped;) {
     const std::vector<ChunkIndex> indexes = list_candidates(inode.id, options, next_index);
     for (const ChunkIndex index : indexes) {
       co_await tasks.join(kMaxPassConcurrency - 1);
+      while (get_time() < pacing_end && state_.pacer.should_wait())
+        co_await sleep_for(ResyncPacer::kPollInterval);
       Semaphore::Permit permit = co_await chunk_slots_.acquire();
       if (get_time() >= options.deadline || (options.is_pausable && state_.is_resync_paused())) {
         result.next_index = index;

@@ -24,7 +24,9 @@ constexpr Duration kWarningInterval = 10s;
 }  // namespace
 
 struct ResyncScheduler::Job {
-  Job(ResyncScheduler& owner, InodeId id) : scheduler(owner), inode_id(id) { scheduler.jobs_[inode_id] = this; }
+  Job(ResyncScheduler& owner, InodeId id) : scheduler(owner), inode_id(id) {
+    scheduler.jobs_[inode_id] = this;
+  }
   Job(const Job&) = delete;
   ~Job() {
     set_retrying(false);
@@ -114,7 +116,8 @@ TimePoint ResyncScheduler::start_due_retries() {
       if (!state_.queue.has_unread(section)) state_.queue.rewind(section);
       const Duration max_delay =
           section == QueueSection::kRetrying ? kMaxTransientRetryDelay : state_.options.max_retry_delay;
-      timer.delay = std::max(state_.options.min_retry_delay, is_forced ? 0s : std::min(2 * timer.delay, max_delay));
+      timer.delay =
+          std::max(state_.options.min_retry_delay, is_forced ? 0s : std::min(2 * timer.delay, max_delay));
       timer.due_time = get_time() + timer.delay + length * kRetryTimePerFile;
     }
     next_time = std::min(next_time, timer.due_time);
@@ -126,12 +129,14 @@ std::optional<ResyncScheduler::NextFile> ResyncScheduler::pop_file() {
   if (!expedited_inode_ids_.empty()) {
     return NextFile{expedited_inode_ids_.extract(expedited_inode_ids_.begin()).value(), true};
   }
+  const bool is_paced = state_.pacer.should_wait();
   const uint64_t phase = pop_count_++ % kSharePeriod;
   const size_t first_section = phase == 0   ? to_integer(QueueSection::kRedundant)
                                : phase == 1 ? to_integer(QueueSection::kRetrying)
                                             : to_integer(QueueSection::kExposed);
   for (size_t offset = 0; offset < kQueueSectionCount; ++offset) {
     const auto section = static_cast<QueueSection>((first_section + offset) % kQueueSectionCount);
+    if (is_paced && !is_parked(section)) continue;
     if (const std::optional<InodeId> inode_id = state_.queue.pop(state_.leadership, section)) {
       return NextFile{*inode_id, is_parked(section)};
     }
@@ -141,7 +146,8 @@ std::optional<ResyncScheduler::NextFile> ResyncScheduler::pop_file() {
 
 bool ResyncScheduler::has_waiting_files() const {
   return jobs_.size() >= state_.options.max_job_count &&
-         std::ranges::any_of(kRunnableSections, [&](auto section) { return state_.queue.has_unread(section); });
+         std::ranges::any_of(kRunnableSections,
+                             [&](auto section) { return state_.queue.has_unread(section); });
 }
 
 Task<> ResyncScheduler::dispatch_files() {
@@ -154,7 +160,8 @@ Task<> ResyncScheduler::dispatch_files() {
     }
     const TimePoint retry_time = start_due_retries();
     int started_count = 0;
-    for (; started_count < kDispatchBatchSize && jobs_.size() < state_.options.max_job_count; ++started_count) {
+    for (; started_count < kDispatchBatchSize && jobs_.size() < state_.options.max_job_count;
+         ++started_count) {
       const std::optional<NextFile> file = pop_file();
       if (!file) break;
       if (!jobs_.contains(file->inode_id)) job_tasks_.spawn(run_job(file->inode_id, file->is_expedited));
@@ -164,7 +171,9 @@ Task<> ResyncScheduler::dispatch_files() {
       co_await state_.leadership.wait_for_capacity();
     } else {
       const bool can_retry = is_retry_requested_ && !has_unread_parked_files();
-      if (!can_retry) co_await state_.queue.get_work_condition().wait_until(retry_time);
+      const TimePoint poll_time =
+          state_.pacer.should_wait() ? get_time() + ResyncPacer::kPollInterval : TimePoint::max();
+      if (!can_retry) co_await state_.queue.get_work_condition().wait_until(std::min(retry_time, poll_time));
     }
   }
 }
@@ -269,6 +278,9 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
     if (state_.is_resync_paused()) co_await fold_overfull_chunks(inode_id);
     std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(inode_id);
     if (!inode || !inode->contents.queue_entry) break;
+    if (!is_expedited && !job.last_generation) {
+      state_.pacer.record_queue_age(state_.queue.get_age(inode->contents.queue_entry->position));
+    }
     const PassContext pass = begin_pass(job, *inode);
     PassResult result;
     if (pass.options.is_pausable || inode->contents.layout.chunk_counts.needing_repair > 0) {

@@ -42,9 +42,9 @@ WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk) {
   const ClusterMap& map = state_.shard.get_map();
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
-    const BlobList& units =
-        std::ranges::max_element(copy.layers, {}, [](const Layer& layer) { return count_bytes(layer.ranges); })
-            ->units;
+    const BlobList& units = std::ranges::max_element(copy.layers, {}, [](const Layer& layer) {
+                              return count_bytes(layer.ranges);
+                            })->units;
     const uint64_t first_index = draw_index(units.size());
     for (size_t offset = 0; offset < units.size(); ++offset) {
       const BlobRef& blob = units[(first_index + offset) % units.size()];
@@ -87,8 +87,8 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk) {
                            format_address(worker->address));
     }
     const CountGuard waiting(worker->waiting_task_count);
-    slot.worker_permit_ =
-        co_await worker->window.acquire(get_share(options.max_worker_task_count, options.worker_window_bytes));
+    slot.worker_permit_ = co_await worker->window.acquire(
+        get_share(options.max_worker_task_count, options.worker_window_bytes));
   }
   slot.pool_permit_ = co_await window_.acquire(get_share(options.max_task_count, get_window_bytes()));
   co_return slot;
@@ -106,6 +106,7 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
     co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
                          format_address(worker.address), reply.error().message);
   }
+  state_.pacer.record_task_time(now - start_time);
   if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
   co_return reply;
 }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "meta/files/file_options.h"
+#include "meta/files/totals.h"
+#include "runtime/runtime.h"
+
+namespace ridge {
+
+// Lets writers go first on contended disks. Client commits earn credit, and resync tasks spend it. Background
+// resync waits for credit only while clients write, tasks are slow, no file has waited long, and nothing
+// needs repair. Even then one task may run, which keeps the measurements fresh.
+class ResyncPacer {
+ public:
+  // How often to ask should_wait() again.
+  static constexpr Duration kPollInterval = 20ms;
+
+  // Spends the credit of one task, and counts the task for its lifetime.
+  class Charge {
+   public:
+    Charge(ResyncPacer& pacer, uint64_t byte_count);
+    Charge(const Charge&) = delete;
+    ~Charge() { --pacer_.task_count_; }
+
+   private:
+    ResyncPacer& pacer_;
+  };
+
+  ResyncPacer(const FileOptions& options, const FileTotals& totals) : options_(options), totals_(totals) {}
+
+  void record_commit(uint64_t byte_count);
+  // The time that a worker took.
+  void record_task_time(Duration duration);
+  // How long the file at the front of the queue had waited.
+  void record_queue_age(Duration age) { queue_age_ = age; }
+
+  bool should_wait() const;
+
+ private:
+  const FileOptions& options_;
+  const FileTotals& totals_;
+  int64_t credit_bytes_ = 0;
+  uint64_t task_count_ = 0;
+  TimePoint last_commit_time_;
+  Duration mean_task_time_{};
+  Duration queue_age_{};
+};
+
+}  // namespace ridge
