@@ -14,7 +14,7 @@ namespace {
 // A directory counts as shared once its successive changes came from different sessions this many times.
 constexpr uint32_t kSharedSessionSwitchCount = 16;
 // A directory only grows past this while shards are unavailable. It then stays on one shard.
-constexpr uint64_t kMaxMovedEntryCount = 262144;
+constexpr uint64_t kMaxMovedEntryCount = 524288;
 constexpr size_t kMaxCandidateCount = 16384;
 constexpr size_t kMaxConcurrentAttemptCount = 4;
 // Bounds each step during which the directory is locked.
@@ -45,7 +45,8 @@ void Partitioner::record_change(const Inode& directory, SessionId session_id) {
   if (std::exchange(candidate.last_session_id, session_id) != session_id) ++candidate.session_switch_count;
   const bool is_due = state.entry_count >= options.partition_entry_count ||
                       candidate.session_switch_count >= kSharedSessionSwitchCount;
-  if (!is_due || attempt_count_ >= kMaxConcurrentAttemptCount || get_time() < candidate.next_attempt_time) return;
+  if (!is_due || attempt_count_ >= kMaxConcurrentAttemptCount || get_time() < candidate.next_attempt_time)
+    return;
   candidate.next_attempt_time = TimePoint::max();
   ++attempt_count_;
   tasks_.spawn(run_attempt(directory.id));
@@ -119,7 +120,8 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
 
 std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directory) {
   const uint32_t partition_count = get_partition_count(space_.shard_count);
-  directory.directory = DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
+  directory.directory =
+      DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
   Inode copy = directory;
   copy.links.clear();
   copy.xattr_list_size = 0;
@@ -158,7 +160,8 @@ Task<> Partitioner::send_modification_times() {
 
 // The time is lost if the directory's shard stays unavailable.
 Task<> Partitioner::send_modification_time(TouchDirectoryRequest request) {
-  std::ignore = co_await space_.shard.get_connection().call_shard(get_shard_id(request.directory_id), request);
+  std::ignore =
+      co_await space_.shard.get_connection().call_shard(get_shard_id(request.directory_id), request);
 }
 
 Task<Result<EmptyReply>> Partitioner::handle_touch(const Identity& identity, TouchDirectoryRequest request) {
