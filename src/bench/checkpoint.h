@@ -22,7 +22,7 @@ struct CheckpointOptions {
   SyncMode sync_mode = SyncMode::kDelayed;
   // What one client has in progress.
   uint32_t max_operation_count = 256;
-  uint64_t max_byte_count = 8 * kMiB;
+  uint64_t max_byte_count = 2 * kMiB;
 
   // A new local cluster, in a new subdirectory of `directory`. Counts of zero follow the scale.
   std::string directory = ".";

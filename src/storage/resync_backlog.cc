@@ -31,10 +31,8 @@ void ResyncBacklog::add_blob(BlobId blob_id, const ByteChain& data, uint64_t red
       return;
     evict_cached_data(cached_data_.begin()->first);
   }
-  // A slice of the request could keep a much larger receive buffer alive.
-  const Buffer copy(data.size());
-  data.copy_to(copy.data());
-  cached_data_.try_emplace(cached_data_.end(), last_sequence_, copy.share());
+  // The transport gives each request its own buffer, so the slice keeps little else alive.
+  cached_data_.try_emplace(cached_data_.end(), last_sequence_, data.flatten());
   cached_bytes_ += data.size();
 }
 

@@ -3,11 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace ridge::storage {
 namespace {
 
-// Below the size from which jemalloc unmaps a freed buffer at once. A larger record is a batch of its own.
+// A larger record is a batch of its own.
 constexpr uint64_t kMaxBatchSize = 4 * kMiB;
 // A sync of preallocated space writes less file system metadata (journal/050-append-path.md).
 constexpr uint64_t kMinPreallocation = 4 * kMiB;
@@ -70,6 +71,7 @@ Task<> SegmentWriter::wait_for_work() {
       co_await work_added_.wait();
     } else if (!co_await work_added_.wait_for(kIdleTimeout)) {
       burst_byte_count_ = 0;
+      batch_buffer_ = {};
       if (!segment_ || segment_->allocated_size == segment_->end_offset) continue;
       record_failure(co_await segment_->file->truncate(segment_->end_offset));
       set_allocated_size(segment_->end_offset);
@@ -116,20 +118,23 @@ SegmentWriter::Batch SegmentWriter::take_batch() {
 }
 
 // Releases the data of the records.
-Bytes SegmentWriter::encode_batch(Batch& batch) const {
-  const Buffer buffer(round_up(batch.byte_count, kDiskBlockSize), kDiskBlockSize);
+Bytes SegmentWriter::encode_batch(Batch& batch) {
+  const uint64_t size = round_up(batch.byte_count, kDiskBlockSize);
+  if (batch_buffer_.use_count() != 1 || batch_buffer_->size() < size) {
+    batch_buffer_ = std::make_shared<Buffer>(std::bit_ceil(size), kDiskBlockSize);
+  }
   uint64_t offset = 0;
   for (const std::shared_ptr<Append>& append : batch.appends) {
     for (auto& [record, source] : append->records) {
       record.header.batch_offset = segment_->end_offset;
       encode_record(record, directory_.get_position(segment_->id, segment_->end_offset + offset),
-                    buffer.data() + offset);
+                    batch_buffer_->data() + offset);
       offset += get_record_size(record.header.blob_size);
       record.data = {};
     }
   }
-  std::ranges::fill(buffer.span().subspan(offset), 0);
-  return buffer.share();
+  std::ranges::fill(batch_buffer_->span().subspan(offset, size - offset), 0);
+  return {batch_buffer_, {batch_buffer_->data(), size}};
 }
 
 Task<Status> SegmentWriter::write_batch(Batch& batch) {

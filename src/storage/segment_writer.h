@@ -63,7 +63,7 @@ class SegmentWriter {
   bool can_take_append(const Append& append) const;
   bool fits_in_segment(const Batch& batch, const Append& append, uint64_t size_limit) const;
   Batch take_batch();
-  Bytes encode_batch(Batch& batch) const;
+  Bytes encode_batch(Batch& batch);
   Task<Status> write_batch(Batch& batch);
   Task<Status> write_durably(Bytes contents);
   Task<> preallocate_space(uint64_t required_size);
@@ -83,6 +83,8 @@ class SegmentWriter {
   std::deque<std::shared_ptr<Append>> queue_;
   Condition work_added_;
   uint64_t burst_byte_count_ = 0;  // Written since the writer was last idle.
+  // Reused during a burst, because faulting in new pages costs more than the copy into them.
+  std::shared_ptr<Buffer> batch_buffer_;
   uint64_t new_byte_count_ = 0;
   TaskGroup seal_tasks_;
   TaskGroup tasks_;
