@@ -48,7 +48,8 @@ Bytes Buffer::share(size_t offset, size_t length) const {
 }
 
 ByteChain& ByteChain::operator=(ByteChain&& other) noexcept {
-  slices_ = std::exchange(other.slices_, {});
+  slices_ = std::move(other.slices_);
+  other.slices_.clear();
   size_ = std::exchange(other.size_, 0);
   return *this;
 }
