@@ -116,8 +116,7 @@ class Client::Implementation {
 
   ClientContext context;
   FilePutter putter{context};
-  LinkResolver resolver{context.names,
-                        [this](const Attributes& directory) { putter.add_policy_hint(directory); }};
+  LinkResolver resolver{context.names};
 };
 
 Client::Client(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}

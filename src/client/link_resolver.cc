@@ -1,9 +1,13 @@
 #include "client/link_resolver.h"
 
+#include <absl/strings/str_split.h>
+
 #include "client/namespace/path_resolution.h"
 
 namespace ridge {
 namespace {
+
+constexpr size_t kMaxGuessCount = 16384;
 
 // Returns the length of the part of `path` before its last name.
 size_t get_directory_length(std::string_view path) { return path.rfind('/') + 1; }
@@ -35,12 +39,41 @@ Task<Result<Link>> LinkResolver::resolve_link(const Credentials& credentials, co
 Task<Result<InodeId>> LinkResolver::resolve_directory(Credentials credentials, ResolutionKey key) {
   co_await yield_now();
   unstarted_resolutions_.erase(key);
+  RIDGE_CO_ASSIGN(const std::optional<InodeId> directory_id,
+                  co_await walk_directories(credentials, key.second));
+  if (directory_id) co_return *directory_id;
+  // The path ends in '/', so the result is a directory.
   RIDGE_CO_ASSIGN(const InodeReply reply, co_await resolve_path(names_, std::move(credentials), key.second));
-  if (reply.attributes.type != FileType::kDirectory) {
-    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", key.second);
-  }
-  observe_directory_(reply.attributes);
   co_return reply.attributes.inode_id;
+}
+
+// Returns nullopt if a component is anything but the name of a directory.
+Task<Result<std::optional<InodeId>>> LinkResolver::walk_directories(const Credentials& credentials,
+                                                                    std::string_view path) {
+  const std::vector<std::string> components =
+      absl::StrSplit(absl::string_view(path.data(), path.size()), '/', absl::SkipEmpty());
+  if (std::ranges::any_of(components, is_directory_path)) co_return std::optional<InodeId>();
+  InodeId directory_id = kRootInode;
+  for (size_t index = 0; index < components.size();) {
+    std::vector<InodeId> parent_ids{directory_id};
+    std::vector<Task<Result<InodeReply>>> lookups;
+    for (const std::string& name : std::span(components).subspan(index)) {
+      lookups.push_back(names_.lookup_entry(credentials, parent_ids.back(), name));
+      const auto guess = guessed_directories_.find({parent_ids.back(), name});
+      if (guess == guessed_directories_.end()) break;
+      parent_ids.push_back(guess->second);
+    }
+    const std::vector<Result<InodeReply>> replies = co_await when_all(std::move(lookups));
+    for (size_t step = 0; step < replies.size() && parent_ids[step] == directory_id; ++step, ++index) {
+      RIDGE_CO_TRY(replies[step]);
+      const Attributes& entry = replies[step]->attributes;
+      if (entry.type != FileType::kDirectory) co_return std::optional<InodeId>();
+      if (guessed_directories_.size() >= kMaxGuessCount) guessed_directories_.clear();
+      guessed_directories_[{directory_id, components[index]}] = entry.inode_id;
+      directory_id = entry.inode_id;
+    }
+  }
+  co_return std::optional(directory_id);
 }
 
 }  // namespace ridge

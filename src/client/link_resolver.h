@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <string>
 
 #include "client/namespace/namespace_client.h"
@@ -12,11 +11,12 @@ namespace ridge {
 
 // Resolves the directories of paths. Calls for one directory share a resolution only if it starts after all
 // of them, so that each result is as current as that of its own lookups would be.
+//
+// It remembers the inodes of directories, but only to send the lookups of all components at once: every
+// component is still looked up, and the lookups after a wrong guess are discarded.
 class LinkResolver {
  public:
-  // `observe_directory` receives the attributes of each resolved directory.
-  LinkResolver(NamespaceClient& names, std::function<void(const Attributes&)> observe_directory)
-      : names_(names), observe_directory_(std::move(observe_directory)) {}
+  explicit LinkResolver(NamespaceClient& names) : names_(names) {}
 
   // Has the result of resolve_parent() with SymlinkMode::kNoFollow.
   Task<Result<Link>> resolve_link(const Credentials& credentials, const std::string& path);
@@ -27,10 +27,12 @@ class LinkResolver {
   using ResolutionKey = std::pair<std::string, std::string>;
 
   Task<Result<InodeId>> resolve_directory(Credentials credentials, ResolutionKey key);
+  Task<Result<std::optional<InodeId>>> walk_directories(const Credentials& credentials,
+                                                        std::string_view path);
 
   NamespaceClient& names_;
-  std::function<void(const Attributes&)> observe_directory_;
   absl::flat_hash_map<ResolutionKey, std::shared_ptr<Resolution>> unstarted_resolutions_;
+  absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> guessed_directories_;  // By parent and name.
   TaskGroup tasks_;
 };
 

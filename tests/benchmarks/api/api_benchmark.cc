@@ -31,6 +31,7 @@ void measure_job(const char* name, size_t call_count, size_t unit_count, const c
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   const auto units = static_cast<double>(unit_count);
   std::printf("%-22s %9.0f %s/s %8.1f us of CPU each\n", name, units / elapsed.count(), unit, cpu_us / units);
+  std::fflush(stdout);
 }
 
 void measure_small_files(ridgefs::Client& client, const std::string& directory, std::string_view data) {

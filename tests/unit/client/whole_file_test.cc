@@ -105,6 +105,29 @@ SIMULATION_TEST_F(WholeFile, FollowsSymlinksOnlyByPath) {
   EXPECT_THAT(missing.error().message, testing::HasSubstr("/missing/x"));
 }
 
+SIMULATION_TEST_F(WholeFile, PathsFollowChangesOfAnotherClient) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = other_client->get_namespace();
+  for (const std::string version : {"1", "2"}) {
+    CO_ASSERT_OK(co_await make_directories(names, root_user, "/a/b/c", 0755));
+    CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a/b/c/f", to_chain(version)));
+    // The second get starts from the directories that the first has remembered.
+    EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/a/b/c/f"), version));
+    EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/a/b/c/f"), version));
+    CO_ASSERT_OK(co_await names.rename(root_user, in_root("a"), in_root(version)));
+    EXPECT_ERROR(co_await client->get_file(root_user, "/a/b/c/f"), ErrorCode::kNotFound);
+  }
+  CO_ASSERT_OK(co_await names.make_symlink(root_user, kRootInode, "a", "1"));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/a/b/c/f"), "1"));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/a/b/../../2/b/./c/f"), "2"));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, "/2/b/c/f"), "2"));
+  CO_ASSERT_ASSIGN(const InodeReply directory, co_await resolve_path(names, root_user, "/2/b"));
+  CO_ASSERT_OK(
+      co_await other_client->set_attributes(root_user, directory.attributes.inode_id, {.mode = 0700}));
+  EXPECT_ERROR(co_await client->get_file({.user_id = 7, .group_id = 7}, "/2/b/c/f"),
+               ErrorCode::kPermissionDenied);
+}
+
 SIMULATION_TEST_F(WholeFile, FailedSourceChangesNothing) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
