@@ -85,8 +85,8 @@ uint64_t count_written_bytes(const FileSet& files) {
 #ifdef __x86_64__
 [[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]]
 #endif
-static void fill_random_words(uint64_t state, std::span<uint64_t> words) {
-  for (uint64_t& word : words) word = mix_bits(state += kGoldenGamma);
+static void fill_random_words(uint64_t state, uint64_t* words, size_t word_count) {
+  for (size_t index = 0; index < word_count; ++index) words[index] = mix_bits(state += kGoldenGamma);
 }
 
 void fill_random_bytes(uint64_t key, uint64_t offset, std::span<char> output) {
@@ -94,7 +94,8 @@ void fill_random_bytes(uint64_t key, uint64_t offset, std::span<char> output) {
   while (!output.empty()) {
     const size_t skipped_size = offset % sizeof(uint64_t);
     const size_t size = std::min(output.size(), sizeof(words) - skipped_size);
-    fill_random_words(key + offset / sizeof(uint64_t) * kGoldenGamma, std::span(words).first(divide_rounding_up(skipped_size + size, sizeof(uint64_t))));
+    fill_random_words(key + offset / sizeof(uint64_t) * kGoldenGamma, words.data(),
+                      divide_rounding_up(skipped_size + size, sizeof(uint64_t)));
     std::memcpy(output.data(), reinterpret_cast<const char*>(words.data()) + skipped_size, size);
     output = output.subspan(size);
     offset += size;
