@@ -5,8 +5,9 @@
 namespace ridge {
 
 Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection) {
-  RIDGE_CO_ASSIGN(GetClusterStatusReply status,
-                  co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = true}));
+  RIDGE_CO_ASSIGN(
+      GetClusterStatusReply status,
+      co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = true}));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(status.map.epoch));
   ClusterView view{.map = std::move(status.map), .target_reports = std::move(status.targets)};
   view.target_reports.resize(view.map.targets.size());

@@ -36,13 +36,16 @@ ConversionPlan plan_conversion(const FileLayout& layout, const Policy& policy) {
       continue;
     }
     --missing_count;
-    if (reuse == Reuse::kWithoutParity) plan.removals.push_back(make_removal(find_parity_mirror(layout, mirror_id)->id));
+    if (reuse == Reuse::kWithoutParity)
+      plan.removals.push_back(make_removal(find_parity_mirror(layout, mirror_id)->id));
     if (reuse == Reuse::kWithNewParity) {
-      plan.additions.push_back({.action = MirrorAction::kAddParity, .mirror_id = mirror_id, .geometry = policy.geometry});
+      plan.additions.push_back(
+          {.action = MirrorAction::kAddParity, .mirror_id = mirror_id, .geometry = policy.geometry});
     }
   }
   if (missing_count > 0) {
-    plan.additions.push_back({.action = MirrorAction::kAddDataMirrors, .count = missing_count, .geometry = policy.geometry});
+    plan.additions.push_back(
+        {.action = MirrorAction::kAddDataMirrors, .count = missing_count, .geometry = policy.geometry});
   }
   if (layout.sync_mode != policy.sync_mode) {
     plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = policy.sync_mode});

@@ -51,7 +51,8 @@ class ReportBuilder {
     append_file_ranges(report_.unavailable_ranges, health.unavailable_ranges, chunk.index);
     for (const Mirror& mirror : layout.mirrors) {
       for (const BlobRef& blob : list_mirror_blobs(chunk, mirror.id)) {
-        if (const TargetInfo* target = map.find_target(blob.target_id)) server_ids_[mirror.id].insert(target->server_id);
+        if (const TargetInfo* target = map.find_target(blob.target_id))
+          server_ids_[mirror.id].insert(target->server_id);
       }
     }
   }
@@ -68,11 +69,15 @@ bool matches_filter(const LayoutReport& report, const LayoutFilter& filter) {
   const auto count_mirrors = [&](auto predicate) {
     return static_cast<size_t>(std::ranges::count_if(report.mirrors, predicate));
   };
-  const size_t state_count = count_mirrors([&](const MirrorReport& entry) { return entry.state == filter.state; });
-  const size_t server_count = count_mirrors(
-      [&](const MirrorReport& entry) { return std::ranges::count(entry.server_names, filter.server_name) > 0; });
-  const size_t data_count = count_mirrors([](const MirrorReport& entry) { return entry.mirror.kind == MirrorKind::kData; });
-  return (!filter.state || state_count >= (filter.state == MirrorState::kInSync ? report.mirrors.size() : 1)) &&
+  const size_t state_count =
+      count_mirrors([&](const MirrorReport& entry) { return entry.state == filter.state; });
+  const size_t server_count = count_mirrors([&](const MirrorReport& entry) {
+    return std::ranges::count(entry.server_names, filter.server_name) > 0;
+  });
+  const size_t data_count =
+      count_mirrors([](const MirrorReport& entry) { return entry.mirror.kind == MirrorKind::kData; });
+  return (!filter.state ||
+          state_count >= (filter.state == MirrorState::kInSync ? report.mirrors.size() : 1)) &&
          (!filter.is_unprotected || !report.is_protected) && (!filter.server_name || server_count > 0) &&
          filter.data_mirror_count.value_or(data_count) == data_count;
 }
@@ -105,7 +110,8 @@ class FileAdmin::Implementation {
     WaitForFileRequest request{.header = fetcher.make_header(), .inode_id = inode_id};
     RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
     while (true) {
-      RIDGE_CO_ASSIGN(const WaitForFileReply reply, co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
+      RIDGE_CO_ASSIGN(const WaitForFileReply reply,
+                      co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
       request.barrier = reply.barrier;
       outcome = reply.outcome;
       if (outcome == WaitOutcome::kPending) continue;
@@ -120,7 +126,8 @@ class FileAdmin::Implementation {
   // The shard finds an existing name itself, except in a dry run.
   Task<Status> check_name_is_free(const Link& link) {
     NamespaceClient client(fetcher.get_caller());
-    const auto entry = co_await client.lookup_entry(fetcher.make_header().credentials, link.directory_id, link.name);
+    const auto entry =
+        co_await client.lookup_entry(fetcher.make_header().credentials, link.directory_id, link.name);
     if (entry) co_return make_error(ErrorCode::kAlreadyExists, "the new name exists");
     if (!entry.has_error_code(ErrorCode::kNotFound)) co_return entry.error();
     co_return {};
@@ -143,12 +150,12 @@ FileAdmin::~FileAdmin() = default;
 Task<Result<LayoutReport>> FileAdmin::describe_layout(InodeId inode_id) {
   ReportBuilder builder;
   for (ChunkIndex next_index = 0;;) {
-    RIDGE_CO_ASSIGN(GetLayoutReply page,
-                    co_await implementation_->fetcher.fetch_page(inode_id, next_index, kMaxChunkPageSize, true));
+    RIDGE_CO_ASSIGN(GetLayoutReply page, co_await implementation_->fetcher.fetch_page(
+                                             inode_id, next_index, kMaxChunkPageSize, true));
     RIDGE_CO_ASSIGN(const auto map, co_await implementation_->get_probed_map(page.map_epoch));
     next_index = page.end_chunk_index;
     builder.add_page(std::move(page), *map);
-    if (next_index == kLastPageEnd) co_return builder.finish(*map);
+    if (next_index == kEndChunkIndex) co_return builder.finish(*map);
   }
 }
 
@@ -175,7 +182,8 @@ Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, b
   RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
   for (const MirrorChange& removal : plan.removals) {
     Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, removal);
-    for (int attempt_count = 1; reply.has_error_code(ErrorCode::kConflict) && attempt_count < kMaxConversionAttemptCount;
+    for (int attempt_count = 1;
+         reply.has_error_code(ErrorCode::kConflict) && attempt_count < kMaxConversionAttemptCount;
          ++attempt_count) {
       RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
       reply = co_await change_mirrors(inode_id, removal);
@@ -189,7 +197,8 @@ Task<Status> FileAdmin::resync_mirrors(InodeId inode_id, std::vector<MirrorId> o
   const LayoutFetcher& fetcher = implementation_->fetcher;
   ResyncFileRequest request{fetcher.make_header(), inode_id, std::move(only_mirror_ids)};
   while (true) {
-    RIDGE_CO_ASSIGN(const ResyncFileReply reply, co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
+    RIDGE_CO_ASSIGN(const ResyncFileReply reply,
+                    co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
     if (!reply.next_chunk_index) co_return {};
     request.first_chunk_index = *reply.next_chunk_index;
   }
@@ -199,7 +208,8 @@ Task<Result<VerifyReport>> FileAdmin::verify_mirrors(InodeId inode_id) {
   return implementation_->reader.verify_mirrors(inode_id);
 }
 
-Task<Status> FileAdmin::read_mirror(InodeId inode_id, MirrorId mirror_id, bool should_allow_stale, DataSink sink) {
+Task<Status> FileAdmin::read_mirror(InodeId inode_id, MirrorId mirror_id, bool should_allow_stale,
+                                    DataSink sink) {
   return implementation_->reader.read_mirror(inode_id, mirror_id, should_allow_stale, std::move(sink));
 }
 

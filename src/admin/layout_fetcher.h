@@ -5,8 +5,6 @@
 
 namespace ridge {
 
-inline constexpr ChunkIndex kLastPageEnd = kMaxFileSize / kChunkSize;
-
 // Reads layouts and pages of chunks as one user.
 class LayoutFetcher {
  public:
@@ -18,7 +16,7 @@ class LayoutFetcher {
   RequestHeader make_header() const { return {.credentials = credentials_}; }
 
   // The reply has a layout, and the connection's map has the targets of its chunks. The last page ends at
-  // kLastPageEnd.
+  // kEndChunkIndex.
   Task<Result<GetLayoutReply>> fetch_page(InodeId inode_id, ChunkIndex first_index, uint32_t chunk_limit,
                                           bool should_check_blobs = false) const;
   Task<Result<FileLayout>> fetch_layout(InodeId inode_id) const;

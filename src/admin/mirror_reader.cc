@@ -15,10 +15,11 @@ Result<Mirror> select_mirror(const FileLayout& layout, MirrorId mirror_id, bool 
   const Mirror* mirror = find_mirror(layout, mirror_id);
   if (mirror == nullptr) return make_error(ErrorCode::kRefused, "the file has no mirror {}", mirror_id);
   if (!should_allow_stale && !is_mirror_current(layout, *mirror)) {
-    return make_error(ErrorCode::kRefused,
-                      "mirror {} is stale (it holds generation {} of {}); run 'ridge mirror resync' first, or "
-                      "pass --allow-stale",
-                      mirror_id, mirror->generation, layout.data_generation);
+    return make_error(
+        ErrorCode::kRefused,
+        "mirror {} is stale (it holds generation {} of {}); run 'ridge mirror resync' first, or "
+        "pass --allow-stale",
+        mirror_id, mirror->generation, layout.data_generation);
   }
   return *mirror;
 }
@@ -45,15 +46,17 @@ Task<Result<std::vector<MirrorFault>>> MirrorReader::verify_chunk(InodeId inode_
     // A blob that was replaced meanwhile may have been deleted. The verdict stands if all are still there.
     RIDGE_CO_ASSIGN(GetLayoutReply page, co_await fetcher_.fetch_page(inode_id, chunk.index, 1));
     if (page.chunks.empty() || page.chunks.front().index != chunk.index) co_return std::vector<MirrorFault>();
-    if (page.chunks.front().generation == chunk.generation && page.chunks.front().flags.is_degraded) co_return faults;
+    if (page.chunks.front().generation == chunk.generation && page.chunks.front().flags.is_degraded)
+      co_return faults;
     if (std::exchange(chunk, std::move(page.chunks.front())).copies == chunk.copies) co_return faults;
   }
 }
 
 Task<Result<VerifyReport>> MirrorReader::verify_mirrors(InodeId inode_id) {
   VerifyReport report;
-  for (ChunkIndex next_index = 0; next_index != kLastPageEnd;) {
-    RIDGE_CO_ASSIGN(GetLayoutReply page, co_await fetcher_.fetch_page(inode_id, next_index, kVerifiedPageSize));
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
+    RIDGE_CO_ASSIGN(GetLayoutReply page,
+                    co_await fetcher_.fetch_page(inode_id, next_index, kVerifiedPageSize));
     next_index = page.end_chunk_index;
     report.skipped_mirror_ids.clear();
     for (const Mirror& mirror : page.layout->mirrors) {
@@ -85,7 +88,8 @@ Task<Result<ByteChain>> MirrorReader::read_parity(const Chunk& chunk, const Mirr
                                     .expected_checksum = blob.checksum,
                                     .expected_unit_set_id = layer.parity->unit_set_id,
                                     .length = layer.unit_size};
-      RIDGE_CO_ASSIGN(const ReadBlobReply reply, co_await fetcher_.get_connection().call_target(blob.target_id, request));
+      RIDGE_CO_ASSIGN(const ReadBlobReply reply,
+                      co_await fetcher_.get_connection().call_target(blob.target_id, request));
       if (compute_checksum(reply.data) != blob.checksum) {
         co_return make_error(ErrorCode::kCorrupt, "parity blob {} does not match its checksum", blob.blob_id);
       }
@@ -107,9 +111,11 @@ Task<Status> MirrorReader::read_mirror(InodeId inode_id, MirrorId mirror_id, boo
   std::optional<Mirror> first_mirror;
   uint64_t offset = 0;
   int failure_count = 0;
-  for (ChunkIndex next_index = 0; next_index != kLastPageEnd;) {
-    RIDGE_CO_ASSIGN(const GetLayoutReply page, co_await fetcher_.fetch_page(inode_id, next_index, kReadPageSize));
-    RIDGE_CO_ASSIGN(const Mirror mirror, select_mirror(*page.layout, mirror_id, should_allow_stale || first_mirror));
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
+    RIDGE_CO_ASSIGN(const GetLayoutReply page,
+                    co_await fetcher_.fetch_page(inode_id, next_index, kReadPageSize));
+    RIDGE_CO_ASSIGN(const Mirror mirror,
+                    select_mirror(*page.layout, mirror_id, should_allow_stale || first_mirror));
     if (!first_mirror) first_mirror = mirror;
     if (mirror.generation != first_mirror->generation ||
         mirror.newest_chunk_generation != first_mirror->newest_chunk_generation) {

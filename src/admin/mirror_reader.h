@@ -9,7 +9,8 @@ namespace ridge {
 // The methods of FileAdmin that read blobs, with a bound on the bytes in memory over all calls.
 class MirrorReader {
  public:
-  explicit MirrorReader(const LayoutFetcher& fetcher) : fetcher_(fetcher), reader_(fetcher.get_connection()) {}
+  explicit MirrorReader(const LayoutFetcher& fetcher)
+      : fetcher_(fetcher), reader_(fetcher.get_connection()) {}
 
   Task<Result<VerifyReport>> verify_mirrors(InodeId inode_id);
   Task<Status> read_mirror(InodeId inode_id, MirrorId mirror_id, bool should_allow_stale,

@@ -153,13 +153,15 @@ Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connect
                              std::function<void(const LostFile&)> visitor) {
   RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
   LostFileLister lister(client, connection, std::move(view), std::move(visitor));
-  RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(connection, std::bind_front(&LostFileLister::list_shard, &lister)));
+  RIDGE_CO_TRY(
+      co_await run_on_shards<EmptyReply>(connection, std::bind_front(&LostFileLister::list_shard, &lister)));
   co_return {};
 }
 
 Task<Result<std::vector<uint64_t>>> count_target_blobs(ClusterConnection& connection) {
-  RIDGE_CO_ASSIGN(const auto shards, co_await run_on_shards<std::vector<uint64_t>>(
-                                         connection, std::bind_front(count_shard_blobs, std::ref(connection))));
+  RIDGE_CO_ASSIGN(const auto shards,
+                  co_await run_on_shards<std::vector<uint64_t>>(
+                      connection, std::bind_front(count_shard_blobs, std::ref(connection))));
   RIDGE_CO_TRY(co_await connection.refresh_map());
   std::vector<uint64_t> counts(connection.get_map()->targets.size());
   for (const std::vector<uint64_t>& shard_counts : shards) add_elements(counts, shard_counts);

@@ -16,6 +16,8 @@ namespace ridge {
 inline constexpr size_t kMaxCommitChunkCount = 4096;
 inline constexpr size_t kMaxCommitBlobCount = 65536;
 inline constexpr uint32_t kMaxChunkPageSize = 1024;
+// Above the index of every chunk.
+inline constexpr ChunkIndex kEndChunkIndex = kMaxFileSize / kChunkSize;
 // Further AcquireGrantRequests are kBusy.
 inline constexpr uint32_t kMaxOpenGrantsPerSession = 256;
 

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kHealthScanWaitTime = 5s;
 constexpr Duration kOutageCountTime = 10s;
+constexpr Duration kEvacuationTime = 5s;
+constexpr size_t kMaxEvacuationTaskCount = 8;
+// Tells a later call that the wait has begun. No real barrier has this timestamp.
+constexpr uint64_t kPendingBarrier = 1;
 constexpr size_t kMaxDamagedPageRangeCount = 16384;
 
 // Returns `map` with the `unreachable_target_ids` that are up marked as down.
@@ -196,8 +200,10 @@ Task<Result<WaitForShardReply>> AdminService::wait_for_shard(const Identity& /*i
     if (request.barrier == 0)
       state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
     if (!co_await wait_for_health_scan(deadline)) {
-      const SectionCounts lengths = state_.queue.get_lengths();
-      co_return WaitForShardReply{.barrier = 1, .pending_file_count = lengths[0] + lengths[1]};
+      const FileCounts& counts = state_.totals.get().counts;
+      co_return WaitForShardReply{
+          .barrier = kPendingBarrier,
+          .pending_file_count = counts.exposed_queue_length + counts.redundant_queue_length};
     }
     request.barrier = state_.queue.add_barrier();
     if (!request.is_repair_only) scheduler_.expedite_all();
@@ -264,17 +270,16 @@ Task<> AdminService::move_chunk(ChunkAssignment task, uint64_t& moved_bytes) {
 
 Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& /*identity*/,
                                                                 EvacuateTargetRequest request) {
-  constexpr size_t kConcurrency = 8;
   const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
   EvacuateTargetReply reply{.next_cursor = request.cursor};
   const std::vector<FileChunks> files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                                   {request.target_id}, reply.next_cursor);
-  const TimePoint deadline = get_time() + kHealthScanWaitTime;
+  const TimePoint deadline = get_time() + kEvacuationTime;
   uint64_t planned_bytes = 0;
   TaskGroup tasks;
   for (const FileChunks& file : files) {
     for (const Chunk& chunk : file.chunks) {
-      co_await tasks.join(kConcurrency - 1);
+      co_await tasks.join(kMaxEvacuationTaskCount - 1);
       if (planned_bytes >= request.max_bytes || get_time() >= deadline) break;
       for (const SizedBlob& sized : list_blobs(chunk)) {
         if (sized.blob.target_id == request.target_id) planned_bytes += sized.size;

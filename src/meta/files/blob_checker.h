@@ -11,7 +11,8 @@ namespace ridge {
 
 struct BlobCheck {
   absl::flat_hash_set<BlobId> missing_blob_ids;
-  TargetSet unreachable_target_ids;  // They are not up or did not answer. Their blobs are not in the set above.
+  TargetSet
+      unreachable_target_ids;  // They are not up or did not answer. Their blobs are not in the set above.
 };
 
 // Asks all targets at once whether they have `blobs`. With `should_read`, they verify the contents.

@@ -10,10 +10,9 @@
 #include "meta/files/file_options.h"
 #include "meta/files/target_index.h"
 #include "meta/inode.h"
+#include "protocol/file_messages.h"
 
 namespace ridge {
-
-inline constexpr ChunkIndex kEndChunkIndex = kMaxFileSize / kChunkSize;
 
 // Returns the size of the chunk's patches, in percent of the bounds in `options`.
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options);

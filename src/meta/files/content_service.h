@@ -23,7 +23,8 @@ class ContentService {
   // These have the contracts of the FileStore methods.
   Status write_file(Transaction& transaction, Inode& inode, SessionId session_id, FileWrite write,
                     const WriteOptions& options);
-  Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size, SessionId truncating_session_id);
+  Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
+                       SessionId truncating_session_id);
 
  private:
   Status check_backpressure(const Inode& inode, const FileWrite& write);

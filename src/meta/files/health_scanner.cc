@@ -64,7 +64,8 @@ Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
     const std::vector<FileChunks> files =
         state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor);
     const auto list_verified_blobs = [&](const Chunk& chunk) {
-      std::vector<SizedBlob> blobs = pass.verified_target_ids.empty() ? std::vector<SizedBlob>() : list_blobs(chunk);
+      std::vector<SizedBlob> blobs =
+          pass.verified_target_ids.empty() ? std::vector<SizedBlob>() : list_blobs(chunk);
       std::erase_if(blobs, [&](const SizedBlob& sized) {
         return !pass.verified_target_ids.contains(sized.blob.target_id);
       });
@@ -77,7 +78,8 @@ Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
       }
     }
     const BlobCheck blob_check = co_await check_blobs(state_.connection, blobs);
-    for (const TargetId target_id : blob_check.unreachable_target_ids) pass.verified_target_ids.erase(target_id);
+    for (const TargetId target_id : blob_check.unreachable_target_ids)
+      pass.verified_target_ids.erase(target_id);
     is_complete &= blob_check.unreachable_target_ids.empty();
 
     std::vector<ChunkCheck> checks;

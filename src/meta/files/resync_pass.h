@@ -44,7 +44,8 @@ class PassRunner {
   Task<> fold_chunk(const Inode& inode, ChunkIndex index);
 
  private:
-  std::vector<ChunkIndex> list_candidates(InodeId inode_id, const PassOptions& options, ChunkIndex first_index);
+  std::vector<ChunkIndex> list_candidates(InodeId inode_id, const PassOptions& options,
+                                          ChunkIndex first_index);
   bool is_selected(const FileLayout& layout, const Chunk& chunk, const PassOptions& options,
                    PassResult& result) const;
   std::optional<ChunkSnapshot> select_chunk(InodeId inode_id, ChunkIndex index, const PassOptions& options,

@@ -20,7 +20,9 @@ class ResyncScheduler {
   bool expedite_file(InodeId inode_id);
   // Makes every job defer nothing that was saved before now.
   void expedite_all();
-  bool has_job(InodeId inode_id) const { return jobs_.contains(inode_id) || expedited_inode_ids_.contains(inode_id); }
+  bool has_job(InodeId inode_id) const {
+    return jobs_.contains(inode_id) || expedited_inode_ids_.contains(inode_id);
+  }
 
   // Asks for a retry of all parked files. is_retry_finished() holds once all that were asked for have ended.
   void request_retry();

@@ -42,7 +42,9 @@ class ModelRun : FileCluster {
   std::string make_name() { return "file" + std::to_string(name_count_++); }
 
   Task<FileLayout> get_layout(const TestFile& file) {
-    co_return *(co_await client->get_namespace().get_inode({}, file.id, {.access = kReadAccess})).value().layout;
+    co_return *(co_await client->get_namespace().get_inode({}, file.id, {.access = kReadAccess}))
+        .value()
+        .layout;
   }
 
   Task<> record_generation(ModelFile& file) {
@@ -51,7 +53,8 @@ class ModelRun : FileCluster {
   }
 
   Task<> create_file() {
-    Policy policy = std::array{kTwoMirrors, kThreeMirrors, kParityPolicy, kTwoMirrorsWithParity}[draw_below(4)];
+    Policy policy =
+        std::array{kTwoMirrors, kThreeMirrors, kParityPolicy, kTwoMirrorsWithParity}[draw_below(4)];
     if (draw_below(5) == 0) policy.sync_mode = SyncMode::kImmediate;
     files_.push_back({co_await put_file(make_name(), draw_below(kMaxWriteSize), policy), {{0, ""}}});
     co_await record_generation(files_.back());
@@ -62,17 +65,22 @@ class ModelRun : FileCluster {
     const uint64_t offset = draw_below(12) == 0 ? kChunkSize - draw_below(1000) : draw_below(kMaxWriteSize);
     const uint64_t size = 1 + draw_below(draw_below(2) == 0 ? 2000 : kMaxWriteSize);
     const uint64_t choice = draw_below(8);
-    if (choice < 2) co_await overwrite_file(file, size);
-    else if (choice < 6) co_await write_range(file, offset, size);
-    else if (choice < 7) co_await truncate_file(file, offset);
-    else co_await punch_hole(file, {offset, offset + size});
+    if (choice < 2)
+      co_await overwrite_file(file, size);
+    else if (choice < 6)
+      co_await write_range(file, offset, size);
+    else if (choice < 7)
+      co_await truncate_file(file, offset);
+    else
+      co_await punch_hole(file, {offset, offset + size});
     co_await record_generation(file);
   }
 
   Task<> remove_mirror(ModelFile& file, uint32_t mirror_id) {
     const bool is_split = files_.size() < kMaxFileCount && draw_below(2) == 0;
     const std::string name = make_name();
-    const auto reply = co_await (is_split ? split_mirror(file, mirror_id, name) : delete_mirror(file, mirror_id));
+    const auto reply =
+        co_await (is_split ? split_mirror(file, mirror_id, name) : delete_mirror(file, mirror_id));
     if (!reply) {
       EXPECT_ERROR(reply, ErrorCode::kRefused);
       EXPECT_ERROR(co_await read_file(name), ErrorCode::kNotFound);
@@ -160,14 +168,22 @@ class ModelRun : FileCluster {
 
   Task<> run_step(ModelFile& file) {
     const uint64_t choice = draw_below(100);
-    if (choice < 40) co_await change_contents(file);
-    else if (choice < 72) co_await change_mirrors(file);
-    else if (choice < 80) co_await expect_contents(file);
-    else if (choice < 88) co_await set_paused(draw_below(2) == 0);
-    else if (choice < 93) co_await replace_server();
-    else if (choice < 95) co_await restart_leader();
-    else if (choice < 97) co_await create_file();
-    else co_await expect_clean_check();
+    if (choice < 40)
+      co_await change_contents(file);
+    else if (choice < 72)
+      co_await change_mirrors(file);
+    else if (choice < 80)
+      co_await expect_contents(file);
+    else if (choice < 88)
+      co_await set_paused(draw_below(2) == 0);
+    else if (choice < 93)
+      co_await replace_server();
+    else if (choice < 95)
+      co_await restart_leader();
+    else if (choice < 97)
+      co_await create_file();
+    else
+      co_await expect_clean_check();
   }
 
   std::deque<ModelFile> files_;
