@@ -66,7 +66,8 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
     }
     const auto choices = choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
     if (!choices) co_return target_error.value_or(choices.error());
-    selector_.record_placement(units.size(), units.front().data.size());
+    selector_.record_placement(*connection_.get_map()->find_target(choices->front().target_id), units.size(),
+                               units.front().data.size());
 
     std::vector<Task<Result<EmptyReply>>> puts;
     for (size_t index = 0; index < units.size(); ++index) {

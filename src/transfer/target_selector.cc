@@ -16,7 +16,8 @@ void TargetSelector::shuffle_targets(const ClusterMap& map) {
   order_.clear();
   for (const TargetInfo& target : map.targets) {
     order_.push_back(target.id);
-    if (is_target_writable(target)) max_available_bytes = std::max(max_available_bytes, target.available_bytes);
+    if (is_target_writable(target))
+      max_available_bytes = std::max(max_available_bytes, target.available_bytes);
   }
   auto& random = get_runtime().get_random();
   std::ranges::shuffle(order_, random);
@@ -30,8 +31,8 @@ void TargetSelector::shuffle_targets(const ClusterMap& map) {
   cursor_ = 0;
 }
 
-std::vector<const TargetInfo*> TargetSelector::list_candidates(const ClusterMap& map, size_t count,
-                                                               std::span<const TargetId> excluded_target_ids) {
+std::vector<const TargetInfo*> TargetSelector::list_candidates(
+    const ClusterMap& map, size_t count, std::span<const TargetId> excluded_target_ids) {
   if (order_.size() != map.targets.size() || cursor_ >= selected_count_) shuffle_targets(map);
   std::vector<const TargetInfo*> candidates;
   candidates.reserve(count);
@@ -50,9 +51,10 @@ std::vector<const TargetInfo*> TargetSelector::list_candidates(const ClusterMap&
   return candidates;
 }
 
-void TargetSelector::record_placement(size_t target_count, uint64_t byte_count) {
+void TargetSelector::record_placement(const TargetInfo& target, size_t target_count, uint64_t byte_count) {
   placed_bytes_ += std::max(byte_count, 4 * kKiB);
-  if (placed_bytes_ < kStickyBytesPerTarget) return;
+  // Nearly full targets must fill evenly, or the last copies find no domain with room.
+  if (placed_bytes_ < std::min(kStickyBytesPerTarget, target.available_bytes / 16)) return;
   placed_bytes_ = 0;
   cursor_ += target_count;
 }

@@ -16,8 +16,8 @@ class TargetSelector {
   // Returns up to `count` writable targets in distinct domains, best first. They point into `map`.
   std::vector<const TargetInfo*> list_candidates(const ClusterMap& map, size_t count,
                                                  std::span<const TargetId> excluded_target_ids);
-  // Accounts for `byte_count` bytes on each of the `target_count` best targets.
-  void record_placement(size_t target_count, uint64_t byte_count);
+  // Accounts for `byte_count` bytes on each of the `target_count` best targets, of which `target` is one.
+  void record_placement(const TargetInfo& target, size_t target_count, uint64_t byte_count);
   void record_failure(TargetId target_id) { monitor_.record_failure(target_id); }
 
  private:
