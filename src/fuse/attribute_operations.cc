@@ -15,6 +15,7 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
 }
 
 Task<Status> handle_getattr(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
   request.get_client().apply_buffered_writes(reply.attributes);
@@ -30,6 +31,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
 }
 
 Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access) {
+  request.mark_as_repeatable();
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply =
       co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access});
@@ -71,6 +73,7 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 }
 
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
+  request.mark_as_repeatable();
   RIDGE_CO_TRY(check_xattr_namespace(name));
   RIDGE_CO_ASSIGN(const std::string value, co_await request.get_namespace().get_xattr(
                                                request.get_credentials(), inode_id, std::move(name)));
@@ -79,6 +82,7 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
 }
 
 Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacity) {
+  request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(const std::vector<std::string> names,
                   co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id));
   std::string list;

@@ -52,6 +52,7 @@ Task<Result<std::span<const DirectoryEntry>>> read_entries(NamespaceClient& name
 }
 
 Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info file) {
+  request.mark_as_repeatable();
   Credentials credentials = request.get_credentials();
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
@@ -64,6 +65,7 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info f
 }
 
 Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacity, off_t offset) {
+  request.mark_as_repeatable();
   const std::shared_ptr<DirectoryHandle> handle = request.get_context().directories.get(handle_id);
   // rewinddir(3) must see the present contents.
   if (offset == 0) handle->page.reset();

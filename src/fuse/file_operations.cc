@@ -18,11 +18,12 @@ std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_i
 }
 
 void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
-  info.fh = context.files.add(std::make_shared<FileHandle>(std::move(file)));
+  info.fh = context.files.add(std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0));
   info.direct_io = context.uses_page_cache ? 0 : 1;
 }
 
 Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
+  if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
   Credentials credentials = request.get_credentials();
   if ((info.flags & kExecuteFlag) != 0) {
     RIDGE_CO_TRY(
@@ -49,6 +50,7 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
 }
 
 Task<Status> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t size) {
+  request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   RIDGE_CO_ASSIGN(ByteChain data, co_await handle->file.read(offset, size));
   // libfuse adds one vector for the header.
@@ -69,25 +71,26 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   } else {
     RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data)));
   }
-  // The kernel sends no fsync for O_SYNC and O_DSYNC on a file with direct I/O.
-  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
+  if (handle->is_synchronous) RIDGE_CO_TRY(co_await handle->file.sync());
   request.reply(fuse_reply_write, size);
   co_return {};
 }
 
-// Without this operation the kernel copies through its page cache, and trusts its last known size.
+// Without this operation the kernel would copy from its page cache, which may hold old bytes.
 Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_offset,
-                         fuse_file_info destination, uint64_t destination_offset, size_t size) {
+                         uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
-  const auto destination_handle = get_handle(request, destination.fh);
+  const auto destination_handle = get_handle(request, destination_id);
   RIDGE_CO_ASSIGN(const ByteChain data,
                   co_await source_handle->file.read(source_offset, std::min(size, kMaxCopySize)));
   if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
+  if (destination_handle->is_synchronous) RIDGE_CO_TRY(co_await destination_handle->file.sync());
   request.reply(fuse_reply_write, data.size());
   co_return {};
 }
 
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
+  request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   co_return co_await handle->file.sync();
 }
@@ -125,6 +128,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
 }
 
 Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset, SeekTarget target) {
+  request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   RIDGE_CO_ASSIGN(const std::optional<uint64_t> found_offset, co_await handle->file.seek(offset, target));
   if (found_offset) {
@@ -156,7 +160,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                                   fuse_file_info* source, fuse_ino_t /*destination_node*/,
                                   off_t destination_offset, fuse_file_info* destination, size_t size,
                                   int /*flags*/) {
-    start_request(request, handle_copy, source->fh, source_offset, *destination, destination_offset, size);
+    start_request(request, handle_copy, source->fh, source_offset, destination->fh, destination_offset, size);
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t /*node*/, int /*is_data_only*/, fuse_file_info* file) {
     start_request(request, handle_fsync, file->fh);

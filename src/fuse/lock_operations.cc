@@ -51,6 +51,7 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
 }
 
 Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
+  request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
                   co_await request.get_namespace().test_lock(kPrecheckedCredentials, inode_id, lock));
   struct flock result = to_flock(conflict.value_or(lock));

@@ -49,9 +49,9 @@ class HandleTable {
 };
 
 struct FileHandle {
-  explicit FileHandle(OpenFile open_file) : file(std::move(open_file)) {}
-
   OpenFile file;
+  // O_SYNC or O_DSYNC, for which the kernel sends no fsync on a file with direct I/O.
+  bool is_synchronous = false;
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
 };

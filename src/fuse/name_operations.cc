@@ -40,6 +40,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
 }
 
 Task<Status> handle_lookup(Request& request, Link link) {
+  request.mark_as_repeatable();
   const MountContext& context = request.get_context();
   const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
   if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
@@ -60,6 +61,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
 }
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
   if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {
     request.reply(fuse_reply_readlink, target->c_str());
     co_return {};

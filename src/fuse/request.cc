@@ -10,26 +10,32 @@ namespace {
 
 // The kernel does not send supplementary groups, and reading them from /proc costs more than a request.
 constexpr Duration kGroupCacheTime = 1s;
-// A timer or SIGCHLD interrupts only a wait that lasts longer than a failover, because programs do not expect
-// EINTR from files.
+// Programs do not expect EINTR from files, so a timer or SIGCHLD ends only a wait that outlasts a failover.
 constexpr Duration kInterruptGraceTime = 10s;
 constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kLogInterval = 200ms;
 
-// The kernel adds SIGKILL to the pending signals of each thread of a process that any signal ends.
-bool has_termination_signal(pid_t thread_id) {
-  uint64_t termination_mask = 0;
-  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) {
-    termination_mask |= uint64_t{1} << (signal_number - 1);
-  }
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+struct PendingSignals {
+  bool is_fatal = false;
+  bool has_sigint = false;
+};
+
+PendingSignals read_pending_signals(pid_t thread_id) {
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
   uint64_t pending_mask = 0;
+  uint64_t caught_mask = 0;
   for (std::string line; std::getline(status, line);) {
     const auto parse_mask = [&line] { return std::strtoull(line.c_str() + line.find(':') + 1, nullptr, 16); };
     if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending_mask |= parse_mask();
     if (line.starts_with("SigBlk:")) pending_mask &= ~parse_mask();
+    if (line.starts_with("SigCgt:")) caught_mask = parse_mask();
   }
-  return (pending_mask & termination_mask) != 0;
+  // The kernel adds SIGKILL for each signal that ends the process, except for those that dump core.
+  constexpr uint64_t kFatalMask = get_signal_bit(SIGKILL) | get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT);
+  return {.is_fatal = (pending_mask & ~caught_mask & kFatalMask) != 0,
+          .has_sigint = (pending_mask & get_signal_bit(SIGINT)) != 0};
 }
 
 std::vector<uint32_t> read_supplementary_groups(fuse_req_t request) {
@@ -93,9 +99,11 @@ void Request::handle_interrupt(fuse_req_t /*request*/, void* self) {
 // polled.
 Task<> Request::abandon_after_interrupt() {
   const TimePoint deadline = get_time() + kInterruptGraceTime;
-  do {
+  while (true) {
     co_await sleep_for(kSignalPollInterval);
-  } while (get_time() < deadline && !has_termination_signal(caller_.pid));
+    const PendingSignals signals = read_pending_signals(caller_.pid);
+    if (signals.is_fatal || (is_repeatable_ && (signals.has_sigint || get_time() >= deadline))) break;
+  }
   reply(fuse_reply_err, EINTR);
 }
 

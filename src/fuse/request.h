@@ -8,8 +8,7 @@ namespace ridge {
 
 // One request of the kernel. It sends exactly one reply.
 //
-// An interrupted request may be answered with EINTR while its handler runs on, as a local file system's
-// write-back would. The handler's own reply is then dropped.
+// A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
 class Request {
  public:
   explicit Request(fuse_req_t request);
@@ -32,6 +31,9 @@ class Request {
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);
 
+  // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
+  // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
+  void mark_as_repeatable() { is_repeatable_ = true; }
   // Returns the result of `task`, or cancels it and returns kInterrupted when the caller gets any signal.
   Task<Status> run_until_interrupted(Task<Status> task);
 
@@ -42,6 +44,7 @@ class Request {
   fuse_req_t request_;
   MountContext& context_;
   fuse_ctx caller_;
+  bool is_repeatable_ = false;
   Event wait_ended_;
   TaskGroup interrupt_monitor_;
 };

@@ -6,7 +6,8 @@ import random
 import signal
 import subprocess
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -30,7 +31,7 @@ def mount_in_foreground(cluster: Cluster, mount_point: Path) -> subprocess.Popen
 
 
 @pytest.fixture
-def mount_point(tmp_path: Path):
+def mount_point(tmp_path: Path) -> Iterator[Path]:
     path = tmp_path / "mount"
     path.mkdir()
     yield path
@@ -128,19 +129,49 @@ def test_programs_get_no_error_while_nodes_restart(start_cluster: StartCluster) 
         assert (second / name).read_bytes() == contents
 
 
+def wait_for_blocked_request(process: subprocess.Popen[str]) -> None:
+    wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(("request_wait", "fuse_")),
+               "the program waits for the mount")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, signal_number: int) -> None:
     cluster = start_cluster(storage_count=1)
-    mount_point = cluster.mount()
+    path = cluster.mount() / "file"
     cluster.run_local("pause", "meta-0")
-    with start_python("import os, sys; os.stat(sys.argv[1])", mount_point / "file") as process:
-        wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(("request_wait", "fuse_")),
-                   "the program waits for the mount")
+    with start_python("import os, sys; os.stat(sys.argv[1])", path) as process:
+        wait_for_blocked_request(process)
         process.send_signal(signal_number)
         # Without the interruption the call would fail only after the shard timeout of 60 s.
         assert process.wait(45) == -signal_number
     cluster.run_local("resume", "meta-0")
-    assert not (mount_point / "file").exists()
+    assert not path.exists()
+
+
+APPEND_SCRIPT = """
+import os, signal, sys
+signal.signal(signal.SIGINT, lambda *_: None)
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
+print("opened")
+input()
+os.write(descriptor, b"record")
+os.close(descriptor)
+"""
+
+
+def test_handled_signal_does_not_repeat_an_append(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    path = cluster.mount() / "file"
+    with start_python(APPEND_SCRIPT, path) as process:
+        assert process.stdout.readline() == "opened\n"
+        cluster.run_local("pause", "meta-0")
+        print(file=process.stdin, flush=True)
+        wait_for_blocked_request(process)
+        process.send_signal(signal.SIGINT)
+        time.sleep(0.5)  # Python would repeat the write after EINTR.
+        cluster.run_local("resume", "meta-0")
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
+    assert path.read_bytes() == b"record"
 
 
 def test_close_reports_a_full_cluster(start_cluster: StartCluster) -> None:
