@@ -36,18 +36,11 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
   const InodeId inode_id = handle->file.get_inode_id();
   if (lock.mode == LockMode::kUnlocked) co_return co_await commit_and_unlock(context.client, inode_id, lock);
-  const auto record_owner = [&] {
-    handle->lock_owners.emplace(lock.kind, lock.owner_id);
-    if (lock.kind == LockKind::kPosix) context.posix_lock_owners.emplace(inode_id, lock.owner_id);
-  };
-  // Before, because an interrupted request may still take the lock. Also after, because another thread of the
-  // owner may close the file during the wait.
-  record_owner();
+  // Before the call, because an interrupted request may still take the lock.
+  handle->lock_owners.emplace(lock.kind, lock.owner_id);
   Task<Status> acquisition = acquire_lock(context, inode_id, lock, should_wait);
   if (should_wait) acquisition = request.run_until_interrupted(std::move(acquisition));
-  RIDGE_CO_TRY(co_await acquisition);
-  record_owner();
-  co_return {};
+  co_return co_await acquisition;
 }
 
 Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
@@ -65,7 +58,7 @@ Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
   handle.lock_owners.erase({LockKind::kPosix, owner_id});
   const InodeId inode_id = handle.file.get_inode_id();
-  if (context.posix_lock_owners.erase({inode_id, owner_id}) == 0) co_return {};
+  if (!context.client.get_namespace().may_hold_lock(inode_id, LockKind::kPosix, owner_id)) co_return {};
   co_return co_await commit_and_unlock(context.client, inode_id, {.owner_id = owner_id});
 }
 
@@ -77,7 +70,6 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
     context.unlock_finished.notify_all();
   };
   for (const auto& [kind, owner_id] : std::exchange(handle.lock_owners, {})) {
-    context.posix_lock_owners.erase({inode_id, owner_id});
     const Status status =
         co_await commit_and_unlock(context.client, inode_id, {.kind = kind, .owner_id = owner_id});
     if (!status) spdlog::warn("cannot release a lock of inode {}: {}", inode_id, status.error().message);

@@ -79,8 +79,6 @@ struct MountContext {
 
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
-  // The owners that may hold a POSIX lock on each file.
-  absl::btree_set<std::pair<InodeId, uint64_t>> posix_lock_owners;
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;
