@@ -186,7 +186,7 @@ def test_close_reports_a_full_cluster(start_cluster: StartCluster) -> None:
     assert saved_paths and all(path.read_bytes() == contents for path in saved_paths)
 
 
-def test_read_of_an_unavailable_file_fails_and_logs_the_cause(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_unavailable_file_gives_eio_and_logs_the_cause(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"contents")
     mount_point = cluster.mount("--log-file", tmp_path / "log")
