@@ -38,9 +38,10 @@ Coordinator::Coordinator(Namespace& space) : space_(space) {
   std::vector<Attempt> decisions;
   {
     const BackgroundTransaction transaction(space_.shard.get_leadership());
-    scan_prefix(*transaction, make_key(KeyPrefix::kCommitDecision), [&](std::string_view, std::string_view value) {
-      decisions.push_back(decode_record<Attempt>(value));
-    });
+    scan_prefix(*transaction, make_key(KeyPrefix::kCommitDecision),
+                [&](std::string_view, std::string_view value) {
+                  decisions.push_back(decode_record<Attempt>(value));
+                });
   }
   for (Attempt& decision : decisions) tasks_.spawn(deliver_decision(std::move(decision)));
 }
@@ -52,7 +53,8 @@ TransactionId Coordinator::start_transaction() {
 }
 
 Task<Result<std::string>> Coordinator::run(const Identity& identity, const RequestHeader& header,
-                                           InodeId subject_id, Planner planner, RequestBody<std::string> decide) {
+                                           InodeId subject_id, Planner planner,
+                                           RequestBody<std::string> decide) {
   const TimePoint deadline = get_time() + kMaxConflictRetryDuration;
   for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
     Plan plan{.caller = make_caller(identity, header.credentials)};
@@ -66,7 +68,8 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
     const auto run_decision = [&](RequestContext& context) {
       Result<std::string> result = decide_attempt(context, attempt, plan, preparation, decide);
       has_conflict = result.has_error_code(ErrorCode::kConflict);
-      if (has_conflict || is_unanswered(preparation)) return Result<std::string>(Error{ErrorCode::kBusy, result.error().message});
+      if (has_conflict || is_unanswered(preparation))
+        return Result<std::string>(Error{ErrorCode::kBusy, result.error().message});
       return result;
     };
     Result<std::string> result =
@@ -85,8 +88,9 @@ Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt
   if (plan.observed_entry && (!preparation || !has_own_changes)) {
     RIDGE_TRY(check_observed_entry(space_, context, *plan.observed_entry));
   }
-  RIDGE_TRY(preparation);
+  // Before another shard's error, which may come from a plan that is stale here.
   if (has_own_changes) RIDGE_TRY(check_changes(space_, context, own_changes->second));
+  RIDGE_TRY(preparation);
   Result<std::string> reply = decide(context);
   if (!reply) return refuse_to_wait(space_.shard, reply.error());
   if (has_own_changes) apply_changes(space_, context, own_changes->second);
@@ -129,8 +133,8 @@ Task<> Coordinator::prepare_shard(ShardId shard_id, PrepareRequest request, Dura
   } else if (!status.has_error_code(ErrorCode::kConflict)) {
     // A conflict takes precedence, because the other errors may come from a stale plan.
     status = reply ? reply->error()
-                   : make_error(ErrorCode::kTimeout, "metadata shard {} did not prepare within {} s", shard_id,
-                                to_seconds(timeout));
+                   : make_error(ErrorCode::kTimeout, "metadata shard {} did not prepare within {} s",
+                                shard_id, to_seconds(timeout));
   }
 }
 
@@ -163,7 +167,8 @@ Task<> Coordinator::deliver_decision(Attempt attempt) {
 
 Task<> Coordinator::commit_shard(TransactionId transaction_id, PreparedShard participant) {
   const FinishRequest request{transaction_id, participant.token};
-  while (!co_await space_.shard.get_connection().call_shard(participant.shard_id, request)) co_await sleep_for(1s);
+  while (!co_await space_.shard.get_connection().call_shard(participant.shard_id, request))
+    co_await sleep_for(1s);
 }
 
 // A participant that misses it asks for the outcome.
@@ -174,13 +179,15 @@ Task<> Coordinator::abort_shard(TransactionId transaction_id, ShardId shard_id) 
 
 Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& identity,
                                                               GetOutcomeRequest request) {
-  co_return co_await space_.shard.run_read<GetOutcomeReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
-    const auto decision = load_record<Attempt>(context.transaction, make_decision_key(request.transaction_id));
-    if (!decision) return GetOutcomeReply{.is_decided = !undecided_ids_.contains(request.transaction_id)};
-    const auto participant =
-        std::ranges::find(decision->participants, request.participant_id, &PreparedShard::shard_id);
-    return GetOutcomeReply{true, participant == decision->participants.end() ? 0 : participant->token};
-  });
+  co_return co_await space_.shard.run_read<GetOutcomeReply>(
+      identity, {}, InodeId{}, [&](RequestContext& context) {
+        const auto decision =
+            load_record<Attempt>(context.transaction, make_decision_key(request.transaction_id));
+        if (!decision) return GetOutcomeReply{.is_decided = !undecided_ids_.contains(request.transaction_id)};
+        const auto participant =
+            std::ranges::find(decision->participants, request.participant_id, &PreparedShard::shard_id);
+        return GetOutcomeReply{true, participant == decision->participants.end() ? 0 : participant->token};
+      });
 }
 
 }  // namespace ridge

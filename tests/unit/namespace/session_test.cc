@@ -18,7 +18,9 @@ struct Sessions : NamespaceFixture {
   Task<Result<InodeReply>> send_request(const CreateRequest& request) {
     return client->connection->call_shard(kShard, request);
   }
-  Task<bool> has_inode(InodeId inode_id) { co_return (co_await read_attributes(inode_id)).inode_id == inode_id; }
+  Task<bool> has_inode(InodeId inode_id) {
+    co_return (co_await read_attributes(inode_id)).inode_id == inode_id;
+  }
   static Task<> acquire_lock(NamespaceClient& locker, InodeId inode_id, bool& is_acquired) {
     EXPECT_OK(co_await locker.set_lock(kRoot, inode_id, kExclusiveLock, true));
     is_acquired = true;
@@ -71,6 +73,16 @@ SIMULATION_TEST_F(Sessions, RetryIsRefusedOnceTheRecordIsPurged) {
   EXPECT_OK(co_await send_request(make_request(2)));
   EXPECT_ERROR(co_await send_request(request), ErrorCode::kSessionExpired);
   EXPECT_EQ(co_await find_inode_id(kRootInode, request.name), InodeId{});
+}
+
+SIMULATION_TEST_F(Sessions, ClientWhoseClockIsBehindThePurgeRecovers) {
+  CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
+  CO_ASSERT_OK(co_await send_request(make_request(1)));
+  co_await sleep_for(60s);
+  simulator.get_host("test").get_clock().jump_wall_time(-1h);
+  const CreateRequest request{.directory_id = kRootInode, .name = "file"};
+  EXPECT_ERROR(co_await names->create(request), ErrorCode::kSessionExpired);
+  EXPECT_OK(co_await names->create(request));
 }
 
 SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {

@@ -1,4 +1,4 @@
-// Drives the participant's side of two-phase commit directly, in the place of a coordinator.
+// Cross-shard transactions. Most tests act as the coordinator, and send its requests themselves.
 
 #include "meta/namespace/peer_messages.h"
 #include "unit/namespace/fixture.h"
@@ -20,7 +20,8 @@ struct Transactions : NamespaceFixture {
   Task<> apply_on_one_shard(ShardId shard_id, ShardChanges changes) {
     const PrepareRequest request = make_request(std::move(changes));
     CO_ASSERT_ASSIGN(const PrepareReply reply, co_await peer->connection->call_shard(shard_id, request));
-    CO_ASSERT_OK(co_await peer->connection->call_shard(shard_id, FinishRequest{request.transaction_id, reply.token}));
+    CO_ASSERT_OK(
+        co_await peer->connection->call_shard(shard_id, FinishRequest{request.transaction_id, reply.token}));
   }
 
   std::unique_ptr<TestClient> peer;
@@ -32,7 +33,8 @@ SIMULATION_TEST_F(Transactions, AbandonedPreparationIsAbortedAfterFailover) {
   const InodeId file_id = co_await create_file(kRootInode, "file");
   const ShardChanges removal{.entry_changes = {{{kRootInode, "file"}, file_id}}};
   CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)));
-  EXPECT_ERROR(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)), ErrorCode::kConflict);
+  EXPECT_ERROR(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)),
+               ErrorCode::kConflict);
   EXPECT_FALSE(co_await with_timeout(100ms, names->lookup(kRoot, kRootInode, "file")));
   EXPECT_FALSE(co_await with_timeout(100ms, names->read_directory(kRoot, kRootInode, 0, false)));
   co_await fail_over(ShardId{1});
@@ -52,6 +54,27 @@ SIMULATION_TEST_F(Transactions, DelayedDuplicatesAreNotAppliedTwice) {
   EXPECT_EQ((co_await read_attributes(file_id)).link_count, 2);
 }
 
+SIMULATION_TEST_F(Transactions, CrossingDirectoryMovesNeverFormACycle) {
+  CO_ASSERT_OK(co_await start());
+  for (int round = 0; round < 20; ++round) {
+    // Two levels, so that the two renames lock no name or inode in common.
+    const std::array top_names{fmt::format("left-{}", round), fmt::format("right-{}", round)};
+    std::vector<InodeId> inner_ids;
+    for (const std::string& name : top_names) {
+      inner_ids.push_back(co_await create_directory(co_await create_directory(kRootInode, name), "inner"));
+    }
+    std::vector<Task<Status>> renames;
+    for (size_t index = 0; index < 2; ++index) {
+      renames.push_back(
+          names->rename(kRoot, {kRootInode, top_names[index]}, {inner_ids[1 - index], "moved"}));
+    }
+    const std::vector<Status> results = co_await when_all(std::move(renames));
+    CO_ASSERT_NE(results[0].has_value(), results[1].has_value());
+    EXPECT_ERROR(results[results[0] ? 1 : 0], ErrorCode::kInvalidArgument);
+  }
+  co_await expect_consistent_namespace();
+}
+
 SIMULATION_TEST_F(Transactions, CheckerReportsHalfAppliedOperations) {
   CO_ASSERT_OK(co_await start_with_peer());
   const InodeId file_id = co_await create_file(kRootInode, "nameless");
@@ -59,8 +82,9 @@ SIMULATION_TEST_F(Transactions, CheckerReportsHalfAppliedOperations) {
   const EntryRecord missing{make_inode_id(ShardId{2}, 5)};
   co_await apply_on_one_shard(ShardId{1}, {.entry_changes = {{{kRootInode, "dangling"}, {}, missing}}});
   const InodeId cyclic_id = co_await create_directory(kRootInode, "cyclic");
-  co_await apply_on_one_shard(get_shard_id(cyclic_id),
-                              {.link_changes = {{cyclic_id, Link{kRootInode, "cyclic"}, Link{cyclic_id, "self"}}}});
+  co_await apply_on_one_shard(
+      get_shard_id(cyclic_id),
+      {.link_changes = {{cyclic_id, Link{kRootInode, "cyclic"}, Link{cyclic_id, "self"}}}});
   CO_ASSERT_ASSIGN(const CheckNamespaceReply report, co_await names->check_namespace());
   for (const char* text : {"'nameless'", "'dangling'", "'self'", "is not below the root"}) {
     EXPECT_THAT(report.violations, testing::Contains(testing::HasSubstr(text)));
