@@ -88,9 +88,10 @@ Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt
   if (plan.observed_entry && (!preparation || !has_own_changes)) {
     RIDGE_TRY(check_observed_entry(space_, context, *plan.observed_entry));
   }
-  // Before another shard's error, which may come from a plan that is stale here.
-  if (has_own_changes) RIDGE_TRY(check_changes(space_, context, own_changes->second));
-  RIDGE_TRY(preparation);
+  const Status own_status = has_own_changes ? check_changes(space_, context, own_changes->second) : Status{};
+  // A conflict on either side takes precedence, because the other side's error may come from a stale plan.
+  if (!own_status.has_error_code(ErrorCode::kConflict)) RIDGE_TRY(preparation);
+  RIDGE_TRY(own_status);
   Result<std::string> reply = decide(context);
   if (!reply) return refuse_to_wait(space_.shard, reply.error());
   if (has_own_changes) apply_changes(space_, context, own_changes->second);

@@ -122,9 +122,8 @@ class ModelRun : public NamespaceFixture {
     CO_ASSERT_OK(co_await start({.partition_entry_count = 4}));
     for (size_t index = 0; index < kClientCount; ++index) clients_.push_back(co_await connect_client());
     for (int round = 1; round <= kRoundCount; ++round) {
-      std::vector<Operation> operations;
-      for (size_t index = 0; index < kClientCount; ++index)
-        operations.push_back(draw_operation(*states_.begin()));
+      std::vector<Operation> operations(kClientCount);
+      for (Operation& operation : operations) operation = draw_operation(*states_.begin());
       TaskGroup tasks;
       if (draw_index(12) == 0) tasks.spawn(inject_fault());
       for (size_t index = 0; index < kClientCount; ++index) {

@@ -60,10 +60,12 @@ SIMULATION_TEST_F(Transactions, CrossingDirectoryMovesNeverFormACycle) {
     // Two levels, so that the two renames lock no name or inode in common.
     const std::array top_names{fmt::format("left-{}", round), fmt::format("right-{}", round)};
     std::vector<InodeId> inner_ids;
+    inner_ids.reserve(top_names.size());
     for (const std::string& name : top_names) {
       inner_ids.push_back(co_await create_directory(co_await create_directory(kRootInode, name), "inner"));
     }
     std::vector<Task<Status>> renames;
+    renames.reserve(top_names.size());
     for (size_t index = 0; index < 2; ++index) {
       renames.push_back(
           names->rename(kRoot, {kRootInode, top_names[index]}, {inner_ids[1 - index], "moved"}));
