@@ -58,7 +58,27 @@ One file of 3 GB from and to tmpfs, 16 local servers at 8+2, load average about 
 | Download after wiping two servers; identical | 6.0 s | 129 MiB |
 | `server fail` and `repair wait`, 471 MB rebuilt | 4.8 s | |
 
-## Wrong guess
+## Splitting 40,000 files
+
+The goal is 2 s, and it was not met on a machine with a load average of 90 to 120 on 32 cores. 12 servers, 3
+metadata nodes:
+
+| Case | Time |
+| --- | --- |
+| Eight directories with mixed layouts, eight writers, `--json`, history checked (one run) | 6.6 s |
+| One directory, two mirrors, no writers, text output (three runs) | 3.2 to 4.2 s |
+| The same with `--json` (three runs, at another time) | 6.0 to 6.3 s |
+
+The command itself used 0.6 s of CPU with text output, and 1.3 to 1.4 s with JSON. In one profile the metadata
+nodes used 12.9 s, of which one thread had 2.7 s, three times as much as any other. It is probably the leader of
+the directory's own shard, which keeps the inodes that were created before the directory was partitioned.
+
+## Wrong guesses
+
+A directory is listed in hash order, so one partition at a time, which looked like the limit of `split -r` and
+`rm -r`. A walk that divided the hash range among up to 64 tasks changed nothing in alternating runs: 3.9 to 4.5 s
+against 3.2 to 4.2 s for the split, and 3.4 to 4.1 s against 3.7 to 4.0 s to remove 80,000 files. It was not kept.
+An idle machine might show a difference.
 
 The recorded-history test of `split` assumed that the n-th write of a file is generation n. An overwrite takes
 two generations, one for the truncation and one for the write.
