@@ -71,7 +71,8 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   } else {
     RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data)));
   }
-  if (handle->is_synchronous) RIDGE_CO_TRY(co_await handle->file.sync());
+  // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
+  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
   request.reply(fuse_reply_write, size);
   co_return {};
 }

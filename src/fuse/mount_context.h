@@ -50,7 +50,7 @@ class HandleTable {
 
 struct FileHandle {
   OpenFile file;
-  // O_SYNC or O_DSYNC, for which the kernel sends no fsync on a file with direct I/O.
+  // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;

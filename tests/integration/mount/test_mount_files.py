@@ -62,9 +62,11 @@ def test_writer_reads_its_buffered_bytes(directories: Directories) -> None:
         assert path.read_bytes() == bytes(6) + b"tail"
 
 
-def test_o_dsync_write_is_saved_when_it_returns(directories: Directories) -> None:
-    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC) as writer:
-        os.write(writer, b"saved")
+@pytest.mark.parametrize("open_flags, write_flags", [(os.O_DSYNC, 0), (0, os.RWF_DSYNC)])
+def test_synchronous_write_is_saved_when_it_returns(directories: Directories, open_flags: int,
+                                                    write_flags: int) -> None:
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | open_flags) as writer:
+        os.pwritev(writer, [b"saved"], 0, write_flags)
         assert (directories[1] / "file").read_bytes() == b"saved"
 
 

@@ -1,6 +1,7 @@
 """Starting and ending a mount, and a mount under faults."""
 
 import errno
+import fcntl
 import os
 import random
 import signal
@@ -12,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, wait_until
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
 from mount_support import expect_error, open_descriptor, run_program, start_python
 
 StartCluster = Callable[..., Cluster]
@@ -72,6 +73,27 @@ def test_bad_arguments_mount_nothing(shared_cluster: Cluster, mount_point: Path)
     assert b"Not a directory" in shared_cluster.run("mount", shared_cluster.config_path, exit_code=1).stderr
     assert b"'fast'" in shared_cluster.run("mount", "-o", "ro,fast", mount_point, exit_code=2).stderr
     assert not is_mounted(mount_point)
+
+
+def test_user_key_limits_the_mount_to_its_user(shared_cluster: Cluster, directories: tuple[Path, Path],
+                                               mount_point: Path, tmp_path: Path) -> None:
+    key_path = tmp_path / "user.toml"
+    shared_cluster.run("key", "create", "--config", shared_cluster.directory / "node.toml", "--role", "user",
+                       "--uid", 54321, "--gid", 54321, key_path)
+    refusal = run_ridge("mount", "-o", "allow_other", mount_point, config_path=key_path, exit_code=2)
+    assert b"role mount" in refusal.stderr
+    run_ridge("mount", mount_point, config_path=key_path)
+    directories[0].chmod(0o777)
+    (directories[0] / "private").touch(0o600)
+    directory = mount_point / directories[0].name
+    with expect_error(errno.EACCES):
+        (directory / "private").read_bytes()
+    with open_descriptor(directory / "own", os.O_RDWR | os.O_CREAT, 0o400) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"contents")
+    assert sorted(os.listdir(directory)) == ["own", "private"]
+    assert (directory / "own").read_bytes() == b"contents"
+    assert (directories[0] / "own").stat().st_uid == 54321
 
 
 def test_stopped_cluster_mounts_nothing(start_cluster: StartCluster, mount_point: Path) -> None:
