@@ -13,12 +13,6 @@
 
 namespace ridge {
 
-// Reads a bitmap in the format of GrantState::live_bitmap.
-inline bool is_in_bitmap(std::string_view bitmap, BlobId blob_id) {
-  const uint64_t index = get_index_in_grant(blob_id);
-  return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
-}
-
 // Exact totals over regular files, kept by every layout transaction. Targets that are only down do not count
 // as damage here.
 struct FileCounts {

@@ -14,11 +14,6 @@ constexpr Duration kQueryTimeout = 5s;
 // Grants that one iteration of the event loop visits.
 constexpr size_t kScanStepSize = 4096;
 
-bool is_blob_live(const GrantState& state, BlobId blob_id) {
-  const uint64_t index = get_index_in_grant(blob_id);
-  return index / 8 < state.live_bitmap.size() && (state.live_bitmap[index / 8] >> (index % 8) & 1) != 0;
-}
-
 BlobId get_last_blob_id(GrantId grant_id) { return make_blob_id(grant_id, kBlobsPerGrant - 1); }
 
 GrantId get_last_grant_id(ShardId shard_id) {
@@ -119,7 +114,7 @@ void GarbageCollector::apply_grant_state(const GrantState& state) {
   std::vector<BlobId> garbage_ids;
   for (auto entry = blobs.lower_bound(make_blob_id(state.grant_id, 0));
        entry != blobs.end() && get_grant_id(entry->first) == state.grant_id; ++entry) {
-    if (!is_blob_live(state, entry->first)) garbage_ids.push_back(entry->first);
+    if (!is_in_bitmap(state.live_bitmap, entry->first)) garbage_ids.push_back(entry->first);
   }
   for (const BlobId blob_id : garbage_ids) store_.delete_blob(blob_id);
 }

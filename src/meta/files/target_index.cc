@@ -26,10 +26,12 @@ void TargetCounts::add_blobs(TargetId target_id, int count) {
     RIDGE_ASSERT(count > 0, "the index has no blob on target {}", target_id);
     target_ids.insert(position, target_id);
     blob_counts.insert(blob_counts.begin() + offset, count);
-  } else if ((blob_counts[offset] += count) == 0) {
-    target_ids.erase(position);
-    blob_counts.erase(blob_counts.begin() + offset);
+    return;
   }
+  blob_counts[offset] += count;
+  if (blob_counts[offset] > 0) return;
+  target_ids.erase(position);
+  blob_counts.erase(blob_counts.begin() + offset);
 }
 
 void TargetCounts::add_blob(const BlobRef& blob, int sign) {
