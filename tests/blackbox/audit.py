@@ -1,0 +1,100 @@
+"""Creates the test's directories, and examines every file once clients and faults have stopped."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from administrator import list_lost_files, require_recovery, run_on_files
+from deployment import WAIT_TIMEOUT, Deployment
+from history import Recorder
+from library_client import LibraryClient
+from worker import Worker
+from workload import LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
+
+_READER_COUNT = 8
+# An unlinked file exists for 9 s after its last close, and a killed client's files close after 30 s.
+_UNLINKED_FILE_TIMEOUT_S = 120
+_STATUS_COUNTS = ("stale", "degraded", "unavailable", "lost", "queued", "unplaceable")
+
+
+def prepare_files(deployment: Deployment) -> None:
+    """Fails if the cluster has the files of an earlier run."""
+    deployment.run_checked("mkdir", f"ridge:{ROOT}")
+    for name, policy in POLICIES.items():
+        deployment.run_checked("mkdir", f"ridge:{ROOT}/{name}")
+        deployment.run_checked("policy", "set", f"ridge:{ROOT}/{name}", *policy.options)
+        families = (WHOLE, SHARED, LOG, TEMPORARY)
+        deployment.run_checked("mkdir", paths=[f"{ROOT}/{name}/{family}" for family in families])
+    client = LibraryClient(deployment)
+    with ThreadPoolExecutor(_READER_COUNT) as executor:
+        list(executor.map(lambda key: client.put_file(key.path, b""), deployment.workload.list_keys(SHARED)))
+
+
+class Audit:
+    """Waits for convergence, reads every file, and clears the losses. It may be run repeatedly."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
+        self._recorder = Recorder(deployment.output_directory, "audit")
+        self._client = LibraryClient(deployment)
+
+    def run(self) -> None:
+        with self._recorder.record("requirement", name="resync and repair finish"):
+            require_recovery(self._deployment, self._recorder)
+        lost_keys: list[Key] = []
+        with self._recorder.record("audit"):
+            keys = self._list_keys()
+            lost_paths = [file["path"] for file in list_lost_files(self._deployment, self._recorder)]
+            lost_keys = [key for key in map(parse_key, lost_paths) if key]
+            with ThreadPoolExecutor(_READER_COUNT) as executor:
+                list(executor.map(lambda key: Worker(self._client, self._recorder).read_file(key), keys))
+        with self._recorder.record("requirement", name="lost files can be replaced"):
+            self._clear_losses(lost_keys)
+            self._wait_for_empty_lost_list()
+        for arguments in (
+            ("repair", "wait", "--timeout", WAIT_TIMEOUT),
+            ("resync", "wait", "--timeout", WAIT_TIMEOUT),
+            ("mirror", "verify", "-r", f"ridge:{ROOT}"),
+            ("fsck",),
+        ):
+            with self._recorder.record("requirement", name=f"ridge {' '.join(arguments[:2])}") as reply:
+                result = self._deployment.run(*arguments)
+                if result.exit_code != 0:
+                    failures = [report for report in result.objects if report.get("result") != "ok"]
+                    reply["error"] = f"exit code {result.exit_code}: {result.stderr} {str(failures)[:4000]}"
+        with self._recorder.record("requirement", name="status reports no backlog or damage"):
+            status = self._deployment.run_checked("status")[0]
+            if any(status[f"{count}_file_count"] for count in _STATUS_COUNTS):
+                raise OSError(str(status))
+        with self._recorder.record("requirement", name="layouts are listed"):
+            start = time.time()
+            for layout in self._deployment.run_checked("find", f"ridge:{ROOT}"):
+                self._recorder.record_operation("final_layout", layout.pop("path"), start, **layout)
+
+    def _list_keys(self) -> list[Key]:
+        """Returns the keys that exist or may exist. It removes what killed clients left behind."""
+        paths = [layout["path"] for layout in self._deployment.run_checked("find", f"ridge:{ROOT}")]
+        if leftover_paths := [path for path in paths if parse_key(path) is None]:
+            self._deployment.run_checked("rm", paths=leftover_paths)
+        workload = self._deployment.workload
+        logs = [key for key in map(parse_key, paths) if key and key.family == LOG]
+        return [*workload.list_keys(WHOLE), *workload.list_keys(SHARED), *logs]
+
+    def _clear_losses(self, keys: list[Key]) -> None:
+        """Restores what can be restored and reads it, then empties or removes every lost file."""
+        if not keys:
+            return
+        paths = [key.path for key in keys]
+        replies = run_on_files(self._deployment, self._recorder, "restore", paths, "lost", "restore")
+        worker = Worker(self._client, self._recorder)
+        for key in keys:
+            if replies[key.path]["result"] == "ok":
+                worker.read_file(key, is_restored=True)
+            worker.clear_file(key)
+
+    def _wait_for_empty_lost_list(self) -> None:
+        """A lost file that was unlinked while open stays listed, without a path, until it is deleted."""
+        deadline = time.monotonic() + _UNLINKED_FILE_TIMEOUT_S
+        while files := self._deployment.run_checked("lost", "list"):
+            if time.monotonic() > deadline:
+                raise OSError(f"after {_UNLINKED_FILE_TIMEOUT_S} s these files are still listed: {files[:5]}")
+            time.sleep(0.5)

@@ -1,0 +1,118 @@
+"""Checks that each failure and each loss has a cause that the documents allow (P1)."""
+
+import bisect
+import errno
+import itertools
+import math
+from collections.abc import Iterator
+
+from check_contents import READ_KINDS, WRITE_KINDS
+from history import Operation
+from workload import OPERATED, POLICIES, WHOLE, Key
+
+# A fault is recorded until the cluster has recovered. Clients then need this long to get the new map.
+DETECTION_S = 1
+# The documented time for which a request is retried. A write without a reply is over by then.
+REQUEST_TIMEOUT_S = 60
+
+
+class FaultModel:
+    """What the recorded faults and waits imply for a file at a time."""
+
+    def __init__(self, history: list[Operation], clock_skew_s: float) -> None:
+        self._clock_skew_s = clock_skew_s
+        faults = [operation for operation in history if operation.kind == "fault"]
+        self._storage_faults = [fault for fault in faults if fault.fields.get("storage")]
+        self._destructive_faults = [fault for fault in faults if fault.fields.get("is_destructive")]
+        self._outages = [fault for fault in faults if fault.fields.get("is_outage")]
+        self._client_faults = [fault for fault in faults if fault.fields.get("clients")]
+        waits = [wait for wait in history if wait.kind == "resync_wait" and wait.fields.get("is_complete")]
+        self._wait_starts = [wait.start for wait in waits]
+        ends = itertools.accumulate((wait.end for wait in reversed(waits)), min, initial=math.inf)
+        self._earliest_wait_ends = list(ends)[::-1]
+
+    def _select_active(self, faults: list[Operation], start: float, end: float) -> list[Operation]:
+        end += self._clock_skew_s
+        return [fault for fault in faults if fault.start <= end and start <= fault.end + DETECTION_S]
+
+    def list_storage_faults(self, operation: Operation) -> list[Operation]:
+        return self._select_active(self._storage_faults, operation.start, operation.end)
+
+    def is_client_cut_off(self, operation: Operation) -> bool:
+        """Whether `operation` overlaps an outage of the cluster, or a fault of its own client."""
+        faults = self._select_active(self._client_faults, operation.start, operation.end)
+        return bool(self._select_active(self._outages, operation.start, operation.end)) or any(
+            f"{operation.client}-".startswith(f"{client}-")
+            for fault in faults
+            for client in fault.fields["clients"]
+        )
+
+    def was_client_killed(self, operation: Operation) -> bool:
+        return any(
+            fault.fields["fault"] == "kill client"
+            and operation.client in fault.fields["clients"]
+            and fault.end >= operation.start
+            for fault in self._client_faults
+        )
+
+    def _get_protection_time(self, key: Key, write: Operation) -> float:
+        """Returns a time by which the system had stated that `write` is protected."""
+        if key.policy == OPERATED:
+            return math.inf
+        if write.succeeded and POLICIES[key.policy].is_immediate:
+            return write.end
+        end = write.end if write.succeeded else write.start + 2 * REQUEST_TIMEOUT_S
+        return self._earliest_wait_ends[bisect.bisect_left(self._wait_starts, end + self._clock_skew_s)]
+
+    def may_be_unreadable(self, key: Key, operations: list[Operation], read: Operation) -> bool:
+        """Whether the faults can explain that `read` found bytes of `key` without a source."""
+        active_faults = self.list_storage_faults(read)
+        servers = {server for fault in active_faults for server in fault.fields["storage"]}
+        if len(servers) > POLICIES[key.policy].fault_tolerance:
+            return True
+        earlier = [operation for operation in operations if operation.start <= read.end + self._clock_skew_s]
+        layouts = [layout for layout in earlier if layout.kind == "final_layout"]
+        writes = [write for write in earlier if write.kind in WRITE_KINDS]
+        if layouts and all(write.start < layouts[-1].start for write in writes):
+            return self._exceeds_stated_tolerance(layouts[-1], read)
+        if key.family == WHOLE:
+            writes = self._drop_replaced(writes, read)
+        faults = active_faults + [fault for fault in self._destructive_faults if fault.start <= read.end]
+        return any(
+            write.start <= fault.end + self._clock_skew_s
+            and fault.start <= self._get_protection_time(key, write) + self._clock_skew_s
+            for write in reversed(writes)
+            for fault in faults
+        )
+
+    def _drop_replaced(self, writes: list[Operation], read: Operation) -> list[Operation]:
+        skew_s = self._clock_skew_s
+        saved_starts = (
+            write.start for write in writes if write.succeeded and write.end + skew_s < read.start
+        )
+        latest_start = max(saved_starts, default=-math.inf)
+        return [write for write in writes if not write.succeeded or write.end + skew_s >= latest_start]
+
+    def _exceeds_stated_tolerance(self, layout: Operation, read: Operation) -> bool:
+        faults = [fault for fault in self._destructive_faults if layout.start <= fault.start <= read.end]
+        destroyed = {server for fault in faults for server in fault.fields["storage"]}
+        used = {server for mirror in layout.fields["mirrors"] for server in mirror["servers"]}
+        return bool(len(destroyed & used) > layout.fields["fault_tolerance"])
+
+
+def check_error(
+    model: FaultModel, key: Key | None, operations: list[Operation], failed: Operation
+) -> Iterator[str]:
+    """Checks an operation that failed or has no reply. `operations` are all those on its file."""
+    if not failed.error:
+        if not model.was_client_killed(failed):
+            yield f"P5 hang: no reply to {failed}"
+    elif not model.is_client_cut_off(failed):
+        is_read_error = failed.kind in READ_KINDS and failed.error.startswith(f"[Errno {errno.EIO}]")
+        # An immediate write is not acknowledged if the file cannot be protected, which needs its bytes.
+        is_immediate_write = key and failed.kind in WRITE_KINDS and POLICIES[key.policy].is_immediate
+        if key and (is_read_error or (is_immediate_write and key.family != WHOLE)):
+            if not model.may_be_unreadable(key, operations, failed):
+                yield f"P1 unreadable: no fault exceeds the file's protection: {failed}"
+        else:
+            yield f"P1 unexpected error: {failed}"

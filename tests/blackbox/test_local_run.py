@@ -1,0 +1,56 @@
+"""A short run on real processes. Its history must pass, and must fail once a reply is altered."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from checker import check_history
+from history import Operation, load_history
+from local_faults import META_FAULTS, STORAGE_FAULTS
+
+DIRECTORY = Path(__file__).resolve().parent
+BUILD_DIRECTORY = os.environ.get("RIDGE_BUILD_DIRECTORY", DIRECTORY.parents[1] / "build")
+
+
+@pytest.fixture(scope="module")
+def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("blackbox") / "output"
+    command = [DIRECTORY / "blackbox.py", "run", "--build", BUILD_DIRECTORY, "--output", directory]
+    try:
+        subprocess.run([sys.executable, *map(str, command), "--duration", "0"], check=True)
+        yield directory
+    finally:
+        for data_directory in (*directory.glob("cluster/meta-*"), *directory.glob("cluster/storage-*")):
+            shutil.rmtree(data_directory)
+
+
+@pytest.fixture
+def history(output_directory: Path) -> list[Operation]:
+    return load_history(output_directory)
+
+
+def test_history_has_every_fault_and_no_violation(history: list[Operation]) -> None:
+    assert check_history(history) == []
+    faults = {operation.fields["fault"] for operation in history if operation.kind == "fault"}
+    assert faults >= {f"{fault} meta" for fault in META_FAULTS}
+    assert {fault.removesuffix(" storage") for fault in faults} >= set(STORAGE_FAULTS)
+    roles = {put.client.split("-")[1] for put in history if put.kind == "put" and put.succeeded}
+    assert roles == {"library", "mount"}
+
+
+def test_final_read_of_an_overwritten_version_is_detected(history: list[Operation]) -> None:
+    first_puts: dict[str, Operation] = {}
+    old_versions = {}
+    for put in (put for put in history if put.kind == "put" and put.succeeded):
+        first_put = first_puts.setdefault(put.path, put)
+        if first_put.end < put.start:
+            old_versions[put.path] = first_put.fields["version"]
+    read = next(
+        read for read in history if read.client == "audit" and read.succeeded and read.path in old_versions
+    )
+    read.fields["versions"] = [old_versions[read.path]]
+    assert {violation.split(":")[0] for violation in check_history(history)} == {"P2 stale"}
