@@ -55,6 +55,18 @@ SIMULATION_TEST_F(OpenFiles, HandlesOfOneClientShareBufferedWrites) {
   EXPECT_ERROR(co_await writer.write(kMaxFileSize, to_chain("x")), ErrorCode::kTooLarge);
 }
 
+SIMULATION_TEST_F(OpenFiles, CreatorWritesFileWithReadOnlyMode) {
+  const Credentials user{.user_id = 7, .group_id = 7};
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(user, in_root("a"), kCreateFlags, 0444));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("data!")));
+  CO_ASSERT_OK(co_await file.truncate(4));
+  CO_ASSERT_OK(co_await file.close());
+  EXPECT_ERROR(co_await client->open_file(user, in_root("a"), O_WRONLY), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(co_await client->put_file(user, in_root("a"), to_chain("x")), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(user, in_root("a")), "data"));
+}
+
 SIMULATION_TEST_F(OpenFiles, ReadAheadNeverReturnsOldBytes) {
   CO_ASSERT_OK(co_await start(kParity));
   std::string data = make_random_data(2 * kChunkSize + 777);
