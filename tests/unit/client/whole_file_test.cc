@@ -128,6 +128,27 @@ SIMULATION_TEST_F(WholeFile, PathsFollowChangesOfAnotherClient) {
                ErrorCode::kPermissionDenied);
 }
 
+// Counts round trips in virtual time, on a network whose latency dwarfs every other delay.
+SIMULATION_TEST_F(WholeFile, RoundTripsDoNotGrowWithPathDepth) {
+  constexpr Duration kRoundTrip = 20ms;
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await make_directories(client->get_namespace(), root_user, "/a/b/c/d/e", 0755));
+  CO_ASSERT_OK(co_await client->put_file(root_user, "/a/b/c/d/e/f", to_chain("data")));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  CO_ASSERT_ASSIGN(const Link link, co_await client->resolve_link(root_user, "/a/b/c/d/e/f"));
+  // Opens the connections to both mirrors.
+  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await client->get_file(root_user, link));
+  simulator.get_network().set_latency({kRoundTrip / 2, kRoundTrip / 2});
+
+  // A metadata read takes two: one to the leader, and one from it to its followers.
+  TimePoint start_time = get_time();
+  CO_ASSERT_OK(co_await client->get_file(root_user, link));
+  EXPECT_LE((get_time() - start_time) / kRoundTrip, 3);
+  start_time = get_time();
+  CO_ASSERT_OK(co_await client->get_file(root_user, "/a/b/c/d/e/f"));
+  EXPECT_LE((get_time() - start_time) / kRoundTrip, 5);
+}
+
 SIMULATION_TEST_F(WholeFile, FailedSourceChangesNothing) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
