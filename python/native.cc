@@ -77,7 +77,7 @@ const char* get_c_string(py::handle bytes) {
 }
 
 py::object copy_to_bytes(const ridgefs::Result& result) {
-  const py::bytes data(nullptr, result->data_size);
+  py::object data = py::bytes(nullptr, result->data_size);
   char* destination = PyBytes_AS_STRING(data.ptr());
   std::optional<py::gil_scoped_release> release;
   if (result->data_size >= kLargeBufferBytes) release.emplace();
