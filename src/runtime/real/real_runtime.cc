@@ -163,7 +163,7 @@ struct DescriptorWatcher::State : std::enable_shared_from_this<State> {
 Result<DescriptorWatcher> DescriptorWatcher::create(int descriptor) {
   auto state = std::make_shared<State>(get_real_runtime().implementation_->context);
   boost::system::error_code error;
-  state->descriptor.assign(descriptor, error);
+  std::ignore = state->descriptor.assign(descriptor, error);
   if (error) return make_system_error(error.value(), fmt::format("cannot poll descriptor {}", descriptor));
   return DescriptorWatcher(std::move(state));
 }
