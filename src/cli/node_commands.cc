@@ -8,12 +8,14 @@
 
 #include "cli/allocator.h"
 #include "cli/commands.h"
+#include "cli/monitoring/node_monitor.h"
 #include "cli/table.h"
 #include "config/client_config.h"
 #include "config/cluster_files.h"
 #include "config/quantities.h"
 #include "config/small_file.h"
 #include "node/process.h"
+#include "node/storage_thread.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -25,6 +27,7 @@ constexpr uint64_t kInitialTargetCacheBytes = 256 * kMiB;
 struct NodeArguments {
   std::string name;
   std::optional<Address> address;
+  std::optional<Address> http_address;
   std::string listen_host;
   std::string data_directory;
   bool should_format = false;
@@ -67,21 +70,30 @@ Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments
   override_setting(config.failure_domain, arguments.failure_domain);
   override_setting(config.target_directories, arguments.target_directories);
   config.node.address = arguments.address.value_or(config.node.address);
+  config.http_address = arguments.http_address.value_or(config.http_address);
   config.target.capacity_bytes = arguments.target_capacity_bytes.value_or(config.target.capacity_bytes);
   return config;
+}
+
+// `storage_thread_count` is zero for a metadata node.
+BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& node, uint32_t storage_thread_count) {
+  if (!config.is_http_enabled) return {};
+  const Address address = config.http_address.host.empty() ? get_default_http_address(node.address) : config.http_address;
+  return [=] { return storage_thread_count == 0 ? monitor_meta_node(node, address) : monitor_storage_server(node, storage_thread_count, address); };
 }
 
 Result<ExitCode> run_meta(const GlobalOptions& global, const NodeArguments& arguments) {
   RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
   RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
-  RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format) : run_meta_node(options));
+  RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format) : run_meta_node(options, make_monitor(config, options.node, 0)));
   return ExitCode::kSuccess;
 }
 
 Result<ExitCode> run_storage(const GlobalOptions& global, const NodeArguments& arguments) {
   RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
   RIDGE_ASSIGN(const StorageServerOptions options, make_storage_server_options(config));
-  RIDGE_TRY(run_storage_server(options));
+  RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
+  RIDGE_TRY(run_storage_server(options, make_monitor(config, options.node, thread_count)));
   return ExitCode::kSuccess;
 }
 
@@ -154,6 +166,7 @@ void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16
       [default_port](std::string_view text) { return parse_node_address(text, default_port); },
       "Where peers reach this node; thread i uses PORT + i")
       ->type_name("HOST[:PORT]");
+  add_parsed_option(command, "--http", arguments.http_address, parse_address, "Where to serve metrics and the status page (default: loopback, PORT + 2000)")->type_name("HOST:PORT");
   command.add_option("--listen-host", arguments.listen_host,
                      "Host to listen on (default: that of --address)");
 }

@@ -1,6 +1,6 @@
 // server and rebalance.
 
-#include "admin/cluster_admin.h"
+#include "cli/cluster_description.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/progress.h"
@@ -15,46 +15,6 @@ struct ServerArguments {
   uint32_t target_id = 0;
   bool should_list_targets = false;
 };
-
-Json describe_storage(Json row, const StorageSummary& summary) {
-  row.update({{"state", summary.get_state()},
-              {"draining", summary.is_draining},
-              {"blob_count", summary.blob_count},
-              {"stored_bytes", summary.stored_bytes},
-              {"available_bytes", summary.available_bytes},
-              {"capacity_bytes", summary.capacity_bytes}});
-  return row;
-}
-
-std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
-  std::vector<Json> rows;
-  for (size_t index = 0; index < status.targets.size(); ++index) {
-    const TargetInfo& target = status.map.targets.at(index);
-    const TargetReport& report = status.targets[index];
-    StorageSummary summary;
-    summary.add_target(target, report);
-    Json row = describe_storage({{"name", get_server_name(status.map, target.id)}, {"target_id", target.id}},
-                                summary);
-    row.update({{"address", format_address(target.address)},
-                {"directory", report.directory},
-                {"write_failure",
-                 report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
-    rows.push_back(std::move(row));
-  }
-  return rows;
-}
-
-std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
-  std::vector<Json> rows;
-  for (const StorageSummary& summary : summarize_servers(status)) {
-    const ServerInfo& server = status.map.servers[rows.size()];
-    rows.push_back(describe_storage({{"name", server.name},
-                                     {"failure_domain", server.domain_name},
-                                     {"target_count", summary.up_target_count + summary.down_target_count}},
-                                    summary));
-  }
-  return rows;
-}
 
 Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
   RIDGE_CO_ASSIGN(const GetClusterStatusReply status,

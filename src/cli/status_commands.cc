@@ -1,7 +1,6 @@
 // status, df and resync.
 
-#include <fmt/format.h>
-
+#include "cli/cluster_description.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/server_summary.h"
@@ -11,109 +10,40 @@
 namespace ridge {
 namespace {
 
-// The time between the two samples of the resync rate, which are only taken while there is a backlog.
-constexpr Duration kRateSampleInterval = 200ms;
-
 struct WaitArguments : FileArguments {
   std::optional<Duration> timeout;
 };
 
-uint64_t get_queue_length(const FileCounts& counts) {
-  return counts.exposed_queue_length + counts.redundant_queue_length;
-}
-
-std::string summarize_safety(const ShardStatus& status, bool is_resync_paused) {
-  const FileCounts& counts = status.counts;
-  std::vector<std::string> problems;
-  const auto add_problem = [&](uint64_t file_count, std::string_view description) {
-    if (file_count > 0) problems.push_back(fmt::format("{} {}", file_count, description));
-  };
-  add_problem(counts.lost_file_count, "lost");
-  add_problem(status.outage_counts.unavailable_file_count, "unavailable");
-  add_problem(counts.unprotected_file_count, "unprotected");
-  add_problem(counts.degraded_file_count, "degraded");
-  if (problems.empty()) return fmt::format("all {} files are protected", counts.file_count);
-  return fmt::format("of {} files, {}{}", counts.file_count, fmt::join(problems, ", "),
-                     is_resync_paused ? "; resync is paused" : "");
-}
-
-// Adds its members to `object`.
-Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object) {
-  const uint64_t queue_length = get_queue_length(status.counts);
-  object.update({{"queued_file_count", queue_length},
-                 {"unplaceable_file_count", status.counts.unplaceable_file_count},
-                 {"repairing_file_count", status.counts.repairing_file_count},
-                 {"oldest_queued_age_s", to_seconds(status.oldest_queue_age)},
-                 {"resync_bytes_per_second", 0},
-                 {"resync_time_left_s", queue_length == 0 ? Json(0) : Json()},
-                 {"resync_written_bytes", status.statistics.written_bytes},
-                 {"repaired_bytes", status.statistics.repaired_bytes}});
-  if (queue_length == 0 || connection.get_settings().is_resync_paused) co_return {};
-  const TimePoint start_time = get_time();
-  co_await sleep_for(kRateSampleInterval);
-  RIDGE_CO_ASSIGN(const ShardStatus later, co_await get_file_status(connection, StatusDetail::kCounters));
-  const double elapsed_s = to_seconds(get_time() - start_time);
-  // The statistics of a shard restart with each leader, so they can fall.
-  const uint64_t written_bytes = std::max(later.statistics.written_bytes, status.statistics.written_bytes) -
-                                 status.statistics.written_bytes;
-  object["resync_bytes_per_second"] = static_cast<uint64_t>(static_cast<double>(written_bytes) / elapsed_s);
-  if (const uint64_t later_length = get_queue_length(later.counts); later_length < queue_length) {
-    object["resync_time_left_s"] =
-        elapsed_s * static_cast<double>(queue_length) / static_cast<double>(queue_length - later_length);
-  }
-  co_return {};
-}
-
-Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts) {
-  const StorageSummary total = summarize_cluster(cluster);
-  return {{"logical_bytes", counts.logical_bytes},
-          {"stored_bytes", total.stored_bytes},
-          {"referenced_bytes", counts.stored_bytes},
-          {"available_bytes", total.available_bytes},
-          {"capacity_bytes", total.capacity_bytes}};
-}
-
-Json describe_nodes(const GetClusterStatusReply& cluster) {
-  Json object = {{"server_count", cluster.map.servers.size()},
-                 {"down_servers", Json::array()},
-                 {"failed_servers", Json::array()},
-                 {"down_meta_nodes", Json::array()},
-                 {"mass_outage", cluster.is_mass_outage}};
-  const std::vector<StorageSummary> servers = summarize_servers(cluster);
-  for (size_t index = 0; index < servers.size(); ++index) {
-    const std::string_view state = servers[index].get_state();
-    if (state != "up") object[fmt::format("{}_servers", state)].push_back(cluster.map.servers[index].name);
-  }
-  for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
-    if (!node.is_up && !node.is_removed) object["down_meta_nodes"].push_back(node.name);
-  }
-  return object;
+std::string format_status(const Json& status) {
+  const auto get_text = [&](const char* key) { return format_value(key, status.at(key)); };
+  const std::string progress = status.at("resync_paused") ? "paused" : fmt::format("{}/s, {} s left", format_size(status.at("resync_bytes_per_second")), status.at("resync_time_left_s").is_null() ? "?" : get_text("resync_time_left_s"));
+  return fmt::format(
+      "{}{}\n\n"
+      "unprotected  {} files, {}; the oldest has waited {} s\n"
+      "resync       {} files queued, {} cannot be placed; {}\n"
+      "damaged      {} files degraded, {} unavailable, {} lost\n"
+      "servers      {}; down: {}; failed: {}\n"
+      "metadata     down: {}\n"
+      "space        {} of files, {} stored, {} available\n",
+      get_text("summary"), status.at("counts_are_lower_bounds") ? " (still counting)" : "",
+      get_text("unprotected_file_count"), get_text("unprotected_bytes"), get_text("oldest_queued_age_s"),
+      get_text("queued_file_count"), get_text("unplaceable_file_count"), progress,
+      get_text("degraded_file_count"), get_text("unavailable_file_count"), get_text("lost_file_count"),
+      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"), get_text("down_meta_nodes"),
+      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
 }
 
 Task<Result<ExitCode>> run_status(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster, co_await fetch_cluster_status(connection));
-  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
-  const FileCounts& counts = status.counts;
-  Json object = {
-      {"summary", summarize_safety(status, cluster.settings.is_resync_paused)},
-      {"file_count", counts.file_count},
-      {"stale_file_count", counts.stale_file_count},
-      {"unprotected_file_count", counts.unprotected_file_count},
-      {"unprotected_bytes", counts.unprotected_bytes},
-      {"degraded_file_count", counts.degraded_file_count},
-      {"unavailable_file_count", status.outage_counts.unavailable_file_count},
-      {"lost_file_count", counts.lost_file_count},
-      {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0},
-      {"resync_paused", cluster.settings.is_resync_paused}};
-  RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
-  object.update(describe_space(cluster, counts));
-  object["pending_deletion_count"] = counts.pending_deletion_count;
-  object.update(describe_nodes(cluster));
+  Json object;
+  RIDGE_CO_TRY(co_await describe_cluster(connection, cluster, object));
   // Scripts read the status through a pipe, so only a terminal gets the text form.
-  const bool is_text = !context.is_json && context.output.is_terminal();
-  context.output.write(is_text || context.is_json ? format_fields(object, context.is_json)
-                                                  : object.dump(2) + '\n');
+  if (context.is_json) {
+    context.output.write_json(object);
+  } else {
+    context.output.write(context.output.is_terminal() ? format_status(object) : object.dump(2) + '\n');
+  }
   co_return ExitCode::kSuccess;
 }
 

@@ -12,19 +12,6 @@
 namespace ridge {
 namespace {
 
-// The unit at the end of `key` selects the format of a number.
-std::string format_cell(std::string_view key, const Json& value) {
-  if (value.is_null()) return "-";
-  if (value.is_string()) return escape_for_terminal(value.get_ref<const std::string&>());
-  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
-  if (value.is_number_unsigned() && key.ends_with("_bytes")) return format_size(value.get<uint64_t>());
-  if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
-  if (!value.is_array()) return format_json(value);
-  std::string text;
-  for (const Json& element : value) text += (text.empty() ? "" : ",") + format_cell(key, element);
-  return text.empty() ? "-" : text;
-}
-
 std::string_view get_label(std::string_view key) {
   return key.ends_with("_bytes") ? key.substr(0, key.rfind('_')) : key;
 }
@@ -47,6 +34,18 @@ std::string align_columns(const std::vector<std::vector<std::string>>& lines) {
 
 }  // namespace
 
+std::string format_value(std::string_view key, const Json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_string()) return escape_for_terminal(value.get_ref<const std::string&>());
+  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (value.is_number_unsigned() && key.ends_with("_bytes")) return format_size(value.get<uint64_t>());
+  if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
+  if (!value.is_array()) return format_json(value);
+  std::string text;
+  for (const Json& element : value) text += (text.empty() ? "" : ",") + format_value(key, element);
+  return text.empty() ? "-" : text;
+}
+
 std::string format_rows(const std::vector<Json>& rows, bool is_json) {
   if (is_json || rows.empty()) {
     std::string text;
@@ -59,7 +58,7 @@ std::string format_rows(const std::vector<Json>& rows, bool is_json) {
   }
   for (const Json& row : rows) {
     std::vector<std::string>& cells = lines.emplace_back();
-    for (const auto& member : row.items()) cells.push_back(format_cell(member.key(), member.value()));
+    for (const auto& member : row.items()) cells.push_back(format_value(member.key(), member.value()));
   }
   return align_columns(lines);
 }
@@ -68,7 +67,7 @@ std::string format_fields(const Json& object, bool is_json) {
   if (is_json) return format_json(object) + '\n';
   std::vector<std::vector<std::string>> lines;
   for (const auto& member : object.items()) {
-    lines.push_back({member.key() + ":", format_cell(member.key(), member.value())});
+    lines.push_back({member.key() + ":", format_value(member.key(), member.value())});
   }
   return align_columns(lines);
 }

@@ -8,6 +8,9 @@
 
 namespace ridge {
 
+// Returns the text form of a member. The unit at the end of `key` selects the format of a number.
+std::string format_value(std::string_view key, const Json& value);
+
 // Returns one JSON object on each line, or aligned columns under a header. All rows have the same keys.
 std::string format_rows(const std::vector<Json>& rows, bool is_json);
 

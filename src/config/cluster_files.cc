@@ -23,6 +23,7 @@ std::string format_node_config(const NodeConfig& config) {
     if (value != default_value) text += fmt::format("{} = {}\n", key, value);
   };
   if (!config.node.transport.is_tls_enabled) text += "tls = false\n";
+  if (!config.is_http_enabled) text += "http = false\n";
   add_duration("failure_delay", config.root.failure_delay, defaults.root.failure_delay);
   add_duration("meta_failure_delay", config.root.meta_failure_delay, defaults.root.meta_failure_delay);
   add_duration("disk_timeout", config.root.disk_timeout, defaults.root.disk_timeout);

@@ -73,6 +73,8 @@ Result<NodeConfig> load_node_config(const std::string& path) {
   reader.read_string("name", config.node.name);
   reader.read_address("address", config.node.address);
   reader.read_string("listen_host", config.node.listen_host);
+  reader.read_flag("http", config.is_http_enabled);
+  reader.read_address("http_address", config.http_address);
   read_meta_settings(reader, config);
   read_storage_settings(reader, config);
   RIDGE_TRY(reader.finish());

@@ -16,6 +16,8 @@ inline constexpr uint16_t kDefaultStoragePort = 7700;
 // The contents of node.toml, which all nodes of a cluster can share. See docs/configuration.md.
 struct NodeConfig {
   NodeOptions node;  // Its name and address may be empty.
+  bool is_http_enabled = true;
+  Address http_address;  // Empty for the default.
   // Metadata nodes.
   std::string data_directory;
   RootOptions root;

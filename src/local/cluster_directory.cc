@@ -19,6 +19,7 @@ namespace {
 
 constexpr uint32_t kStateVersion = 1;
 constexpr uint32_t kFirstPort = 20000;
+constexpr uint32_t kFirstHttpPort = 10000;
 constexpr uint32_t kDefaultStorageCount = 12;
 constexpr uint32_t kDefaultMetaCount = 3;
 constexpr Duration kDefaultFailureDelay = 60s;
@@ -188,7 +189,8 @@ std::vector<LocalNode> list_local_nodes(const std::string& directory, const Loca
   std::vector<LocalNode> nodes;
   const auto add_node = [&](const std::string& name, NodeRole role, const Address& address) {
     nodes.push_back(
-        {name, role, address, directory + "/" + name, fmt::format("{}/logs/{}.log", directory, name)});
+        {name, role, address, directory + "/" + name, fmt::format("{}/logs/{}.log", directory, name),
+ {address.host, static_cast<uint16_t>(address.port - kFirstPort + kFirstHttpPort)}});
   };
   for (const InitialMetaNode& node : make_initial_meta_nodes(state.config.node.meta_addresses)) {
     add_node(node.name, NodeRole::kMeta, node.address);

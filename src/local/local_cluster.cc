@@ -206,7 +206,8 @@ Result<DetachedProcess> LocalCluster::spawn_node(const LocalNode& node, bool sho
   std::vector<std::string> arguments = {executable_path, node.role == NodeRole::kMeta ? "meta" : "storage",
                                         "--name",        node.name,
                                         "--config",      directory_ + "/" + kNodeConfigName,
-                                        "--address",     format_address(node.address)};
+                                        "--address",     format_address(node.address),
+ "--http", format_address(node.http_address)};
   if (node.role == NodeRole::kMeta) {
     arguments.insert(arguments.end(), {"--data", node.data_directory});
     if (should_format) arguments.emplace_back("--format");

@@ -39,6 +39,7 @@ struct LocalNode {
   Address address;
   std::string data_directory;
   std::string log_path;
+  Address http_address;
 };
 
 // A cluster of detached processes on this machine, with all of its state in one directory. The processes run

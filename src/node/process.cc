@@ -24,7 +24,7 @@ class ThreadGroup {
   explicit ThreadGroup(const NodeOptions& options) : options_(options) {}
 
   // Returns kInterrupted after a signal, and succeeds once every task has.
-  Status run(uint32_t thread_count, const ThreadBody& body) {
+  Status run(uint32_t thread_count, const ThreadBody& body, const BackgroundTaskFactory& create_task = {}) {
     running_task_count_ = thread_count;
     main_stop_.emplace();
     std::deque<Worker> workers(thread_count - 1);
@@ -35,7 +35,7 @@ class ThreadGroup {
         worker.runtime.run(run_until_stopped(body, index, worker.stop));
       });
     }
-    main_runtime_.run(run_main_loop(body));
+    main_runtime_.run(run_main_loop(body, create_task));
     for (Worker& worker : workers) worker.runtime.post([&worker] { worker.stop.set(); });
     for (Worker& worker : workers) worker.thread.join();
     return status_;
@@ -48,10 +48,11 @@ class ThreadGroup {
     std::thread thread;
   };
 
-  Task<> run_main_loop(const ThreadBody& body) {
+  Task<> run_main_loop(const ThreadBody& body, const BackgroundTaskFactory& create_task) {
     TaskGroup tasks;
     tasks.spawn(stop_on_signal());
     if (options_.release_unused_memory) tasks.spawn(release_memory_periodically());
+    if (create_task) tasks.spawn(create_task());
     co_await run_until_stopped(body, 0, *main_stop_);
   }
 
@@ -108,7 +109,7 @@ Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& for
       format_meta_directory(options, format, std::bind_front(open_real_store, RocksDbOptions{}), std::move(create_groups)));
 }
 
-Status run_meta_node(const MetaNodeOptions& options) {
+Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory create_task) {
   ThreadGroup threads(options.node);
   MetaDirectory directory;
   const Status status =
@@ -118,14 +119,14 @@ Status run_meta_node(const MetaNodeOptions& options) {
   const RocksDbOptions store_options{.block_cache_bytes = options.cache_bytes / identity.thread_count};
   return ignore_interruption(threads.run(identity.thread_count, [&](uint32_t thread_index) {
     return run_meta_thread(options, identity, thread_index, std::bind_front(open_real_store, store_options));
-  }));
+  }, create_task));
 }
 
-Status run_storage_server(const StorageServerOptions& options) {
+Status run_storage_server(const StorageServerOptions& options, BackgroundTaskFactory create_task) {
   RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
   const Status status = ThreadGroup(options.node).run(thread_count, [&](uint32_t thread_index) {
     return run_storage_thread(options, thread_index);
-  });
+  }, create_task);
   if (status)
     return make_error(ErrorCode::kIo, "none of the {} targets can be opened", options.targets.size());
   return ignore_interruption(status);

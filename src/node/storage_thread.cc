@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "node/server_connection.h"
+#include "protocol/monitoring_messages.h"
 #include "resync/worker.h"
 #include "root/format.h"
 #include "runtime/task_group.h"
@@ -40,6 +41,7 @@ class StorageThread {
     node_service_.emplace(server_, kNodeRoute);
     resync_worker_.emplace(*connection_, *node_service_);
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
+    node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);
     spdlog::info("storage server {} serves {} targets at {}", options_.node.name, targets_.size(),
                  format_address(registration_.address));
     for (;;) {
@@ -96,6 +98,12 @@ class StorageThread {
       target->request_scrub(connection_->get_settings().scrub_sequence);
       reply.targets.push_back({target->get_id(), target->get_status()});
     }
+    co_return reply;
+  }
+
+  Task<Result<GetTargetStatusReply>> get_target_status(const Identity& /*caller*/, GetTargetStatusRequest /*request*/) {
+    GetTargetStatusReply reply{.targets = registration_.targets};
+    for (const std::unique_ptr<Target>& target : targets_) reply.statuses.push_back(target->get_status());
     co_return reply;
   }
 

@@ -1,0 +1,21 @@
+#pragma once
+
+// The JSON that the commands and the status page share.
+
+#include <vector>
+
+#include "admin/cluster_admin.h"
+#include "cli/text.h"
+
+namespace ridge {
+
+// Stores the object of `ridge status` in `object`.
+Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster, Json& object);
+// Adds the backlog and the rate to `object`.
+Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object);
+Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts);
+
+std::vector<Json> list_server_rows(const GetClusterStatusReply& status);
+std::vector<Json> list_target_rows(const GetClusterStatusReply& status);
+
+}  // namespace ridge
