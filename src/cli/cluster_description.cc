@@ -95,20 +95,20 @@ Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& coun
           {"capacity_bytes", total.capacity_bytes}};
 }
 
-Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster, Json& object) {
+Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster,
+                              Json& object) {
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
   const FileCounts& counts = status.counts;
-  object = {
-      {"summary", summarize_safety(status, cluster.settings.is_resync_paused)},
-      {"file_count", counts.file_count},
-      {"stale_file_count", counts.stale_file_count},
-      {"unprotected_file_count", counts.unprotected_file_count},
-      {"unprotected_bytes", counts.unprotected_bytes},
-      {"degraded_file_count", counts.degraded_file_count},
-      {"unavailable_file_count", status.outage_counts.unavailable_file_count},
-      {"lost_file_count", counts.lost_file_count},
-      {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0},
-      {"resync_paused", cluster.settings.is_resync_paused}};
+  object = {{"summary", summarize_safety(status, cluster.settings.is_resync_paused)},
+            {"file_count", counts.file_count},
+            {"stale_file_count", counts.stale_file_count},
+            {"unprotected_file_count", counts.unprotected_file_count},
+            {"unprotected_bytes", counts.unprotected_bytes},
+            {"degraded_file_count", counts.degraded_file_count},
+            {"unavailable_file_count", status.outage_counts.unavailable_file_count},
+            {"lost_file_count", counts.lost_file_count},
+            {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0},
+            {"resync_paused", cluster.settings.is_resync_paused}};
   RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
   object.update(describe_space(cluster, counts));
   object["pending_deletion_count"] = counts.pending_deletion_count;

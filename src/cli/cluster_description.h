@@ -10,7 +10,8 @@
 namespace ridge {
 
 // Stores the object of `ridge status` in `object`.
-Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster, Json& object);
+Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster,
+                              Json& object);
 // Adds the backlog and the rate to `object`.
 Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object);
 Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts);

@@ -23,14 +23,18 @@ Status start_cluster(const GlobalOptions& global, const LocalArguments& argument
   RIDGE_ASSIGN(const LocalCluster cluster, LocalCluster::start(arguments.directory, arguments.options));
   const size_t meta_count = std::ranges::count(cluster.get_nodes(), NodeRole::kMeta, &LocalNode::role);
   const size_t storage_count = cluster.get_nodes().size() - meta_count;
-  const std::string page_url = fmt::format("http://{}/", format_address(cluster.get_nodes().front().http_address));
+  const std::string page_url =
+      fmt::format("http://{}/", format_address(cluster.get_nodes().front().http_address));
   if (global.is_json) {
-    return print_text(format_fields(
-        {{"config", cluster.get_config_path()}, {"meta_count", meta_count}, {"storage_count", storage_count}, {"status_page", page_url}},
-        true));
+    return print_text(format_fields({{"config", cluster.get_config_path()},
+                                     {"meta_count", meta_count},
+                                     {"storage_count", storage_count},
+                                     {"status_page", page_url}},
+                                    true));
   }
-  return print_text(fmt::format("{} metadata nodes and {} storage servers are ready; set RIDGE_CONFIG={}\nstatus page: {}\n",
-                                meta_count, storage_count, escape_for_terminal(cluster.get_config_path()), page_url));
+  return print_text(fmt::format(
+      "{} metadata nodes and {} storage servers are ready; set RIDGE_CONFIG={}\nstatus page: {}\n",
+      meta_count, storage_count, escape_for_terminal(cluster.get_config_path()), page_url));
 }
 
 Status stop_cluster(const GlobalOptions&, const LocalArguments& arguments) {

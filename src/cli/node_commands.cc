@@ -76,16 +76,22 @@ Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments
 }
 
 // `storage_thread_count` is zero for a metadata node.
-BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& node, uint32_t storage_thread_count) {
+BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& node,
+                                   uint32_t storage_thread_count) {
   if (!config.is_http_enabled) return {};
-  const Address address = config.http_address.host.empty() ? get_default_http_address(node.address) : config.http_address;
-  return [=] { return storage_thread_count == 0 ? monitor_meta_node(node, address) : monitor_storage_server(node, storage_thread_count, address); };
+  const Address address =
+      config.http_address.host.empty() ? get_default_http_address(node.address) : config.http_address;
+  return [=] {
+    return storage_thread_count == 0 ? monitor_meta_node(node, address)
+                                     : monitor_storage_server(node, storage_thread_count, address);
+  };
 }
 
 Result<ExitCode> run_meta(const GlobalOptions& global, const NodeArguments& arguments) {
   RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
   RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
-  RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format) : run_meta_node(options, make_monitor(config, options.node, 0)));
+  RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format)
+                                    : run_meta_node(options, make_monitor(config, options.node, 0)));
   return ExitCode::kSuccess;
 }
 
@@ -166,7 +172,9 @@ void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16
       [default_port](std::string_view text) { return parse_node_address(text, default_port); },
       "Where peers reach this node; thread i uses PORT + i")
       ->type_name("HOST[:PORT]");
-  add_parsed_option(command, "--http", arguments.http_address, parse_address, "Where to serve metrics and the status page (default: loopback, PORT + 2000)")->type_name("HOST:PORT");
+  add_parsed_option(command, "--http", arguments.http_address, parse_address,
+                    "Where to serve metrics and the status page (default: loopback, PORT + 2000)")
+      ->type_name("HOST:PORT");
   command.add_option("--listen-host", arguments.listen_host,
                      "Host to listen on (default: that of --address)");
 }

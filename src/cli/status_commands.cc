@@ -16,7 +16,11 @@ struct WaitArguments : FileArguments {
 
 std::string format_status(const Json& status) {
   const auto get_text = [&](const char* key) { return format_value(key, status.at(key)); };
-  const std::string progress = status.at("resync_paused") ? "paused" : fmt::format("{}/s, {} s left", format_size(status.at("resync_bytes_per_second")), status.at("resync_time_left_s").is_null() ? "?" : get_text("resync_time_left_s"));
+  const std::string progress =
+      status.at("resync_paused")
+          ? "paused"
+          : fmt::format("{}/s, {} s left", format_size(status.at("resync_bytes_per_second")),
+                        status.at("resync_time_left_s").is_null() ? "?" : get_text("resync_time_left_s"));
   return fmt::format(
       "{}{}\n\n"
       "unprotected  {} files, {}; the oldest has waited {} s\n"
@@ -29,8 +33,9 @@ std::string format_status(const Json& status) {
       get_text("unprotected_file_count"), get_text("unprotected_bytes"), get_text("oldest_queued_age_s"),
       get_text("queued_file_count"), get_text("unplaceable_file_count"), progress,
       get_text("degraded_file_count"), get_text("unavailable_file_count"), get_text("lost_file_count"),
-      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"), get_text("down_meta_nodes"),
-      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
+      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"),
+      get_text("down_meta_nodes"), get_text("logical_bytes"), get_text("stored_bytes"),
+      get_text("available_bytes"));
 }
 
 Task<Result<ExitCode>> run_status(ClusterContext context) {

@@ -188,9 +188,12 @@ Result<LocalClusterState> update_cluster_directory(const std::string& directory,
 std::vector<LocalNode> list_local_nodes(const std::string& directory, const LocalClusterState& state) {
   std::vector<LocalNode> nodes;
   const auto add_node = [&](const std::string& name, NodeRole role, const Address& address) {
-    nodes.push_back(
-        {name, role, address, directory + "/" + name, fmt::format("{}/logs/{}.log", directory, name),
- {address.host, static_cast<uint16_t>(address.port - kFirstPort + kFirstHttpPort)}});
+    nodes.push_back({name,
+                     role,
+                     address,
+                     directory + "/" + name,
+                     fmt::format("{}/logs/{}.log", directory, name),
+                     {address.host, static_cast<uint16_t>(address.port - kFirstPort + kFirstHttpPort)}});
   };
   for (const InitialMetaNode& node : make_initial_meta_nodes(state.config.node.meta_addresses)) {
     add_node(node.name, NodeRole::kMeta, node.address);

@@ -207,7 +207,7 @@ Result<DetachedProcess> LocalCluster::spawn_node(const LocalNode& node, bool sho
                                         "--name",        node.name,
                                         "--config",      directory_ + "/" + kNodeConfigName,
                                         "--address",     format_address(node.address),
- "--http", format_address(node.http_address)};
+                                        "--http",        format_address(node.http_address)};
   if (node.role == NodeRole::kMeta) {
     arguments.insert(arguments.end(), {"--data", node.data_directory});
     if (should_format) arguments.emplace_back("--format");

@@ -104,9 +104,10 @@ Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& direc
 
 }  // namespace
 
-Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format, GroupFormatter create_groups) {
-  return RealRuntime().run(
-      format_meta_directory(options, format, std::bind_front(open_real_store, RocksDbOptions{}), std::move(create_groups)));
+Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format,
+                        GroupFormatter create_groups) {
+  return RealRuntime().run(format_meta_directory(
+      options, format, std::bind_front(open_real_store, RocksDbOptions{}), std::move(create_groups)));
 }
 
 Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory create_task) {
@@ -117,16 +118,22 @@ Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory creat
   if (!status) return ignore_interruption(status);
   const MetaIdentity& identity = directory.identity;
   const RocksDbOptions store_options{.block_cache_bytes = options.cache_bytes / identity.thread_count};
-  return ignore_interruption(threads.run(identity.thread_count, [&](uint32_t thread_index) {
-    return run_meta_thread(options, identity, thread_index, std::bind_front(open_real_store, store_options));
-  }, create_task));
+  return ignore_interruption(threads.run(
+      identity.thread_count,
+      [&](uint32_t thread_index) {
+        return run_meta_thread(options, identity, thread_index,
+                               std::bind_front(open_real_store, store_options));
+      },
+      create_task));
 }
 
 Status run_storage_server(const StorageServerOptions& options, BackgroundTaskFactory create_task) {
   RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  const Status status = ThreadGroup(options.node).run(thread_count, [&](uint32_t thread_index) {
-    return run_storage_thread(options, thread_index);
-  }, create_task);
+  const Status status =
+      ThreadGroup(options.node)
+          .run(
+              thread_count, [&](uint32_t thread_index) { return run_storage_thread(options, thread_index); },
+              create_task);
   if (status)
     return make_error(ErrorCode::kIo, "none of the {} targets can be opened", options.targets.size());
   return ignore_interruption(status);

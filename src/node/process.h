@@ -11,7 +11,8 @@ namespace ridge {
 // Makes `options.data_directory` the disk of the initial node of `format` that has the name of `options`.
 // It needs no network. Call it once for each initial node, when the cluster is created, and never again for a
 // node that lost its disk. Fails with kAlreadyExists, changing nothing, unless the directory is new or empty.
-Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format, GroupFormatter create_groups = format_groups);
+Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format,
+                        GroupFormatter create_groups = format_groups);
 
 // Returns a task that runs on the main loop of a node for as long as the node does.
 using BackgroundTaskFactory = std::function<Task<>()>;

@@ -101,7 +101,8 @@ class StorageThread {
     co_return reply;
   }
 
-  Task<Result<GetTargetStatusReply>> get_target_status(const Identity& /*caller*/, GetTargetStatusRequest /*request*/) {
+  Task<Result<GetTargetStatusReply>> get_target_status(const Identity& /*caller*/,
+                                                       GetTargetStatusRequest /*request*/) {
     GetTargetStatusReply reply{.targets = registration_.targets};
     for (const std::unique_ptr<Target>& target : targets_) reply.statuses.push_back(target->get_status());
     co_return reply;

@@ -16,7 +16,9 @@ constexpr size_t kMaxSampleCount = 1440;  // Two hours, which covers two hourly 
 // Any number of viewers and scrapers cause at most one probe of the servers in this time.
 constexpr Duration kOverviewLifetime = 1s;
 
-HttpResponse make_json_response(const Json& value) { return {.content_type = "application/json", .body = format_json(value)}; }
+HttpResponse make_json_response(const Json& value) {
+  return {.content_type = "application/json", .body = format_json(value)};
+}
 
 HttpResponse make_error_response(const Error& error) {
   const bool is_transient = error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
@@ -25,7 +27,8 @@ HttpResponse make_error_response(const Error& error) {
 
 }  // namespace
 
-ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection) : connection_(std::move(connection)) {
+ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection)
+    : connection_(std::move(connection)) {
   tasks_.spawn(sample_backlog());
 }
 
@@ -33,8 +36,10 @@ Task<> ClusterMonitor::sample_backlog() {
   for (;; co_await sleep_for(kSampleInterval)) {
     const Result<ShardStatus> status = co_await get_file_status(*connection_, StatusDetail::kCounters);
     if (!status) continue;
-    const auto time_s = std::chrono::floor<std::chrono::seconds>(get_runtime().get_wall_time().time_since_epoch());
-    history_.push_back(Json::array({time_s.count(), status->counts.unprotected_file_count, status->counts.unprotected_bytes}));
+    const auto time_s =
+        std::chrono::floor<std::chrono::seconds>(get_runtime().get_wall_time().time_since_epoch());
+    history_.push_back(Json::array(
+        {time_s.count(), status->counts.unprotected_file_count, status->counts.unprotected_bytes}));
     if (history_.size() > kMaxSampleCount) history_.pop_front();
   }
 }
@@ -54,16 +59,20 @@ Task<HttpResponse> ClusterMonitor::describe_file(std::string path) {
   if (path.starts_with(kStorePrefix)) path.erase(0, kStorePrefix.size());
   const Result<InodeReply> inode = co_await resolve_path(names_, {}, path);
   if (!inode) co_return make_error_response(inode.error());
-  if (inode->attributes.type != FileType::kRegular) co_return make_error_response({ErrorCode::kInvalidArgument, "not a regular file"});
+  if (inode->attributes.type != FileType::kRegular)
+    co_return make_error_response({ErrorCode::kInvalidArgument, "not a regular file"});
   const Result<LayoutReport> report = co_await file_admin_.describe_layout(inode->attributes.inode_id);
-  co_return report ? make_json_response(convert_layout_to_json(path, *report)) : make_error_response(report.error());
+  co_return report ? make_json_response(convert_layout_to_json(path, *report))
+                   : make_error_response(report.error());
 }
 
 Task<HttpResponse> ClusterMonitor::handle_request(const HttpRequest& request) {
   if (request.path == "/api/layout") co_return co_await describe_file(request.get_parameter("path"));
   if (request.path == "/api/history") co_return make_json_response(history_);
-  if (request.path != "/api/overview" && request.path != "/metrics/cluster") co_return HttpResponse{.status = 404, .body = "not found\n"};
-  if (const Status status = co_await refresh_overview(); !status) co_return make_error_response(status.error());
+  if (request.path != "/api/overview" && request.path != "/metrics/cluster")
+    co_return HttpResponse{.status = 404, .body = "not found\n"};
+  if (const Status status = co_await refresh_overview(); !status)
+    co_return make_error_response(status.error());
   if (request.path == "/api/overview") co_return make_json_response(overview_);
   MetricSet metrics;
   add_cluster_metrics(metrics, overview_["status"]);

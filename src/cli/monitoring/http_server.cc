@@ -28,7 +28,8 @@ std::string decode_percent_escapes(std::string_view text) {
     uint8_t byte = text[index] == '+' ? ' ' : text[index];
     const std::string_view digits = text.substr(index + 1, 2);
     uint8_t value = 0;
-    if (byte == '%' && digits.size() == 2 && std::from_chars(digits.begin(), digits.end(), value, 16).ptr == digits.end()) {
+    if (byte == '%' && digits.size() == 2 &&
+        std::from_chars(digits.begin(), digits.end(), value, 16).ptr == digits.end()) {
       byte = value;
       index += 2;
     }
@@ -56,20 +57,26 @@ Task<Result<RequestMessage>> read_request(Stream& stream) {
     boost::system::error_code error;
     parser.put(boost::asio::buffer(buffer.data(), size), error);
     if (!error) co_return parser.release();
-    if (error != http::error::need_more) co_return make_error(ErrorCode::kProtocol, "invalid request: {}", error.message());
+    if (error != http::error::need_more)
+      co_return make_error(ErrorCode::kProtocol, "invalid request: {}", error.message());
   }
   co_return make_error(ErrorCode::kTooLarge, "the request is longer than {} bytes", kMaxRequestBytes);
 }
 
-Task<HttpResponse> answer_request(const RequestMessage& message, bool is_loopback, const HttpHandler& handler) {
-  if (message.method() != http::verb::get) co_return HttpResponse{.status = 405, .body = "only GET is supported\n"};
+Task<HttpResponse> answer_request(const RequestMessage& message, bool is_loopback,
+                                  const HttpHandler& handler) {
+  if (message.method() != http::verb::get)
+    co_return HttpResponse{.status = 405, .body = "only GET is supported\n"};
   if (is_loopback && !is_literal_host(message[http::field::host])) {
-    co_return HttpResponse{.status = 403, .body = "on loopback, the Host header must be localhost or an IP address\n"};
+    co_return HttpResponse{.status = 403,
+                           .body = "on loopback, the Host header must be localhost or an IP address\n"};
   }
-  const std::pair<std::string, std::string> parts = absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
   const HttpRequest request{parts.first, parts.second};
   std::optional<HttpResponse> response = co_await with_timeout(kHandlerTimeout, handler(request));
-  co_return std::move(response).value_or(HttpResponse{.status = 503, .body = "timeout: the cluster does not answer\n"});
+  co_return std::move(response).value_or(
+      HttpResponse{.status = 503, .body = "timeout: the cluster does not answer\n"});
 }
 
 ByteChain encode_response(HttpResponse response) {
@@ -77,14 +84,15 @@ ByteChain encode_response(HttpResponse response) {
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: close\r\nAllow: GET\r\n"
       "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r\n\r\n",
-      response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))), response.content_type,
-      response.body.size()));
+      response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
+      response.content_type, response.body.size()));
   bytes.append(Bytes::take_string(std::move(response.body)));
   return bytes;
 }
 
 Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handler) {
-  const std::optional<Result<RequestMessage>> request = co_await with_timeout(kTransferTimeout, read_request(*stream));
+  const std::optional<Result<RequestMessage>> request =
+      co_await with_timeout(kTransferTimeout, read_request(*stream));
   if (!request) co_return;
   HttpResponse response = *request ? co_await answer_request(**request, stream->is_loopback(), handler)
                                    : HttpResponse{.status = 400, .body = request->error().message + '\n'};

@@ -24,12 +24,15 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"degraded_file_count", "ridge_cluster_degraded_files", "Files with a blob that cannot be read."},
     {"unavailable_file_count", "ridge_cluster_unavailable_files", "Files with bytes whose servers are down."},
     {"lost_file_count", "ridge_cluster_lost_files", "Files with bytes that have no source."},
-    {"unplaceable_file_count", "ridge_cluster_unplaceable_files", "Files without enough failure domains or space."},
+    {"unplaceable_file_count", "ridge_cluster_unplaceable_files",
+     "Files without enough failure domains or space."},
     {"queued_file_count", "ridge_cluster_queued_files", "Files in the resync queue."},
     {"repairing_file_count", "ridge_cluster_repairing_files", "Queued files with a blob to replace."},
-    {"oldest_queued_age_s", "ridge_cluster_oldest_queued_age_seconds", "Age of the oldest file in the resync queue."},
+    {"oldest_queued_age_s", "ridge_cluster_oldest_queued_age_seconds",
+     "Age of the oldest file in the resync queue."},
     {"resync_paused", "ridge_cluster_resync_paused", "1 while background resync is paused."},
-    {"resync_bytes_per_second", "ridge_cluster_resync_bytes_per_second", "Present write rate of resync and repair."},
+    {"resync_bytes_per_second", "ridge_cluster_resync_bytes_per_second",
+     "Present write rate of resync and repair."},
     {"logical_bytes", "ridge_cluster_logical_bytes", "Sum of the file sizes."},
     {"stored_bytes", "ridge_cluster_stored_bytes", "Disk space in use."},
     {"available_bytes", "ridge_cluster_available_bytes", "Space for new writes."},
@@ -43,18 +46,22 @@ constexpr ClusterMetric kClusterMetrics[] = {
 
 }  // namespace
 
-void MetricSet::add_line(std::string_view name, std::string_view help, std::string_view value, const Labels& labels) {
+void MetricSet::add_line(std::string_view name, std::string_view help, std::string_view value,
+                         const Labels& labels) {
   std::string& text = families_[std::string(name)];
   if (text.empty()) {
-    text = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, name.ends_with("_total") ? "counter" : "gauge");
+    text = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help,
+                       name.ends_with("_total") ? "counter" : "gauge");
   }
   std::vector<std::string> pairs;
   for (const auto& [label, label_value] : labels) {
     // A label must be UTF-8, which a directory name need not be.
     const std::string printable_value = escape_for_terminal(label_value);
-    pairs.push_back(fmt::format("{}=\"{}\"", label, absl::StrReplaceAll(printable_value, {{"\\", "\\\\"}, {"\"", "\\\""}})));
+    pairs.push_back(fmt::format("{}=\"{}\"", label,
+                                absl::StrReplaceAll(printable_value, {{"\\", "\\\\"}, {"\"", "\\\""}})));
   }
-  text += pairs.empty() ? fmt::format("{} {}\n", name, value) : fmt::format("{}{{{}}} {}\n", name, fmt::join(pairs, ","), value);
+  text += pairs.empty() ? fmt::format("{} {}\n", name, value)
+                        : fmt::format("{}{{{}}} {}\n", name, fmt::join(pairs, ","), value);
 }
 
 HttpResponse MetricSet::make_response() const {
@@ -67,8 +74,10 @@ void add_process_metrics(MetricSet& metrics) {
   uint64_t virtual_page_count = 0;
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  metrics.add_sample("process_resident_memory_bytes", "Resident memory.", resident_page_count * ::getpagesize());
-  metrics.add_sample("process_cpu_seconds_total", "User and system CPU time.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  metrics.add_sample("process_resident_memory_bytes", "Resident memory.",
+                     resident_page_count * ::getpagesize());
+  metrics.add_sample("process_cpu_seconds_total", "User and system CPU time.",
+                     static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
 }
 
 void add_target_metrics(MetricSet& metrics, const GetTargetStatusReply& reply) {
@@ -84,10 +93,13 @@ void add_target_metrics(MetricSet& metrics, const GetTargetStatusReply& reply) {
     add("ridge_target_live_bytes", "Sum of the blob sizes.", status.live_bytes);
     add("ridge_target_blobs", "Stored blobs.", status.blob_count);
     add("ridge_target_backlog_bytes", "Size of the blobs that await resync.", status.backlog_bytes);
-    add("ridge_target_write_failed", "1 if a write failed, so that the target takes no more.", !status.write_failure.empty());
+    add("ridge_target_write_failed", "1 if a write failed, so that the target takes no more.",
+        !status.write_failure.empty());
     add("ridge_target_scrubbing", "1 during a scrub pass.", status.is_scrubbing);
-    add("ridge_target_scrubbed_bytes", "Bytes read in the running or the last scrub pass.", status.scrubbed_bytes);
-    add("ridge_target_damaged_blobs", "Blobs found damaged in the running or the last scrub pass.", status.damaged_blob_count);
+    add("ridge_target_scrubbed_bytes", "Bytes read in the running or the last scrub pass.",
+        status.scrubbed_bytes);
+    add("ridge_target_damaged_blobs", "Blobs found damaged in the running or the last scrub pass.",
+        status.damaged_blob_count);
   }
 }
 
@@ -99,18 +111,22 @@ void add_replica_metrics(MetricSet& metrics, const GetReplicaStatusReply& reply)
     };
     add("ridge_replica_is_leader", "1 if this replica leads its shard.", group.role == ReplicaRole::kLeader);
     add("ridge_replica_has_leader", "1 if this replica knows a leader.", group.leader_id != MetaNodeId{});
-    add("ridge_replica_is_recovering", "1 while a restarted replica may not vote.", group.role == ReplicaRole::kRecovering);
+    add("ridge_replica_is_recovering", "1 while a restarted replica may not vote.",
+        group.role == ReplicaRole::kRecovering);
     add("ridge_replica_term", "Raft term; it rises with each election.", group.term);
     add("ridge_replica_commit_index", "Last committed log entry.", group.commit_index);
     add("ridge_replica_applied_index", "Last applied log entry.", group.applied_index);
-    add("ridge_replica_lagging_members", "On a leader: members that are down or catching up.", group.lagging_members.size());
+    add("ridge_replica_lagging_members", "On a leader: members that are down or catching up.",
+        group.lagging_members.size());
   }
 }
 
 void add_cluster_metrics(MetricSet& metrics, const Json& status) {
   for (const ClusterMetric& metric : kClusterMetrics) {
     const Json& value = status.at(metric.field);
-    const double number = value.is_array() ? static_cast<double>(value.size()) : value.is_boolean() ? value.get<bool>() : value.get<double>();
+    const double number = value.is_array()     ? static_cast<double>(value.size())
+                          : value.is_boolean() ? value.get<bool>()
+                                               : value.get<double>();
     metrics.add_sample(metric.name, metric.help, number);
   }
 }

@@ -15,7 +15,9 @@ class NodeMonitor {
  public:
   // A metadata node reports its own thread count, so its `storage_thread_count` is zero.
   NodeMonitor(NodeOptions node, uint32_t storage_thread_count)
-      : node_(std::move(node)), storage_thread_count_(storage_thread_count), client_(derive_server_key(node_), node_.transport) {}
+      : node_(std::move(node)),
+        storage_thread_count_(storage_thread_count),
+        client_(derive_server_key(node_), node_.transport) {}
 
   Task<> run(Address address) {
     Result<std::unique_ptr<Listener>> listener = get_runtime().get_network().listen(address);
@@ -64,21 +66,26 @@ class NodeMonitor {
 
   Task<HttpResponse> collect_metrics() {
     MetricSet metrics;
-    const bool is_serving = co_await (is_meta_node() ? collect_replica_metrics(metrics) : collect_target_metrics(metrics));
+    const bool is_serving =
+        co_await (is_meta_node() ? collect_replica_metrics(metrics) : collect_target_metrics(metrics));
     metrics.add_sample("ridge_node_serving", "1 if all threads of the node answer.", is_serving);
-    metrics.add_sample("ridge_node_info", "The node's identity.", 1,
-                       {{"name", node_.name}, {"role", is_meta_node() ? "meta" : "storage"}, {"version", RIDGE_VERSION}});
+    metrics.add_sample(
+        "ridge_node_info", "The node's identity.", 1,
+        {{"name", node_.name}, {"role", is_meta_node() ? "meta" : "storage"}, {"version", RIDGE_VERSION}});
     add_process_metrics(metrics);
     co_return metrics.make_response();
   }
 
   Task<HttpResponse> handle_request(const HttpRequest& request) {
     if (request.path == "/metrics") co_return co_await collect_metrics();
-    if (!is_meta_node()) co_return HttpResponse{.status = 404, .body = "a storage server only has /metrics\n"};
+    if (!is_meta_node())
+      co_return HttpResponse{.status = 404, .body = "a storage server only has /metrics\n"};
     if (request.path == "/") co_return HttpResponse{200, "text/html; charset=utf-8", kPageHtml};
     if (request.path == "/page.css") co_return HttpResponse{200, "text/css; charset=utf-8", kPageCss};
-    if (request.path == "/page.js") co_return HttpResponse{200, "text/javascript; charset=utf-8", kPageScript};
-    if (!cluster_monitor_) co_return HttpResponse{.status = 503, .body = "the metadata nodes have no leader yet\n"};
+    if (request.path == "/page.js")
+      co_return HttpResponse{200, "text/javascript; charset=utf-8", kPageScript};
+    if (!cluster_monitor_)
+      co_return HttpResponse{.status = 503, .body = "the metadata nodes have no leader yet\n"};
     co_return co_await cluster_monitor_->handle_request(request);
   }
 
@@ -104,7 +111,8 @@ Address get_default_http_address(const Address& node_address) {
   const uint32_t port = node_address.port + kHttpPortOffset;
   const bool is_loopback = node_address.host.starts_with("127.") &&
                            node_address.host.find_first_not_of("0123456789.") == std::string::npos;
-  return {is_loopback ? node_address.host : "127.0.0.1", static_cast<uint16_t>(port <= UINT16_MAX ? port : 0)};
+  return {is_loopback ? node_address.host : "127.0.0.1",
+          static_cast<uint16_t>(port <= UINT16_MAX ? port : 0)};
 }
 
 }  // namespace ridge

@@ -1,0 +1,175 @@
+import contextlib
+import html
+import http.client
+import json
+import os
+import pty
+import re
+import shutil
+import socket
+import subprocess
+import urllib.parse
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from file_trees import MIB, UNUSUAL_NAMES, make_bytes
+from harness import COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster, wait_until
+from prometheus_client.parser import text_string_to_metric_families
+
+ALERTS_PATH = SOURCE_DIRECTORY / "monitoring/alerts.yml"
+
+
+def fetch_page(address: str, target: str, method: str = "GET", host: str | None = None) -> tuple[int, str]:
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=COMMAND_TIMEOUT_S)) as connection:
+        connection.request(method, target, headers={"Host": host or address})
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def get_http_address(cluster: Cluster, node: str) -> str:
+    """Waits until a metadata node's monitor has its connection."""
+    address: str = cluster.list_nodes()[node]["http_address"]
+    wait_until(lambda: fetch_page(address, "/api/history")[0] != 503, "the monitor has connected")
+    return address
+
+
+def scrape_metrics(address: str, target: str = "/metrics") -> dict[str, float]:
+    """Returns the sum of each metric over its labels."""
+    status, text = fetch_page(address, target)
+    assert status == 200, text
+    return {
+        family.samples[0].name: sum(sample.value for sample in family.samples)
+        for family in text_string_to_metric_families(text)
+    }
+
+
+def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster("--targets", 2, storage_count=2)
+    cluster.run("resync", "pause")
+    cluster.write_file("/file", make_bytes(MIB))
+    [server] = cluster.get_layout("/file")["mirrors"][0]["servers"]
+    meta_address, storage_address = get_http_address(cluster, "meta-0"), get_http_address(cluster, server)
+    metrics = (
+        scrape_metrics(meta_address)
+        | scrape_metrics(meta_address, "/metrics/cluster")
+        | scrape_metrics(storage_address)
+    )
+    expected_metrics = {
+        "ridge_replica_is_leader": 9,
+        "ridge_node_serving": 1,
+        "ridge_target_live_bytes": MIB,
+        "ridge_cluster_unprotected_bytes": MIB,
+        "ridge_cluster_resync_paused": 1,
+    }
+    assert expected_metrics.items() <= metrics.items()
+    assert set(re.findall(r"\bridge_\w+", ALERTS_PATH.read_text())) <= metrics.keys()
+
+    cluster.run_local("wipe", server)
+    cluster.run("server", "fail", server)
+    wait_until(
+        lambda: scrape_metrics(meta_address, "/metrics/cluster")["ridge_cluster_lost_files"] == 1,
+        "the loss is reported",
+    )
+
+
+def test_node_metrics_need_no_quorum(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=1, meta_count=3)
+    address = get_http_address(cluster, "meta-0")
+    cluster.run_local("kill", "meta-1", "meta-2")
+    wait_until(
+        lambda: scrape_metrics(address)["ridge_replica_has_leader"] == 0, "all leaders have stepped down"
+    )
+    assert fetch_page(address, "/metrics/cluster")[0] == 503
+    cluster.run_local("up")
+    wait_until(lambda: fetch_page(address, "/metrics/cluster")[0] == 200, "the status is back")
+
+
+@pytest.mark.skipif(
+    not shutil.which("promtool"), reason="promtool is in the package prometheus, which starts a service"
+)
+def test_promtool_accepts_rules_and_metrics(shared_cluster: Cluster) -> None:
+    subprocess.run(["promtool", "test", "rules", ALERTS_PATH.with_name("alerts_test.yml")], check=True)
+    for node, target in (("meta-0", "/metrics"), ("meta-0", "/metrics/cluster"), ("storage-0", "/metrics")):
+        text = fetch_page(get_http_address(shared_cluster, node), target)[1]
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
+def test_layout_of_any_name(shared_cluster: Cluster, store_directory: str) -> None:
+    address = get_http_address(shared_cluster, "meta-1")
+    for path in (f"{store_directory}/{name}" for name in (*UNUSUAL_NAMES, "a+b&c=%41")):
+        shared_cluster.run("mirror", "create", f"ridge:{path}")
+        status, text = fetch_page(
+            address, "/api/layout?" + urllib.parse.urlencode({"path": os.fsencode(path)})
+        )
+        assert (status, json.loads(text)) == (200, shared_cluster.get_layout(path))
+    for query in ("", "path=/missing", "path=%", "path=%zz%0", "path=" + "x" * 5000):
+        assert fetch_page(address, f"/api/layout?{query}")[0] == 404
+
+
+def test_server_is_read_only_and_bounded(shared_cluster: Cluster) -> None:
+    address = get_http_address(shared_cluster, "meta-2")
+    assert fetch_page(address, "/", method="POST")[0] == 405
+    assert fetch_page(address, "/", host="rebound.example:80")[0] == 403
+    assert fetch_page(address, "/", host="localhost:80")[0] == 200
+    assert fetch_page(address, "/../ridge.toml")[0] == 404
+    host, port = address.split(":")
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection((host, int(port)), COMMAND_TIMEOUT_S))
+            for _ in range(40)
+        ]
+        for connection, message in zip(connections, (b"\xff\r\n\r\n", b"GET /".ljust(16384, b"x"))):
+            connection.sendall(message)
+            assert connection.recv(100).startswith(b"HTTP/1.1 400")
+        # The idle connections time out, which admits this one.
+        assert scrape_metrics(address)["ridge_node_serving"] == 1
+
+
+def render_page(url: str, profile_directory: Path) -> str:
+    options = [
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--no-proxy-server",
+        f"--user-data-dir={profile_directory}",
+        "--virtual-time-budget=3000",
+        "--dump-dom",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+    ]
+    return subprocess.check_output(["chromium", *options, url], text=True, timeout=COMMAND_TIMEOUT_S)
+
+
+def test_page_in_browser(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=4)
+    path = "/<img src=x onerror=alert(1)>&amp;"
+    cluster.write_file(path, b"contents")
+    cluster.wait_for_resync()
+    server = cluster.get_layout(path)["mirrors"][0]["servers"][0]
+    cluster.run_local("kill", server)
+    address = get_http_address(cluster, "meta-0")
+    wait_until(lambda: json.loads(fetch_page(address, "/api/history")[1]), "the backlog has a sample")
+
+    document = render_page(f"http://{address}/?{urllib.parse.urlencode({'path': path})}", tmp_path)
+    assert "of 1 files, 1 unprotected, 1 degraded" in document and "<polyline points=" in document
+    assert sorted(re.findall(r'<button class="([^"]+)"', document)) == [
+        "down holder",
+        "up",
+        "up",
+        "up holder",
+    ]
+    assert f"<td>in-sync, degraded</td><td>1</td><td>{server}</td>" in document
+    assert f"{html.escape(path, quote=False)}: 8 B" in document and "<img" not in document
+
+
+def test_status_on_terminal(shared_cluster: Cluster) -> None:
+    terminal, terminal_device = pty.openpty()
+    assert shared_cluster.spawn("status", stdout=terminal_device).wait(COMMAND_TIMEOUT_S) == 0
+    text = os.read(terminal, 4096).decode()
+    for descriptor in (terminal, terminal_device):
+        os.close(descriptor)
+    assert re.search(r"^servers +12; down: -; failed: -", text, re.MULTILINE)
