@@ -30,3 +30,9 @@ can fail:
 | No retry after `kGrantClosed` or `kConflict` | `PausedWriterCommitsEachChangeOnce`, `ConcurrentAppendsAreWholeAndOrdered` |
 | The budget admits 100 times its capacity | `WriteBufferIsBoundedForManyFiles` |
 | Path components are looked up one by one | `RoundTripsDoNotGrowWithPathDepth` |
+
+## Bug: an immediate sync did not wait for a restart
+
+The black-box fault test saw 265 `EIO`s from fsync and close in a 200 s run with two full restarts. The data was saved,
+but the request to resync it gave up at its first error, while reads waited. It now retries for `unavailable_timeout`.
+`ImmediateSyncWaitsForRestartingServers` fails without the fix. Unlike a read, it waits the full timeout for a lost chunk too.

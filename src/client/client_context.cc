@@ -3,6 +3,15 @@
 #include "protocol/file_messages.h"
 
 namespace ridge {
+namespace {
+
+// True for the errors of a resync whose source, destination or worker may be restarting.
+bool is_server_outage(ErrorCode code) {
+  return code == ErrorCode::kDataUnavailable || code == ErrorCode::kUnreachable ||
+         code == ErrorCode::kTimeout;
+}
+
+}  // namespace
 
 GrantPool& ClientContext::get_grant_pool(ShardId shard_id) {
   std::unique_ptr<GrantPool>& pool = grant_pools[shard_id];
@@ -12,12 +21,20 @@ GrantPool& ClientContext::get_grant_pool(ShardId shard_id) {
 
 Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
   ResyncFileRequest request{.header = {credentials}, .inode_id = inode_id};
+  Backoff backoff(50ms, 1s);
+  TimePoint deadline = get_time() + options.unavailable_timeout;
   while (true) {
     const auto reply = co_await caller.call_read(get_shard_id(inode_id), request);
     // A file that was deleted meanwhile has no mirror left to update.
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    if (!reply && is_server_outage(reply.error().code) && get_time() < deadline) {
+      co_await backoff.wait();
+      continue;
+    }
     if (!reply) co_return add_context(reply.error(), "the data is saved, but its immediate sync failed");
     if (!reply->next_chunk_index) co_return {};
+    if (*reply->next_chunk_index > request.first_chunk_index)
+      deadline = get_time() + options.unavailable_timeout;
     request.first_chunk_index = *reply->next_chunk_index;
   }
 }

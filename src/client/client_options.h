@@ -17,7 +17,7 @@ struct ClientOptions {
   uint64_t read_ahead_bytes = 128 * kMiB;
   // Buffered writes are committed after this time, even without a sync.
   Duration write_back_delay = 30s;
-  // How long a read waits for a source of its bytes to return, before it fails with kDataUnavailable.
+  // How long a read or an immediate sync waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
 };
 

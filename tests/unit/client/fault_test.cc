@@ -85,6 +85,37 @@ SIMULATION_TEST_F(ClientFaults, RefusesStaleMirrorUntilPrimaryReturns) {
   EXPECT_TRUE(has_bytes(co_await file.read(0, 3), "new"));
 }
 
+SIMULATION_TEST_F(ClientFaults, ImmediateSyncWaitsForRestartingServers) {
+  CO_ASSERT_OK(co_await start({.data_mirror_count = 2, .sync_mode = SyncMode::kImmediate},
+                              {.unavailable_timeout = 40s}));
+  std::string data = make_random_data(100'000);
+  CO_ASSERT_ASSIGN(const Attributes attributes,
+                   co_await client->put_file(root_user, in_root("a"), to_chain(data)));
+  std::set<std::string> servers = co_await list_servers(attributes.inode_id, MirrorId{1});
+  servers.merge(co_await list_servers(attributes.inode_id, MirrorId{2}));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
+  for (const std::string& name : servers) cluster.get_host(name).kill();
+
+  TaskGroup group;
+  group.spawn(restart_nodes_later(cluster, servers, 20s));
+  data.replace(10, 5, "patch");
+  CO_ASSERT_OK(co_await file.write(10, to_chain("patch")));
+  CO_ASSERT_OK(co_await file.sync());
+  CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_layout(attributes.inode_id));
+  EXPECT_TRUE(is_file_protected(*reply.layout));
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), data));
+
+  // The wait is bounded.
+  for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}}) {
+    for (const std::string& name : co_await list_servers(attributes.inode_id, mirror_id))
+      cluster.get_host(name).kill();
+  }
+  CO_ASSERT_OK(co_await file.write(20, to_chain("patch")));
+  const Status status = co_await file.sync();
+  CO_ASSERT_FALSE(status.has_value());
+  EXPECT_THAT(status.error().message, HasSubstr("the data is saved"));
+}
+
 SIMULATION_TEST_F(ClientFaults, ReportsFailedBackgroundFlushToEveryLaterCall) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, "/a", kCreateFlags));
