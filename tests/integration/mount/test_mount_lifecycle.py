@@ -208,10 +208,22 @@ def test_close_reports_a_full_cluster(start_cluster: StartCluster) -> None:
     assert saved_paths and all(path.read_bytes() == contents for path in saved_paths)
 
 
+def test_read_waits_for_its_server_to_restart(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"contents")
+    path = cluster.mount() / "file"
+    cluster.run_local("kill", "storage-0")
+    with ThreadPoolExecutor(1) as pool:
+        contents = pool.submit(path.read_bytes)
+        time.sleep(6)  # Longer than the commands wait.
+        cluster.run_local("start", "storage-0")
+        assert contents.result() == b"contents"
+
+
 def test_unavailable_file_gives_eio_and_logs_the_cause(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"contents")
-    mount_point = cluster.mount("--log-file", tmp_path / "log")
+    mount_point = cluster.mount("--log-file", tmp_path / "log", "--unavailable-timeout", "1s")
     cluster.run_local("kill", "storage-0")
     with expect_error(errno.EIO):
         (mount_point / "file").read_bytes()
