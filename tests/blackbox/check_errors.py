@@ -8,12 +8,14 @@ from collections.abc import Iterator
 
 from check_contents import READ_KINDS, WRITE_KINDS
 from history import Operation
+from library_client import UNAVAILABLE_TIMEOUT_MS
 from workload import OPERATED, POLICIES, WHOLE, Key
 
 # A fault is recorded until the cluster has recovered. Clients then need this long to get the new map.
 DETECTION_S = 1
 # The documented time for which a request is retried. A write without a reply is over by then.
 REQUEST_TIMEOUT_S = 60
+MOUNT_UNAVAILABLE_TIMEOUT_S = 30
 
 
 class FaultModel:
@@ -38,14 +40,15 @@ class FaultModel:
     def list_storage_faults(self, operation: Operation) -> list[Operation]:
         return self._select_active(self._storage_faults, operation.start, operation.end)
 
+    def is_client_faulted(self, operation: Operation) -> bool:
+        faults = self._select_active(self._client_faults, operation.start, operation.end)
+        clients = (client for fault in faults for client in fault.fields["clients"])
+        return any(f"{operation.client}-".startswith(f"{client}-") for client in clients)
+
     def is_client_cut_off(self, operation: Operation) -> bool:
         """Whether `operation` overlaps an outage of the cluster, or a fault of its own client."""
-        faults = self._select_active(self._client_faults, operation.start, operation.end)
-        return bool(self._select_active(self._outages, operation.start, operation.end)) or any(
-            f"{operation.client}-".startswith(f"{client}-")
-            for fault in faults
-            for client in fault.fields["clients"]
-        )
+        outages = self._select_active(self._outages, operation.start, operation.end)
+        return bool(outages) or self.is_client_faulted(operation)
 
     def was_client_killed(self, operation: Operation) -> bool:
         return any(
@@ -107,12 +110,26 @@ def check_error(
     if not failed.error:
         if not model.was_client_killed(failed):
             yield f"P5 hang: no reply to {failed}"
-    elif not model.is_client_cut_off(failed):
-        is_read_error = failed.kind in READ_KINDS and failed.error.startswith(f"[Errno {errno.EIO}]")
-        # An immediate write is not acknowledged if the file cannot be protected, which needs its bytes.
-        is_immediate_write = key and failed.kind in WRITE_KINDS and POLICIES[key.policy].is_immediate
-        if key and (is_read_error or (is_immediate_write and key.family != WHOLE)):
-            if not model.may_be_unreadable(key, operations, failed):
-                yield f"P1 unreadable: no fault exceeds the file's protection: {failed}"
-        else:
-            yield f"P1 unexpected error: {failed}"
+        return
+    needs_bytes = key is not None and _needs_stored_bytes(key, failed)
+    if model.is_client_faulted(failed) or (
+        key and needs_bytes and model.may_be_unreadable(key, operations, failed)
+    ):
+        return
+    if model.is_client_cut_off(failed):
+        timeout_s = (
+            MOUNT_UNAVAILABLE_TIMEOUT_S if "-mount-" in failed.client else UNAVAILABLE_TIMEOUT_MS / 1000
+        )
+        if failed.kind in READ_KINDS + WRITE_KINDS and failed.end - failed.start < timeout_s:
+            yield f"P1 early error: it did not wait {timeout_s} s for the outage to end: {failed}"
+    elif needs_bytes:
+        yield f"P1 unreadable: no fault exceeds the file's protection: {failed}"
+    else:
+        yield f"P1 unexpected error: {failed}"
+
+
+def _needs_stored_bytes(key: Key, failed: Operation) -> bool:
+    """Whether `failed` may have failed for lack of a source. An immediate write reads to protect the file."""
+    if failed.kind in WRITE_KINDS:
+        return POLICIES[key.policy].is_immediate and key.family != WHOLE
+    return failed.kind in READ_KINDS and failed.error.startswith(f"[Errno {errno.EIO}]")

@@ -168,8 +168,13 @@ CASES = {
     ),
     "write fails": (
         "P1 unexpected error",
-        [make_fault(0, is_outage=True), make("put", 0, 1, error=EIO, version=1)],
-        [make_fault(0, "s1"), make("put", 0, 1, error=EIO, version=1)],
+        [make_fault(0, is_outage=True), make("put", 0, 60, error=EIO, version=1)],
+        [make_fault(0, "s1"), make("put", 0, 60, error=EIO, version=1)],
+    ),
+    "call does not wait for a restart": (
+        "P1 early error",
+        [make_fault(0, is_outage=True), make("get", 0, 3, error=EIO)],
+        [make_fault(0, is_outage=True), make("get", 0, 1, error=EIO)],
     ),
     "request hangs": ("P5 hang", KILLED_PUT_2, KILLED_PUT_2[:1]),
     "protected file is listed": ("P1 lost", [PUT_1, WIPE, LOST_LIST], [PUT_1, WAIT, WIPE, LOST_LIST]),
