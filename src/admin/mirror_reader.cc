@@ -87,7 +87,8 @@ Task<Result<ByteChain>> MirrorReader::read_parity(const Chunk& chunk, const Mirr
       const ReadBlobRequest request{.blob_id = blob.blob_id,
                                     .expected_checksum = blob.checksum,
                                     .expected_unit_set_id = layer.parity->unit_set_id,
-                                    .length = layer.unit_size};
+                                    .length = layer.unit_size,
+                                    .capability = find_capability(chunk.capabilities, blob.blob_id)};
       RIDGE_CO_ASSIGN(const ReadBlobReply reply,
                       co_await fetcher_.get_connection().call_target(blob.target_id, request));
       if (compute_checksum(reply.data) != blob.checksum) {

@@ -71,9 +71,6 @@ Task<Result<std::string>> read_symlink_target(Session& session, const Attributes
 
 Json convert_entry_to_json(const StoreEntry& entry, const std::string& symlink_target) {
   const Attributes& attributes = entry.attributes;
-  const auto format_utc = [](WallTime time) {
-    return format_time(time, "%Y-%m-%dT%H:%M:%E9SZ", absl::UTCTimeZone());
-  };
   Json object = {{"path", entry.path},
                  {"name", get_base_name(entry.path)},
                  {"type", get_type_name(attributes.type).name},
@@ -83,9 +80,9 @@ Json convert_entry_to_json(const StoreEntry& entry, const std::string& symlink_t
                  {"gid", attributes.group_id},
                  {"link_count", attributes.link_count},
                  {"inode", to_integer(attributes.inode_id)},
-                 {"atime", format_utc(attributes.access_time)},
-                 {"mtime", format_utc(attributes.modification_time)},
-                 {"ctime", format_utc(attributes.change_time)}};
+                 {"atime", format_utc_time(attributes.access_time)},
+                 {"mtime", format_utc_time(attributes.modification_time)},
+                 {"ctime", format_utc_time(attributes.change_time)}};
   if (attributes.type == FileType::kSymlink) object["target"] = symlink_target;
   return object;
 }

@@ -65,6 +65,9 @@ int main(int argument_count, char** arguments) {
   add_backup_command(command_line);
   add_local_commands(command_line);
   add_node_commands(command_line);
+  add_key_commands(command_line);
+  add_secret_commands(command_line);
+  add_audit_command(command_line);
   add_bench_command(command_line);
   return command_line.run(argument_count, arguments);
 }

@@ -9,11 +9,10 @@
 #include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/monitoring/node_monitor.h"
+#include "cli/node_config_option.h"
 #include "cli/table.h"
-#include "config/client_config.h"
 #include "config/cluster_files.h"
 #include "config/quantities.h"
-#include "config/small_file.h"
 #include "node/process.h"
 #include "node/storage_thread.h"
 #include "runtime/real/real_runtime.h"
@@ -42,19 +41,6 @@ struct InitArguments {
   ClusterFormat format;
   bool is_tls_disabled = false;
 };
-
-struct KeyArguments {
-  std::string output_path;
-  std::string role;
-  std::string name;
-  std::optional<uint32_t> user_id;
-  std::vector<uint32_t> group_ids;
-};
-
-// RIDGE_CONFIG does not apply, because it names a client configuration.
-Result<NodeConfig> load_selected_node_config(const GlobalOptions& global) {
-  return load_node_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path);
-}
 
 Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments& arguments) {
   spdlog::set_level(spdlog::level::info);
@@ -137,35 +123,8 @@ Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& argu
   return ExitCode::kSuccess;
 }
 
-Result<ExitCode> run_key_create(const GlobalOptions& global, const KeyArguments& arguments) {
-  const bool is_user = arguments.role == "user";
-  if (is_user != arguments.user_id.has_value() || is_user == arguments.group_ids.empty()) {
-    return report_usage_error("--role user requires --uid and --gid, and the other roles do not take them");
-  }
-  RIDGE_ASSIGN(const NodeConfig config, load_selected_node_config(global));
-  RealRuntime runtime;
-  const Runtime::Scope scope(runtime);
-  const Identity identity{.role = is_user                     ? Role::kUser
-                                  : arguments.role == "mount" ? Role::kMount
-                                                              : Role::kAdmin,
-                          .user_id = arguments.user_id.value_or(0),
-                          .group_ids = arguments.group_ids,
-                          .name = arguments.name.empty() ? arguments.role : arguments.name};
-  const ConnectionOptions client{.meta_addresses = config.node.meta_addresses,
-                                 .key = create_key(config.node.cluster_secret, identity),
-                                 .transport = config.node.transport};
-  RIDGE_TRY(parse_key(format_key(client.key)));  // Checks the limits of the name and the group count.
-  RIDGE_TRY(create_private_file(arguments.output_path, format_client_config(client)));
-  RIDGE_TRY(print_text(format_fields({{"config", arguments.output_path},
-                                      {"role", arguments.role},
-                                      {"key_id", fmt::format("{:016x}", client.key.identity.key_id)}},
-                                     global.is_json)));
-  return ExitCode::kSuccess;
-}
-
 void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16_t default_port) {
-  command.get_option("--config")
-      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  describe_node_config_option(command);
   command.add_option("--name", arguments.name, "Name of this node, unique in the cluster");
   add_parsed_option(
       command, "--address", arguments.address,
@@ -224,29 +183,10 @@ void add_init_command(CommandLine& command_line) {
                    "Do not encrypt traffic; only for a trusted network");
 }
 
-void add_key_commands(CommandLine& command_line) {
-  const auto arguments = std::make_shared<KeyArguments>();
-  command_line.add_group("key", "Manage client keys");
-  CLI::App& command = command_line.add_command("key create", "Write a client configuration with a new key",
-                                               bind_arguments(run_key_create, arguments));
-  command.get_option("--config")
-      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
-  command.add_option("FILE", arguments->output_path, "Output file, which must not exist")->required();
-  command.add_option("--role", arguments->role, "admin; mount (may act as any user); or user")
-      ->check(CLI::IsMember({"admin", "mount", "user"}))
-      ->required();
-  command.add_option("--name", arguments->name, "Name of the key's holder, for logs");
-  add_count_option(command, "--uid", arguments->user_id, 0, UINT32_MAX, "User id of a user key");
-  command.add_option("--gid", arguments->group_ids, "Group ids of a user key, the primary one first")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-}
-
 }  // namespace
 
 void add_node_commands(CommandLine& command_line) {
   add_init_command(command_line);
-  add_key_commands(command_line);
   add_server_processes(command_line);
 }
 

@@ -1,5 +1,6 @@
 #include "cli/text.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <boost/locale/utf.hpp>
@@ -93,6 +94,11 @@ std::string format_json(const Json& value) {
   std::string output;
   append_json(value, output);
   return output;
+}
+
+std::string format_utc_time(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E9SZ", absl::FromUnixNanos(time.time_since_epoch().count()),
+                          absl::UTCTimeZone());
 }
 
 void print_error(std::string_view message) {

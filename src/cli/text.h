@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/units.h"
+
 namespace ridge {
 
 using Json = nlohmann::ordered_json;
@@ -18,6 +20,9 @@ std::string escape_for_terminal(std::string_view text);
 // surrogate
 // \udc80 to \udcff, as with Python's "surrogateescape", so os.fsencode() recovers the bytes.
 std::string format_json(const Json& value);
+
+// Returns the time in the format of RFC 3339, with nanoseconds.
+std::string format_utc_time(WallTime time);
 
 // Prints "ridge: <message>" on stderr, escaped for a terminal.
 void print_error(std::string_view message);

@@ -38,7 +38,8 @@ Task<Status> GrantPool::acquire_grant() {
   RIDGE_CO_ASSIGN(const AcquireGrantReply reply,
                   co_await caller_.call_read(shard_id_, AcquireGrantRequest{}));
   // Retiring at half of the lifetime means that only a grant with uncommitted blobs ever needs a renewal.
-  usable_grants_.push_back(std::make_shared<Grant>(reply.grant_id, 0, request_time + reply.lifetime / 2));
+  usable_grants_.push_back(
+      std::make_shared<Grant>(reply.grant_id, 0, request_time + reply.lifetime / 2, reply.capability));
   if (!std::exchange(is_maintenance_running_, true)) {
     tasks_.spawn(maintain_grants(std::max(reply.lifetime / 4, kMinRenewalInterval)));
   }
@@ -85,6 +86,13 @@ Task<Result<BlobId>> GrantLease::allocate_blob_id() {
   const auto& grant = pool_.usable_grants_.front();
   if (grants_.empty() || grants_.back() != grant) grants_.push_back(grant);
   co_return make_blob_id(grant->id, grant->next_index++);
+}
+
+uint64_t GrantLease::get_write_capability(BlobId blob_id) const {
+  for (const auto& grant : grants_) {
+    if (grant->id == get_grant_id(blob_id)) return grant->capability;
+  }
+  return 0;
 }
 
 void GrantLease::retire_grants() {

@@ -30,6 +30,7 @@ class GrantPool {
     GrantId id{};
     uint64_t next_index = 0;
     TimePoint retirement_time;  // No id is allocated from then on.
+    uint64_t capability = 0;
   };
 
   void retire_grants();
@@ -53,6 +54,7 @@ class GrantLease : public BlobIdSource {
   explicit GrantLease(GrantPool& pool) : pool_(pool) {}
 
   Task<Result<BlobId>> allocate_blob_id() override;
+  uint64_t get_write_capability(BlobId blob_id) const override;
   // Call it after kGrantClosed, so that the next attempt uses other grants.
   void retire_grants();
 

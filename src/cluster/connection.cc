@@ -142,6 +142,8 @@ class ClusterConnection::Implementation {
     RIDGE_CO_ASSIGN(ClusterMap map, apply_map_changes(*map_, std::move(reply.changes)));
     map_ = std::make_shared<const ClusterMap>(std::move(map));
     settings_ = reply.settings;
+    revoked_key_ids_.insert(revoked_key_ids_.end(), reply.revoked_key_ids.begin(),
+                            reply.revoked_key_ids.end());
     map_changed_.notify_all();
     co_return {};
   }
@@ -171,6 +173,7 @@ class ClusterConnection::Implementation {
   RpcClient client_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<const ClusterMap>();
   ClusterSettings settings_;
+  std::vector<uint64_t> revoked_key_ids_;
   Condition map_changed_;
   std::vector<std::unique_ptr<LeaderLocator>> locators_;
 
@@ -200,6 +203,9 @@ ClusterConnection::~ClusterConnection() = default;
 
 const std::shared_ptr<const ClusterMap>& ClusterConnection::get_map() const { return implementation_->map_; }
 const ClusterSettings& ClusterConnection::get_settings() const { return implementation_->settings_; }
+const std::vector<uint64_t>& ClusterConnection::get_revoked_key_ids() const {
+  return implementation_->revoked_key_ids_;
+}
 RpcClient& ClusterConnection::get_rpc_client() { return implementation_->client_; }
 Task<Status> ClusterConnection::refresh_map() { return implementation_->refresh_map(); }
 

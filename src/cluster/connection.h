@@ -32,6 +32,8 @@ class ClusterConnection {
   const std::shared_ptr<const ClusterMap>& get_map() const;
   // As of the map's epoch.
   const ClusterSettings& get_settings() const;
+  // For servers. It only grows at its end, and may have duplicates.
+  const std::vector<uint64_t>& get_revoked_key_ids() const;
   // Returns once the map is at least at `minimum_epoch`. Concurrent calls share one request.
   Task<Status> require_map_epoch(uint64_t minimum_epoch);
   // Returns once the map is as new as the root group's was at the time of the call.

@@ -64,11 +64,10 @@ Result<NodeConfig> load_node_config(const std::string& path) {
                       "{} is a client configuration; expected the node.toml that 'ridge init' wrote", path);
   }
   NodeConfig config;
-  std::string secret_path;
   reader.require_key("meta");
   reader.require_key("secret_file");
   reader.read_addresses("meta", config.node.meta_addresses);
-  reader.read_path("secret_file", secret_path);
+  reader.read_path("secret_file", config.secret_path);
   reader.read_flag("tls", config.node.transport.is_tls_enabled);
   reader.read_string("name", config.node.name);
   reader.read_address("address", config.node.address);
@@ -78,7 +77,7 @@ Result<NodeConfig> load_node_config(const std::string& path) {
   read_meta_settings(reader, config);
   read_storage_settings(reader, config);
   RIDGE_TRY(reader.finish());
-  RIDGE_ASSIGN(config.node.cluster_secret, load_cluster_secret(secret_path));
+  RIDGE_ASSIGN(config.node.cluster_secret, load_cluster_secret(config.secret_path));
   return config;
 }
 

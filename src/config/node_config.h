@@ -18,6 +18,7 @@ struct NodeConfig {
   NodeOptions node;  // Its name and address may be empty.
   bool is_http_enabled = true;
   Address http_address;  // Empty for the default.
+  std::string secret_path;
   // Metadata nodes.
   std::string data_directory;
   RootOptions root;

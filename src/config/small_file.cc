@@ -25,7 +25,8 @@ Status sync_parent_directory(const std::string& path) {
   return {};
 }
 
-Status write_private_file(const std::string& path, std::string_view contents, bool should_replace) {
+Status write_private_file(const std::string& path, std::string_view contents, bool should_replace,
+                          const struct stat* attributes = nullptr) {
   const std::string context = "cannot write " + path;
   std::string temporary_path = path + ".XXXXXX";
   const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
@@ -38,6 +39,10 @@ Status write_private_file(const std::string& path, std::string_view contents, bo
     const ssize_t written_count = ::write(descriptor, contents.data(), contents.size());
     if (written_count < 0) return make_system_error(errno, context);
     contents.remove_prefix(written_count);
+  }
+  if (attributes != nullptr && (::fchown(descriptor, attributes->st_uid, attributes->st_gid) != 0 ||
+                                ::fchmod(descriptor, attributes->st_mode & ACCESSPERMS) != 0)) {
+    return make_system_error(errno, context);
   }
   const auto publish = should_replace ? ::rename : ::link;
   if (::fsync(descriptor) != 0 || publish(temporary_path.c_str(), path.c_str()) != 0) {
@@ -77,6 +82,12 @@ Status create_private_file(const std::string& path, std::string_view contents) {
 
 Status replace_private_file(const std::string& path, std::string_view contents) {
   return write_private_file(path, contents, /*should_replace=*/true);
+}
+
+Status rewrite_private_file(const std::string& path, std::string_view contents) {
+  struct stat attributes{};
+  if (::stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot write " + path);
+  return write_private_file(path, contents, /*should_replace=*/true, &attributes);
 }
 
 }  // namespace ridge

@@ -22,5 +22,7 @@ Status create_private_file(const std::string& path, std::string_view contents);
 
 // The same, but replaces an existing file.
 Status replace_private_file(const std::string& path, std::string_view contents);
+// The same for an existing file, which keeps its owner, group and mode, so that a service can still read it.
+Status rewrite_private_file(const std::string& path, std::string_view contents);
 
 }  // namespace ridge

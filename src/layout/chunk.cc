@@ -18,6 +18,11 @@ ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id) {
   return const_cast<ChunkCopy*>(find_copy(std::as_const(chunk), mirror_id));
 }
 
+uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId blob_id) {
+  const auto match = std::ranges::lower_bound(capabilities, blob_id, {}, &ReadCapability::blob_id);
+  return match != capabilities.end() && match->blob_id == blob_id ? match->value : 0;
+}
+
 const ChunkCopy& get_current_copy(const Chunk& chunk) {
   // The copy with the most layers knows the most about which bytes are unchanged.
   const ChunkCopy* result = nullptr;
@@ -30,7 +35,8 @@ const ChunkCopy& get_current_copy(const Chunk& chunk) {
 }
 
 const BlobRef& get_unit(const Layer& layer, size_t unit_index) {
-  return unit_index < layer.units.size() ? layer.units[unit_index] : layer.parity->units[unit_index - layer.units.size()];
+  return unit_index < layer.units.size() ? layer.units[unit_index]
+                                         : layer.parity->units[unit_index - layer.units.size()];
 }
 
 uint64_t get_unit_size(const Layer& layer, size_t unit_index) {

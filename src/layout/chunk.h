@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -81,6 +82,14 @@ struct ChunkFlags {
   bool operator==(const ChunkFlags&) const = default;
 };
 
+// What a user key shows a target to read one blob (rpc/capability.h).
+struct ReadCapability {
+  BlobId blob_id{};
+  uint64_t value = 0;
+
+  bool operator==(const ReadCapability&) const = default;
+};
+
 struct Chunk {
   ChunkIndex index = 0;
   Generation generation = 0;          // Of the last change.
@@ -90,6 +99,8 @@ struct Chunk {
   // `copies` of the same mirror.
   std::vector<ChunkCopy> retained_copies;
   ChunkFlags flags;
+  // For the blobs of `copies`, sorted by id. Only in a reply to a user key, and never stored.
+  std::vector<ReadCapability> capabilities;
 
   bool operator==(const Chunk&) const = default;
 };
@@ -100,6 +111,9 @@ inline ByteRange get_chunk_range(ChunkIndex index) { return {index * kChunkSize,
 // Returns null if the mirror has no copy.
 const ChunkCopy* find_copy(const Chunk& chunk, MirrorId mirror_id);
 ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id);
+
+// Returns zero if there is none.
+uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId blob_id);
 
 // Returns a current copy. Every stored chunk has one.
 const ChunkCopy& get_current_copy(const Chunk& chunk);

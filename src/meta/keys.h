@@ -4,7 +4,8 @@
 
 namespace ridge {
 
-// The first byte of a shard's keys (docs/formats/metadata.md). 'A' to 'Z' belong to src/meta/files.
+// The first byte of a shard's keys (docs/formats/metadata.md). 'A' to 'Z' belong to src/meta/files, and 'u'
+// to src/audit.
 enum class KeyPrefix : uint8_t {
   kActiveSession = 'a',
   kCommitDecision = 'c',

@@ -99,7 +99,8 @@ Status check_content_access(const Caller& caller, const Inode& inode, AccessMask
 
 Status check_owner(const Caller& caller, const Inode& inode) {
   if (is_privileged(caller) || caller.credentials.user_id == inode.user_id) return {};
-  return make_error(ErrorCode::kNotPermitted, "operation not permitted: uid {} does not own inode {} (owner {})",
+  return make_error(ErrorCode::kNotPermitted,
+                    "operation not permitted: uid {} does not own inode {} (owner {})",
                     caller.credentials.user_id, inode.id, inode.user_id);
 }
 
@@ -120,7 +121,8 @@ void set_initial_ownership(const Caller& caller, const Attributes& directory, ui
   }
 }
 
-Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now, Inode& inode) {
+Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now,
+                              Inode& inode) {
   if (change.policy && !inode.directory) {
     return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory, so it has no policy", inode.id);
   }
@@ -138,6 +140,16 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   if (change.policy) inode.directory->policy = *change.policy;
   inode.change_time = now;
   return {};
+}
+
+WallTime select_modification_time(const Caller& caller, const Inode& inode,
+                                  std::optional<WallTime> requested_time, WallTime now) {
+  return requested_time && check_owner(caller, inode) ? *requested_time : now;
+}
+
+FileLayout redact_layout(const Caller& caller, FileLayout layout) {
+  if (caller.is_user_key) layout.truncating_session_id = {};
+  return layout;
 }
 
 void record_content_change(const Caller& caller, WallTime now, Inode& inode) {

@@ -36,7 +36,14 @@ bool is_removal_restricted(const Caller& caller, const Inode& directory);
 void set_initial_ownership(const Caller& caller, const Attributes& directory, uint32_t mode, Inode& inode);
 // Checks the rules of chmod(2), chown(2), truncate(2) and utimensat(2), and applies all of `change` but the
 // size. After an error `inode` is unchanged.
-Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now, Inode& inode);
+Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now,
+                              Inode& inode);
+// Returns `requested_time` if it is set and `caller` may set the inode's times, and otherwise `now`.
+WallTime select_modification_time(const Caller& caller, const Inode& inode,
+                                  std::optional<WallTime> requested_time, WallTime now);
+// Returns `layout` for a reply. A user key must not learn another client's session id, which it could
+// register first on another shard.
+FileLayout redact_layout(const Caller& caller, FileLayout layout);
 // Sets the modification and change times, and clears the set-id bits as a write by `caller` does.
 void record_content_change(const Caller& caller, WallTime now, Inode& inode);
 

@@ -1,6 +1,7 @@
 #include "meta/shard.h"
 
 #include "meta/ancestor_checker.h"
+#include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -13,16 +14,33 @@ constexpr Duration kMaxIntentLockWait = 2s;
 
 }  // namespace
 
-Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options)
+Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
+             const ClusterSecret& cluster_secret)
     : id_(leadership.get_shard_id()),
       leadership_(leadership),
       connection_(connection),
       options_(options),
       intent_locks_(std::make_unique<IntentLocks>()),
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
-      sessions_(std::make_unique<SessionTable>(leadership, options_)) {}
+      sessions_(std::make_unique<SessionTable>(leadership, options_)),
+      capabilities_(cluster_secret),
+      audit_log_(leadership) {}
 
 Shard::~Shard() = default;
+
+void Shard::add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const {
+  if (identity.role != Role::kUser) return;
+  for (Chunk& chunk : chunks) {
+    const auto add_capability = [&](const BlobRef& blob, uint64_t /*size*/) {
+      chunk.capabilities.push_back(
+          {blob.blob_id, capabilities_.issue_read_capability(identity, blob.blob_id)});
+    };
+    for (const ChunkCopy& copy : chunk.copies) {
+      for (const Layer& layer : copy.layers) visit_layer_blobs(layer, add_capability);
+    }
+    std::ranges::sort(chunk.capabilities, {}, &ReadCapability::blob_id);
+  }
+}
 
 Task<Status> Shard::check_reachability(const Caller& caller, InodeId inode_id) {
   return ancestor_checker_->check_reachability(caller, inode_id);
@@ -41,14 +59,17 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
   Result<std::string> result = body(context);
   if (result || !is_transient_error(result.error().code)) {
     sessions_->store_result(*session, header, result);
+    if (const auto scope = audit_scopes_.find(&header); scope != audit_scopes_.end()) {
+      scope->second->append_record(context.transaction, result);
+    }
     leadership_.mark_transaction_as_write();
   }
   return result;
 }
 
-Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& identity, const RequestHeader& header,
-                                                            InodeId subject_id, bool is_mutation,
-                                                            RequestBody<std::string> body) {
+Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& identity,
+                                                            const RequestHeader& header, InodeId subject_id,
+                                                            bool is_mutation, RequestBody<std::string> body) {
   const Caller caller = make_caller(identity, header.credentials);
   Status reachability;
   if (caller.is_user_key && subject_id != InodeId{}) {
@@ -96,7 +117,9 @@ bool Shard::has_stored_result(const RequestHeader& header) {
   return sessions_->has_stored_result(*transaction, header);
 }
 
-bool Shard::is_session_alive(SessionId session_id) const { return sessions_->find_active(session_id) != nullptr; }
+bool Shard::is_session_alive(SessionId session_id) const {
+  return sessions_->find_active(session_id) != nullptr;
+}
 
 Status Shard::activate_session(RequestContext& context) {
   RIDGE_TRY(sessions_->activate(context.transaction, context.caller, context.session_id));
@@ -111,6 +134,7 @@ void Shard::flush_deferred_writes(Transaction& transaction) {
   for (const auto& hook : flush_hooks_) hook(transaction);
   inodes_.flush_deferred_writes(transaction);
   sessions_->flush_deferred_writes(transaction);
+  audit_log_.flush(transaction);
 }
 
 }  // namespace ridge

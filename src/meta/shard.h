@@ -2,6 +2,7 @@
 
 // The state of a shard's leader for one term, and the way that every request runs as a transaction.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -9,15 +10,18 @@
 #include <optional>
 #include <vector>
 
+#include "audit/audit_log.h"
 #include "cluster/connection.h"
 #include "meta/inode_table.h"
 #include "meta/permissions.h"
 #include "meta/shard_options.h"
 #include "replica/transaction.h"
+#include "rpc/capability.h"
 
 namespace ridge {
 
 class AncestorChecker;
+class AuditScope;
 class IntentLocks;
 class SessionTable;
 
@@ -38,7 +42,8 @@ using RequestBody = absl::FunctionRef<Result<Reply>(RequestContext&)>;
 // All arguments must outlive the task, so call them as `co_return co_await shard.run_mutation<Reply>(...)`.
 class Shard {
  public:
-  Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options);
+  Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
+        const ClusterSecret& cluster_secret);
   ~Shard();
 
   ShardId get_id() const { return id_; }
@@ -49,6 +54,10 @@ class Shard {
   InodeTable& get_inodes() { return inodes_; }
   SessionTable& get_sessions() { return *sessions_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
+  AuditLog& get_audit_log() { return audit_log_; }
+  const CapabilityAuthority& get_capabilities() const { return capabilities_; }
+  // Lets a user key read the blobs of `chunks`, so the caller has checked its read access to the file.
+  void add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const;
 
   // Runs `body` as one transaction, unless the request already has a stored result, and returns once the
   // result is durable. It stores the result unless is_transient_error() holds. The reply has no ByteChain.
@@ -84,6 +93,8 @@ class Shard {
   void flush_deferred_writes(Transaction& transaction);
 
  private:
+  friend class AuditScope;
+
   template <typename Reply>
   static Result<Reply> decode_result(const Result<std::string>& stored);
 
@@ -106,6 +117,9 @@ class Shard {
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   std::unique_ptr<SessionTable> sessions_;
+  CapabilityAuthority capabilities_;
+  AuditLog audit_log_;
+  absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;
 };
 
 template <typename Reply>

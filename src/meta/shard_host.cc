@@ -19,12 +19,13 @@ class ShardService final : public LeaderService {
   ShardService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
                const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders)
       : leaders_(leaders),
-        shard_(leadership, connection, options),
+        shard_(leadership, connection, options, server.get_cluster_secret()),
         files_(shard_, file_options),
         namespace_(shard_, files_),
         service_(server, get_route(shard_.get_id())) {
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
+    service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     leaders_[shard_.get_id()] = this;
@@ -45,11 +46,12 @@ class ShardService final : public LeaderService {
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
   }
 
-  Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(const Identity& identity,
-                                                                       GetMinimumIssueTimeRequest /*request*/) {
-    co_return co_await shard_.run_read<GetMinimumIssueTimeReply>(identity, {}, InodeId{}, [&](RequestContext&) {
-      return GetMinimumIssueTimeReply{shard_.get_sessions().get_minimum_issue_time_s()};
-    });
+  Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(
+      const Identity& identity, GetMinimumIssueTimeRequest /*request*/) {
+    co_return co_await shard_.run_read<GetMinimumIssueTimeReply>(
+        identity, {}, InodeId{}, [&](RequestContext&) {
+          return GetMinimumIssueTimeReply{shard_.get_sessions().get_minimum_issue_time_s()};
+        });
   }
 
   ShardServiceMap& leaders_;
@@ -63,7 +65,8 @@ class ShardService final : public LeaderService {
 
 class ShardHost::Implementation {
  public:
-  Implementation(RpcServer& server, ClusterConnection& connection, ShardOptions options, FileOptions file_options)
+  Implementation(RpcServer& server, ClusterConnection& connection, ShardOptions options,
+                 FileOptions file_options)
       : server_(server),
         connection_(connection),
         options_(options),
@@ -73,7 +76,8 @@ class ShardHost::Implementation {
   }
 
   std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
-    return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_, leaders_);
+    return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_,
+                                          leaders_);
   }
 
  private:
@@ -83,8 +87,10 @@ class ShardHost::Implementation {
     }
     const Caller caller = make_caller(identity, {});
     for (const auto& [shard_id, leader] : leaders_) {
-      const auto inode_ids = std::ranges::equal_range(request.open_inode_ids, shard_id, {}, get_shard_id<InodeId>);
-      leader->get_lifetime().handle_keep_alive(caller, request.session_id, {inode_ids.begin(), inode_ids.end()});
+      const auto inode_ids =
+          std::ranges::equal_range(request.open_inode_ids, shard_id, {}, get_shard_id<InodeId>);
+      leader->get_lifetime().handle_keep_alive(caller, request.session_id,
+                                               {inode_ids.begin(), inode_ids.end()});
     }
     co_return EmptyReply{};
   }

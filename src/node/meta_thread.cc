@@ -5,6 +5,7 @@
 #include "backup/restore.h"
 #include "cluster/map_changes.h"
 #include "meta/shard_host.h"
+#include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "root/service.h"
 #include "runtime/task_group.h"
@@ -40,6 +41,8 @@ class MetaThread {
 
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(get_connection_options()));
     connection_->get_rpc_client().set_local_server(address_, server_);
+    revocations_.emplace(server_, *connection_);
+    node_service.add_handler(&*revocations_, &RevocationFollower::apply_revocations);
     shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
     connected_.set();
     TaskGroup tasks;
@@ -67,7 +70,7 @@ class MetaThread {
     Task<> create_service(Leadership& leadership) {
       const MetaNodeOptions& options = thread_.options_;
       complete_restore(leadership, thread_.identity_.format);
-if (shard_id_ == kRootShard) {
+      if (shard_id_ == kRootShard) {
         probe_client_.emplace(derive_server_key(options.node), options.node.transport);
         service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.identity_.format,
                                        thread_.identity_.cluster_id, options.root);
@@ -155,6 +158,7 @@ if (shard_id_ == kRootShard) {
   // Raft has connections of its own, so that other traffic never delays its heartbeats.
   RpcClient replica_client_;
   std::unique_ptr<ClusterConnection> connection_;
+  std::optional<RevocationFollower> revocations_;
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;

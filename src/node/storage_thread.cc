@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "protocol/monitoring_messages.h"
 #include "resync/worker.h"
@@ -36,12 +37,14 @@ class StorageThread {
     if (targets_.empty()) co_return {};
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(options_.node));
     connection_->get_rpc_client().set_local_server(registration_.address, server_);
+    revocations_.emplace(server_, *connection_);
     RIDGE_CO_TRY(co_await start_targets());
 
     node_service_.emplace(server_, kNodeRoute);
     resync_worker_.emplace(*connection_, *node_service_);
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
     node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);
+    node_service_->add_handler(&*revocations_, &RevocationFollower::apply_revocations);
     spdlog::info("storage server {} serves {} targets at {}", options_.node.name, targets_.size(),
                  format_address(registration_.address));
     for (;;) {
@@ -114,6 +117,7 @@ class StorageThread {
   RpcServer server_;
   RegisterTargetsRequest registration_;
   std::unique_ptr<ClusterConnection> connection_;
+  std::optional<RevocationFollower> revocations_;
   std::vector<std::unique_ptr<Target>> targets_;
   std::optional<ResyncWorker> resync_worker_;
   std::optional<RpcService> node_service_;

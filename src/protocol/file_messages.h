@@ -25,6 +25,7 @@ struct AcquireGrantReply {
   GrantId grant_id{};
   // The grant stays open for at least this long after the request was sent, and after each renewal.
   Duration lifetime{};
+  uint64_t capability = 0;  // For PutBlobRequest. Zero except for a user key.
 };
 
 // Opens a grant of kBlobsPerGrant blob ids, which only this session can commit, each once, to any file of the

@@ -28,6 +28,7 @@ struct MapEpochReply {
 struct GetMapReply {
   ClusterMap changes;  // Only the entries that changed after `known_epoch`, in the order of their ids.
   ClusterSettings settings;
+  std::vector<uint64_t> revoked_key_ids;  // Those revoked after `known_epoch`. Only for servers.
 };
 
 // A linearizable read. Safe to retry.

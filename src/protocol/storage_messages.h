@@ -31,7 +31,8 @@ struct PutBlobRequest {
   // The space that the mirrors and parity of this blob will need. The target keeps it reserved, and tries to
   // keep the blob in memory, until the blob is read with IoClass::kResync or deleted.
   uint64_t redundancy_bytes = 0;
-  ByteChain data;  // 1 byte to kChunkSize.
+  ByteChain data;           // 1 byte to kChunkSize.
+  uint64_t capability = 0;  // A user key needs that of the blob's grant, or gets kPermissionDenied.
 };
 
 struct ReadBlobReply {
@@ -53,6 +54,7 @@ struct ReadBlobRequest {
   IoClass io_class = IoClass::kClient;
   uint32_t offset = 0;
   uint32_t length = 0;
+  uint64_t capability = 0;  // A user key needs the one in Chunk::capabilities, or gets kPermissionDenied.
 };
 
 // Deletes blobs. Unknown ids are ignored, so it is safe to retry. A deleted blob may reappear after a crash,

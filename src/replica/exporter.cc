@@ -1,5 +1,7 @@
 #include "replica/exporter.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/checksum.h"
 #include "replica/write_list.h"
 
@@ -55,13 +57,14 @@ Task<Result<EmptyReply>> Exporter::pause_group(const Identity& /*caller*/, Pause
   }
 }
 
-Task<Result<StartExportRequest::Reply>> Exporter::start_export(const Identity& /*caller*/,
+Task<Result<StartExportRequest::Reply>> Exporter::start_export(const Identity& caller,
                                                                StartExportRequest request) {
   RIDGE_CO_ASSIGN(Export* const state, find_export(request.shard_id, request.export_id));
   if (state->cursor) co_return make_error(ErrorCode::kConflict, "group {} is not paused", request.shard_id);
   const uint64_t term = state->term;
   RIDGE_CO_ASSIGN(Replica* const leader, find_leader(request.shard_id, term));
   const StartExportRequest::Reply reply{leader->get_store().get_applied().position};
+  spdlog::info("key {:016x} copies group {} for a backup", caller.key_id, request.shard_id);
   state->cursor = leader->get_store().scan_snapshot();
   state->expiry_time = get_time() + kIdleTimeout;
   leader->pause_appends_until(TimePoint::min());

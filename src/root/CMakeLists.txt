@@ -1,1 +1,1 @@
-ridge_add_library(root ridge_cluster)
+ridge_add_library(root ridge_audit ridge_cluster)

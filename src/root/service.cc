@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "root/key_registry.h"
 #include "root/meta_membership.h"
 #include "root/storage_registry.h"
 #include "root/target_rules.h"
@@ -11,6 +12,31 @@ namespace {
 
 constexpr Duration kMaxLongPollDuration = 60s;
 
+// The action and the arguments of an audit record.
+using Description = std::pair<std::string, std::string>;
+
+Description describe_request(const SetResyncPausedRequest& request) {
+  return {request.is_paused ? "resync pause" : "resync resume", ""};
+}
+
+Description describe_request(const StartScrubRequest& /*request*/) { return {"scrub start", ""}; }
+
+Description describe_request(const ChangeServerRequest& request) {
+  const char* action = request.action == ServerAction::kDrain  ? "server drain"
+                       : request.action == ServerAction::kFail ? "server fail"
+                                                               : "server enable";
+  if (request.target_id == TargetId{}) return {action, request.server_name};
+  return {action, fmt::format("--target {} {}", request.target_id, request.server_name)};
+}
+
+Description describe_request(const RemoveMetaNodeRequest& request) {
+  return {"metadata remove", request.name};
+}
+
+Description describe_request(const RevokeKeyRequest& request) {
+  return {"key revoke", fmt::format("{:016x}", request.key_id)};
+}
+
 class RootService final : public LeaderService {
  public:
   RootService(Leadership& leadership, RpcServer& server, RpcClient& client,
@@ -19,25 +45,61 @@ class RootService final : public LeaderService {
         monitor_(state_, client, options),
         registry_(state_, monitor_),
         membership_(state_, client, options),
+        audit_log_(leadership),
+        keys_(leadership, state_, audit_log_, server),
         service_(server, get_route(kRootShard)) {
     service_.add_handler<GetMapRequest>(this, &RootService::get_map);
     service_.add_handler<GetClusterStatusRequest>(this, &RootService::get_cluster_status);
-    service_.add_handler<SetResyncPausedRequest>(this, &RootService::set_resync_paused);
-    service_.add_handler<StartScrubRequest>(this, &RootService::start_scrub);
+    add_audited_handler(this, &RootService::set_resync_paused);
+    add_audited_handler(this, &RootService::start_scrub);
     service_.add_handler<RegisterTargetsRequest>(&registry_, &StorageRegistry::register_targets);
-    service_.add_handler<ChangeServerRequest>(&registry_, &StorageRegistry::change_server);
+    add_audited_handler(&registry_, &StorageRegistry::change_server);
     service_.add_handler<RegisterMetaNodeRequest>(&membership_, &MetaMembership::register_node);
-    service_.add_handler<RemoveMetaNodeRequest>(&membership_, &MetaMembership::remove_node);
+    add_audited_handler(&membership_, &MetaMembership::remove_node);
+    add_audited_handler(&keys_, &KeyRegistry::revoke_key);
+    service_.add_handler(&keys_, &KeyRegistry::list_keys);
+    service_.add_handler(&audit_log_, &AuditLog::read_page);
   }
 
-  void flush_deferred_writes(Transaction& /*transaction*/) override {}
+  void flush_deferred_writes(Transaction& transaction) override { audit_log_.flush(transaction); }
 
  private:
-  Task<Result<GetMapReply>> get_map(const Identity& /*caller*/, GetMapRequest request) {
+  template <typename Object, typename Request>
+  using Handler = Task<Result<typename Request::Reply>> (Object::*)(const Identity&, Request);
+
+  // The role is checked in the handler, so that a refusal is recorded too.
+  template <typename Object, RpcRequest Request>
+  void add_audited_handler(Object* object, Handler<Object, Request> handler) {
+    service_.add_encoded_handler(
+        Request::kMethod, Role::kUser,
+        std::bind_front(&RootService::run_audited_handler<Object, Request>, this, object, handler));
+  }
+
+  template <typename Object, RpcRequest Request>
+  Task<Result<EncodedMessage>> run_audited_handler(Object* object, Handler<Object, Request> handler,
+                                                   const Identity& caller, ReceivedMessage message) {
+    RIDGE_CO_ASSIGN(Request request, decode<Request>(message.fields.view()));
+    auto [action, arguments] = describe_request(request);
+    AuditRecord record = make_audit_record(caller, 0, std::move(action), std::move(arguments));
+    const Status authorization = check_role(caller, Request::kMethod, Request::kMinimumRole);
+    Result<typename Request::Reply> reply;
+    if (authorization)
+      reply = co_await (object->*handler)(caller, std::move(request));
+    else
+      reply = authorization.error();
+    if (!reply) record.error = reply.error();
+    co_await audit_log_.commit_record(std::move(record));
+    RIDGE_CO_TRY(reply);
+    co_return encode_message(*reply);
+  }
+
+  Task<Result<GetMapReply>> get_map(const Identity& caller, GetMapRequest request) {
     const TimePoint deadline = get_time() + std::clamp(request.max_wait, Duration{}, kMaxLongPollDuration);
     while (state_.get_header().epoch <= request.known_epoch && get_time() < deadline)
       co_await state_.wait_for_new_epoch(deadline);
     GetMapReply reply{state_.get_map_changes(request.known_epoch), state_.get_header().settings};
+    if (caller.role == Role::kServer) reply.revoked_key_ids = keys_.list_revocations(request.known_epoch);
+    keys_.record_use(caller);
     co_await state_.commit();
     co_return reply;
   }
@@ -80,6 +142,8 @@ class RootService final : public LeaderService {
   StorageMonitor monitor_;
   StorageRegistry registry_;
   MetaMembership membership_;
+  AuditLog audit_log_;
+  KeyRegistry keys_;
   RpcService service_;
 };
 

@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
+#include "replica/stored_value.h"
+
 namespace ridge {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-
-
-template <typename Value>
-Value decode_stored_value(std::string_view bytes) {
-  Result<Value> value = decode<Value>(bytes);
-  RIDGE_ASSERT(value, "the root group holds a {}", value.error().message);
-  return std::move(*value);
-}
 
 template <typename Record>
 auto get_changed_entries(const std::vector<Record>& records, uint64_t known_epoch) {
@@ -64,6 +58,11 @@ ClusterMap RootState::get_map_changes(uint64_t known_epoch) const {
 void RootState::put_settings(const ClusterSettings& settings) {
   if (encode(settings) != encode(header_.settings)) has_map_changed_ = true;
   header_.settings = settings;
+}
+
+void RootState::put_value(std::string key, std::string value, bool should_raise_epoch) {
+  pending_writes_.emplace_back(std::move(key), std::move(value));
+  has_map_changed_ |= should_raise_epoch;
 }
 
 Task<uint64_t> RootState::commit() {

@@ -43,6 +43,8 @@ class RootState {
   template <typename Record>
   void put_record(Record record, bool should_force_new_epoch = false);
   void put_settings(const ClusterSettings& settings);
+  // For a key that is not an entry of the map.
+  void put_value(std::string key, std::string value, bool should_raise_epoch);
 
   // Returns once everything that was in memory at the call is committed. Reads must call it too.
   // The result is the map epoch of that state.

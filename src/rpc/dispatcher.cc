@@ -1,18 +1,13 @@
 #include "rpc/dispatcher.h"
 
 #include <absl/cleanup/cleanup.h>
-
-#include <array>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include "rpc/frame.h"
 
 namespace ridge {
 namespace {
-
-std::string_view get_role_description(Role role) {
-  constexpr auto kNames = std::to_array<std::string_view>({"user", "mount", "admin", "server"});
-  return to_integer(role) < kNames.size() ? kNames[to_integer(role)] : "unknown";
-}
 
 Result<const RpcService::EncodedHandler*> find_handler(const HandlerTable& table,
                                                        const IncomingRequest& request) {
@@ -21,13 +16,7 @@ Result<const RpcService::EncodedHandler*> find_handler(const HandlerTable& table
     return make_error(ErrorCode::kUnsupported, "the service at route {} has no method {}",
                       to_integer(request.route), request.method);
   }
-  const Identity& identity = request.origin->get_identity();
-  if (identity.role < entry->second.minimum_role) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "method {} needs a key of role {}, but key '{}' has role {}", request.method,
-                      get_role_description(entry->second.minimum_role), identity.name,
-                      get_role_description(identity.role));
-  }
+  RIDGE_TRY(check_role(request.origin->get_identity(), request.method, entry->second.minimum_role));
   return &entry->second.handler;
 }
 
@@ -48,6 +37,13 @@ Task<> run_request(const RpcService::EncodedHandler& handler, IncomingRequest re
 
 }  // namespace
 
+Status check_role(const Identity& identity, MethodId method, Role minimum_role) {
+  if (identity.role >= minimum_role) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "method {} needs a key of role {}, but key '{}' has role {}", method,
+                    get_role_name(minimum_role), identity.name, get_role_name(identity.role));
+}
+
 void Dispatcher::remove_route(Route route, const HandlerTable& table) {
   const auto entry = tables_.find(route);
   if (entry != tables_.end() && entry->second == &table) tables_.erase(entry);
@@ -65,6 +61,11 @@ void Dispatcher::dispatch(IncomingRequest request) {
   if (const auto handler = find_handler(table, request)) {
     table.running_handlers.spawn(run_request(**handler, std::move(request)));
   } else {
+    if (handler.has_error_code(ErrorCode::kPermissionDenied) && get_time() >= next_warning_time_) {
+      next_warning_time_ = get_time() + 1s;
+      spdlog::warn("refused key {:016x}: {}", request.origin->get_identity().key_id,
+                   absl::Utf8SafeCEscape(handler.error().message));
+    }
     request.origin->send_reply(request.call_id, handler.error());
   }
 }

@@ -63,6 +63,7 @@ class Dispatcher {
   absl::flat_hash_map<Route, HandlerTable*> tables_;
   Semaphore client_memory_;
   Semaphore server_memory_;
+  TimePoint next_warning_time_ = TimePoint::min();
 };
 
 }  // namespace ridge

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kMagic = "RIDGEFS";
 constexpr uint8_t kWireVersion = 1;
 constexpr size_t kMaxHandshakeFrameSize = 16 * kKiB;
+constexpr Duration kCloseDelay = 100ms;
 
 constexpr std::string_view kServerProofPurpose = "ridge server proof";
 constexpr std::string_view kClientProofPurpose = "ridge client proof";
@@ -103,15 +104,9 @@ Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret
   RIDGE_CO_TRY(co_await receive_preamble(channel, "client"));
   RIDGE_CO_ASSIGN(const Bytes encoded_hello, co_await receive_frame(channel, FrameType::kHello));
   RIDGE_CO_ASSIGN(Hello hello, decode<Hello>(encoded_hello.view()));
-  if (hello.identity.cluster_id != cluster_secret.cluster_id) {
-    co_return make_error(
-        ErrorCode::kUnauthenticated,
-        "wrong cluster: the key is for cluster {:016x}, but the server is in cluster {:016x}",
-        hello.identity.cluster_id, cluster_secret.cluster_id);
-  }
+  RIDGE_CO_ASSIGN(const Secret secret, derive_claimed_secret(cluster_secret, hello.identity));
   RIDGE_CO_TRY(check_not_revoked(hello.identity, revoked_key_ids));
 
-  const Secret secret = derive_key(cluster_secret, hello.identity).secret;
   Challenge challenge{.nonce = generate_nonce(),
                       .uses_tls = hello.requires_tls || is_tls_required(*channel.stream, options)};
   const std::string transcript = make_transcript(encoded_hello.view(), challenge);
@@ -166,13 +161,15 @@ Task<Result<Identity>> run_server_handshake(Channel& channel, const ClusterSecre
   if (!identity && !identity.has_error_code(ErrorCode::kUnreachable)) {
     std::ignore =
         co_await send_frame(channel, FrameType::kClose, encode(identity.error()), !has_sent_preamble);
+    // Input that arrives after the close resets the connection, which can discard the reason.
+    co_await sleep_for(kCloseDelay);
   }
   co_return identity;
 }
 
 Status check_not_revoked(const Identity& identity, const absl::flat_hash_set<uint64_t>& revoked_key_ids) {
   if (!revoked_key_ids.contains(identity.key_id)) return {};
-  return make_error(ErrorCode::kUnauthenticated, "key {} is revoked; ask an administrator for a new key",
+  return make_error(ErrorCode::kUnauthenticated, "key {:016x} is revoked; ask an administrator for a new key",
                     identity.key_id);
 }
 

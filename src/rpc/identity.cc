@@ -41,6 +41,12 @@ Result<Value> parse_token(std::string_view prefix, std::string_view description,
 
 }  // namespace
 
+std::string_view get_role_name(Role role) {
+  constexpr auto kNames = std::to_array<std::string_view>({"user", "mount", "admin", "server"});
+  const auto index = static_cast<size_t>(role);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
 Secret compute_hmac(const Secret& secret, std::string_view purpose, std::string_view data) {
   const std::string input = make_key(purpose, '\0', data);
   Secret output{};
@@ -60,8 +66,29 @@ ClusterSecret generate_cluster_secret() {
 
 Key derive_key(const ClusterSecret& cluster_secret, Identity identity) {
   identity.cluster_id = cluster_secret.cluster_id;
-  const Secret secret = compute_hmac(cluster_secret.secret, "ridge key", encode(identity));
+  identity.secret_generation = cluster_secret.generation;
+  const Secret secret = *derive_claimed_secret(cluster_secret, identity);
   return {std::move(identity), secret};
+}
+
+Result<Secret> derive_claimed_secret(const ClusterSecret& cluster_secret, const Identity& identity) {
+  if (identity.cluster_id != cluster_secret.cluster_id) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "wrong cluster: the key is for cluster {:016x}, but the server is in cluster {:016x}",
+                      identity.cluster_id, cluster_secret.cluster_id);
+  }
+  const auto& alternate = cluster_secret.alternate;
+  const bool is_alternate = alternate && alternate->generation == identity.secret_generation;
+  if (!is_alternate && identity.secret_generation != cluster_secret.generation) {
+    return make_error(
+        ErrorCode::kUnauthenticated,
+        "the key is from generation {} of the cluster secret, but the server has generation {}; {}",
+        identity.secret_generation, cluster_secret.generation,
+        identity.secret_generation < cluster_secret.generation ? "ask an administrator for a new key"
+                                                               : "restart the server with the new secret");
+  }
+  return compute_hmac(is_alternate ? alternate->secret : cluster_secret.secret, "ridge key",
+                      encode(identity));
 }
 
 std::string format_key(const Key& key) { return format_token(kKeyPrefix, key); }

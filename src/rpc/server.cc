@@ -5,13 +5,17 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <list>
+
 #include "rpc/server_connection.h"
 
 namespace ridge {
 namespace {
 
-// At the limit of unauthenticated connections, the oldest gives way to a new one once it is this old.
-constexpr Duration kMinHandshakeTime = 1s;
+// At the limit of unauthenticated connections, the oldest gives way to a new one once it is this old. With
+// the default limit that drains a full listen backlog in a second, which is less than a call's silence
+// timeout.
+constexpr Duration kMinHandshakeTime = 500ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 1s;
 
@@ -31,8 +35,12 @@ class RpcServer::Implementation {
 
   Address get_local_address() const { return listener_->get_local_address(); }
   const std::shared_ptr<Dispatcher>& get_dispatcher() const { return dispatcher_; }
-  void set_revoked_key_ids(const std::vector<uint64_t>& key_ids) {
-    revoked_key_ids_ = {key_ids.begin(), key_ids.end()};
+  const ClusterSecret& get_cluster_secret() const { return cluster_secret_; }
+
+  void revoke_keys(std::span<const uint64_t> key_ids) {
+    if (key_ids.empty()) return;
+    revoked_key_ids_.insert(key_ids.begin(), key_ids.end());
+    for (ServerConnection* connection : connections_) connection->close_if_revoked();
   }
 
  private:
@@ -71,6 +79,8 @@ class RpcServer::Implementation {
     if (!identity) co_return log_closure(channel, identity.error());
     const auto connection =
         std::make_shared<ServerConnection>(std::move(*identity), *dispatcher_, limits_, revoked_key_ids_);
+    const auto position = connections_.insert(connections_.end(), connection.get());
+    const absl::Cleanup remove_connection = [this, position] { connections_.erase(position); };
     log_closure(channel, co_await connection->serve(channel));
   }
 
@@ -112,6 +122,7 @@ class RpcServer::Implementation {
   absl::flat_hash_set<uint64_t> revoked_key_ids_;
   std::shared_ptr<Dispatcher> dispatcher_;
   absl::btree_map<uint64_t, PendingHandshake*> handshakes_;
+  std::list<ServerConnection*> connections_;
   uint64_t next_handshake_id_ = 0;
   Condition handshake_removed_;
   TimePoint next_warning_time_ = TimePoint::min();
@@ -127,9 +138,9 @@ RpcServer::~RpcServer() = default;
 
 Address RpcServer::get_local_address() const { return implementation_->get_local_address(); }
 
-void RpcServer::set_revoked_key_ids(const std::vector<uint64_t>& key_ids) {
-  implementation_->set_revoked_key_ids(key_ids);
-}
+const ClusterSecret& RpcServer::get_cluster_secret() const { return implementation_->get_cluster_secret(); }
+
+void RpcServer::revoke_keys(std::span<const uint64_t> key_ids) { implementation_->revoke_keys(key_ids); }
 
 const std::shared_ptr<Dispatcher>& RpcServer::get_dispatcher() const {
   return implementation_->get_dispatcher();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "rpc/client.h"
 #include "rpc/message.h"
@@ -21,7 +22,7 @@ struct ServerLimits {
   uint64_t server_request_bytes = kGiB;
   // A connection is not read while this much of its output is unsent.
   uint64_t unsent_reply_bytes = 32 * kMiB;
-  size_t unauthenticated_connection_count = 512;
+  size_t unauthenticated_connection_count = 2048;
   Duration handshake_timeout = 10s;
   // A connection is closed if it stops for this long inside a large request, which holds memory.
   Duration stalled_request_timeout = 10s;
@@ -37,8 +38,9 @@ class RpcServer {
   ~RpcServer();
 
   Address get_local_address() const;
-  // Refuses the handshakes and the further requests of these keys. Replaces the previous list.
-  void set_revoked_key_ids(const std::vector<uint64_t>& key_ids);
+  const ClusterSecret& get_cluster_secret() const;
+  // Closes the connections of these keys, and refuses their handshakes from now on.
+  void revoke_keys(std::span<const uint64_t> key_ids);
 
  private:
   friend class RpcClient;
@@ -49,6 +51,9 @@ class RpcServer {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// Returns kPermissionDenied if the role of `identity` is below `minimum_role`.
+Status check_role(const Identity& identity, MethodId method, Role minimum_role);
 
 // The handlers of one route. Destroying it cancels the running handlers, whose callers get kNotLeader, so
 // declare it after the state that they use. A handler is not cancelled when its caller disconnects.

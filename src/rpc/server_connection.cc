@@ -128,6 +128,11 @@ void ServerConnection::send_frame(FrameHeader header, std::string_view fields, B
   output_added_.notify_all();
 }
 
+void ServerConnection::close_if_revoked() {
+  if (const Status status = check_not_revoked(get_identity(), revoked_key_ids_); !status)
+    close(status.error());
+}
+
 void ServerConnection::close(Error reason) {
   if (closed_.is_set()) return;
   close_reason_ = std::move(reason);

@@ -19,6 +19,7 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
 
   // Serves requests until the connection fails or closes, and returns the reason.
   Task<Error> serve(Channel& channel);
+  void close_if_revoked();
 
   void send_reply(uint64_t call_id, Result<EncodedMessage> reply) override;
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/connection.h"
+#include "rpc/capability.h"
 #include "rpc/server.h"
 #include "storage/blob_store.h"
 #include "storage/garbage_collector.h"
@@ -34,6 +35,7 @@ class TargetService {
                 ClusterConnection& connection)
       : store_(store),
         connection_(connection),
+        capabilities_(server.get_cluster_secret()),
         collector_(store, std::bind_front(query_grants, std::ref(connection))),
         service_(server, get_route(target_id)) {
     service_.add_handler(this, &TargetService::put_blob);
@@ -48,6 +50,7 @@ class TargetService {
   Task<Result<EmptyReply>> put_blob(const Identity& caller, PutBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
     const BlobId blob_id = request.blob_id;
+    RIDGE_CO_TRY(capabilities_.verify_write_capability(caller, blob_id, request.capability));
     // No shard would ever answer for the grant of such a blob.
     const ShardId shard_id = get_shard_id(blob_id);
     if (shard_id == kRootShard || to_integer(shard_id) > connection_.get_map()->get_shard_count()) {
@@ -61,6 +64,7 @@ class TargetService {
 
   Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    RIDGE_CO_TRY(capabilities_.verify_read_capability(caller, request.blob_id, request.capability));
     co_return co_await store_.read_blob(request);
   }
 
@@ -97,6 +101,7 @@ class TargetService {
 
   storage::BlobStore& store_;
   ClusterConnection& connection_;
+  CapabilityAuthority capabilities_;
   storage::GarbageCollector collector_;
   RpcService service_;
   TaskGroup tasks_;

@@ -74,15 +74,16 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, (*choices)[index].domain_id);
-      puts.push_back(
-          connection_.call_target(unit.blob->target_id,
-                                  PutBlobRequest{.blob_id = unit.blob->blob_id,
-                                                 .checksum = unit.blob->checksum,
-                                                 .unit_set_id = unit.unit_set_id,
-                                                 .io_class = options.io_class,
-                                                 .redundancy_bytes = options.redundancy_bytes,
-                                                 .data = unit.data},
-                                  options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
+      puts.push_back(connection_.call_target(
+          unit.blob->target_id,
+          PutBlobRequest{.blob_id = unit.blob->blob_id,
+                         .checksum = unit.blob->checksum,
+                         .unit_set_id = unit.unit_set_id,
+                         .io_class = options.io_class,
+                         .redundancy_bytes = options.redundancy_bytes,
+                         .data = unit.data,
+                         .capability = blob_ids.get_write_capability(unit.blob->blob_id)},
+          options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
     }
     const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
 

@@ -15,6 +15,8 @@ class BlobIdSource {
  public:
   virtual ~BlobIdSource() = default;
   virtual Task<Result<BlobId>> allocate_blob_id() = 0;
+  // Returns PutBlobRequest::capability for an id that this source has allocated.
+  virtual uint64_t get_write_capability(BlobId /*blob_id*/) const { return 0; }
 };
 
 struct StoreOptions {

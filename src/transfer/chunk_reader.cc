@@ -27,15 +27,16 @@ std::string describe_stale_mirrors(const FileLayout& layout, const Chunk& chunk)
 
 Error describe_read_failure(const Error& error, const Chunk& chunk, ByteRange range, std::string_view note) {
   const uint64_t chunk_begin = get_chunk_range(chunk.index).begin;
-  return make_error(ErrorCode::kDataUnavailable, "bytes [{}, {}) are unavailable: {}{}", chunk_begin + range.begin,
-                    chunk_begin + range.end, error.message, note);
+  return make_error(ErrorCode::kDataUnavailable, "bytes [{}, {}) are unavailable: {}{}",
+                    chunk_begin + range.begin, chunk_begin + range.end, error.message, note);
 }
 
 // Returns the layer's data units, or nullopt if one is faulty.
-Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, MirrorId mirror_id, const Layer& layer,
-                                                     std::vector<MirrorFault>& faults) {
+Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, MirrorId mirror_id,
+                                                     const Layer& layer, std::vector<MirrorFault>& faults) {
   std::vector<Task<Result<Bytes>>> reads;
-  for (size_t index = 0; index < get_stripe_width(layer); ++index) reads.push_back(reader.read_whole_unit(layer, index));
+  for (size_t index = 0; index < get_stripe_width(layer); ++index)
+    reads.push_back(reader.read_whole_unit(layer, index));
   const std::vector<Result<Bytes>> units = co_await when_all(std::move(reads));
 
   std::vector<Bytes> data_units;
@@ -43,7 +44,8 @@ Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, Mirro
     const bool is_data = index < layer.units.size();
     if (!units[index]) {
       faults.push_back({is_data ? mirror_id : layer.parity->mirror_id,
-                        fmt::format("unit {} (blob {}): {}", index, get_unit(layer, index).blob_id, units[index].error().message)});
+                        fmt::format("unit {} (blob {}): {}", index, get_unit(layer, index).blob_id,
+                                    units[index].error().message)});
     } else if (is_data) {
       data_units.push_back(*units[index]);
     }
@@ -55,8 +57,9 @@ Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, Mirro
   size_t index = data_units.size();
   for (const Bytes& expected : compute_parity(data_units, layer.unit_size, layer.parity->units.size())) {
     if (units[index] && units[index]->view() != expected.view()) {
-      faults.push_back({layer.parity->mirror_id, fmt::format("unit {} (blob {}) is not the parity of mirror {}", index,
-                                                             get_unit(layer, index).blob_id, mirror_id)});
+      faults.push_back(
+          {layer.parity->mirror_id, fmt::format("unit {} (blob {}) is not the parity of mirror {}", index,
+                                                get_unit(layer, index).blob_id, mirror_id)});
     }
     ++index;
   }
@@ -68,7 +71,8 @@ Task<std::optional<Bytes>> verify_copy(SourceReader& reader, const ChunkCopy& co
                                        std::vector<MirrorFault>& faults) {
   std::vector<std::vector<Bytes>> units_by_layer;
   for (const Layer& layer : copy.layers) {
-    if (auto units = co_await verify_layer(reader, copy.mirror_id, layer, faults)) units_by_layer.push_back(std::move(*units));
+    if (auto units = co_await verify_layer(reader, copy.mirror_id, layer, faults))
+      units_by_layer.push_back(std::move(*units));
   }
   if (units_by_layer.size() < copy.layers.size()) co_return std::nullopt;
   ByteChain contents;
@@ -85,11 +89,13 @@ Task<std::optional<Bytes>> verify_copy(SourceReader& reader, const ChunkCopy& co
 
 }  // namespace
 
-Task<Result<ByteChain>> ChunkReader::read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range) {
+Task<Result<ByteChain>> ChunkReader::read_chunk(const FileLayout& layout, const Chunk& chunk,
+                                                ByteRange range) {
   if (range.empty()) co_return ByteChain();
-  SourceReader reader(connection_, monitor_, IoClass::kClient);
+  SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
   Result<ByteChain> contents = co_await reader.read_ranges(chunk, {range}, get_preferred_mirror_id(layout));
-  if (!contents) co_return describe_read_failure(contents.error(), chunk, range, describe_stale_mirrors(layout, chunk));
+  if (!contents)
+    co_return describe_read_failure(contents.error(), chunk, range, describe_stale_mirrors(layout, chunk));
   co_return contents;
 }
 
@@ -98,14 +104,14 @@ Task<Result<ByteChain>> ChunkReader::read_mirror(const Chunk& chunk, MirrorId mi
   const ChunkCopy* copy = find_copy(chunk, mirror_id);
   Chunk mirror_chunk{.index = chunk.index, .copies = {copy == nullptr ? ChunkCopy() : *copy}};
   mirror_chunk.generation = mirror_chunk.copies.front().generation;
-  SourceReader reader(connection_, monitor_, IoClass::kClient);
+  SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
   Result<ByteChain> contents = co_await reader.read_ranges(mirror_chunk, {range});
   if (!contents) co_return describe_read_failure(contents.error(), chunk, range, "");
   co_return contents;
 }
 
 Task<std::vector<MirrorFault>> ChunkReader::verify_chunk(const Chunk& chunk) {
-  SourceReader reader(connection_, monitor_, IoClass::kClient);
+  SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
   RangeList ranges;
   for (const ChunkCopy& copy : chunk.copies) ranges = unite_ranges(ranges, copy.data_ranges);
   std::vector<MirrorFault> faults;
@@ -116,7 +122,8 @@ Task<std::vector<MirrorFault>> ChunkReader::verify_chunk(const Chunk& chunk) {
     if (contents && !reference) {
       reference.emplace(copy.mirror_id, std::move(*contents));
     } else if (contents && contents->view() != reference->second.view()) {
-      faults.push_back({copy.mirror_id, fmt::format("its contents differ from those of mirror {}", reference->first)});
+      faults.push_back(
+          {copy.mirror_id, fmt::format("its contents differ from those of mirror {}", reference->first)});
     }
   }
   for (MirrorFault& fault : faults) fault.reason = fmt::format("chunk {}: {}", chunk.index, fault.reason);

@@ -167,7 +167,8 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
                       .expected_unit_set_id = unit_index < layer.units.size() ? 0 : get_unit_set_id(layer),
                       .io_class = io_class_,
                       .offset = static_cast<uint32_t>(range.begin),
-                      .length = static_cast<uint32_t>(range.size())});
+                      .length = static_cast<uint32_t>(range.size()),
+                      .capability = find_capability(capabilities_, blob.blob_id)});
   if (!reply) {
     if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kCorrupt)) {
       missing_blob_ids_.push_back(blob.blob_id);

@@ -14,11 +14,14 @@ namespace ridge {
 // byte is verified by a checksum. One instance serves one operation.
 class SourceReader {
  public:
-  SourceReader(ClusterConnection& connection, TargetMonitor& monitor, IoClass io_class)
-      : connection_(connection), monitor_(monitor), io_class_(io_class) {}
+  // A user key needs `capabilities`, which must outlive the reader.
+  SourceReader(ClusterConnection& connection, TargetMonitor& monitor, IoClass io_class,
+               std::span<const ReadCapability> capabilities = {})
+      : connection_(connection), monitor_(monitor), io_class_(io_class), capabilities_(capabilities) {}
 
   // Returns the current contents of `ranges`, concatenated. `preferred_mirror_id` is asked first if current.
-  Task<Result<ByteChain>> read_ranges(const Chunk& chunk, RangeList ranges, MirrorId preferred_mirror_id = {});
+  Task<Result<ByteChain>> read_ranges(const Chunk& chunk, RangeList ranges,
+                                      MirrorId preferred_mirror_id = {});
 
   // Reads one whole blob from its target. `unit_index` counts the data units, then the parity units.
   Task<Result<Bytes>> read_whole_unit(const Layer& layer, size_t unit_index);
@@ -50,6 +53,7 @@ class SourceReader {
   ClusterConnection& connection_;
   TargetMonitor& monitor_;
   IoClass io_class_;
+  std::span<const ReadCapability> capabilities_;
   std::vector<BlobId> missing_blob_ids_;
 };
 

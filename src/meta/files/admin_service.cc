@@ -268,8 +268,13 @@ Task<> AdminService::move_chunk(ChunkAssignment task, uint64_t& moved_bytes) {
   moved_bytes += outcome.moved_bytes;
 }
 
-Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& /*identity*/,
+Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& identity,
                                                                 EvacuateTargetRequest request) {
+  if (request.cursor.empty()) {
+    co_await state_.shard.get_audit_log().commit_record(
+        make_audit_record(identity, 0, "rebalance",
+                          fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
+  }
   const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
   EvacuateTargetReply reply{.next_cursor = request.cursor};
   const std::vector<FileChunks> files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),

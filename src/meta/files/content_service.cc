@@ -173,7 +173,8 @@ Task<Result<AcquireGrantReply>> ContentService::acquire_grant(const Identity& id
         RIDGE_TRY(state_.shard.activate_session(context));
         RIDGE_ASSIGN(const GrantId grant_id,
                      state_.grants.open_grant(context.transaction, context.session_id));
-        return AcquireGrantReply{grant_id, state_.options.grant_lifetime};
+        return AcquireGrantReply{grant_id, state_.options.grant_lifetime,
+                                 state_.shard.get_capabilities().issue_write_capability(identity, grant_id)};
       });
 }
 
@@ -222,10 +223,12 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
                  {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing}));
   if (layout.data_generation != old_generation || should_truncate) {
     record_content_change(context.caller, context.now, inode);
-    inode.modification_time = request.modification_time.value_or(context.now);
+    inode.modification_time =
+        select_modification_time(context.caller, inode, request.modification_time, context.now);
   }
   state_.shard.get_inodes().store(context.transaction, inode);
-  return ChangeContentsReply{get_attributes(inode), std::move(inode.contents.layout), append_offset};
+  return ChangeContentsReply{get_attributes(inode),
+                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset};
 }
 
 Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
@@ -246,7 +249,9 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
         edit.finish(get_write_queue_update(inode));
         record_content_change(context.caller, context.now, inode);
         state_.shard.get_inodes().store(context.transaction, inode);
-        return ChangeContentsReply{get_attributes(inode), inode.contents.layout, inode.contents.layout.size};
+        return ChangeContentsReply{get_attributes(inode),
+                                   redact_layout(context.caller, inode.contents.layout),
+                                   inode.contents.layout.size};
       });
 }
 
@@ -271,15 +276,16 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
   Result<GetLayoutReply> result = co_await state_.shard.run_read<GetLayoutReply>(
       identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<GetLayoutReply> {
         RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
-        // Chunks name the blobs, which lets their holder read them.
+        // Chunks come with the capabilities to read their blobs.
         if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
         GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
         if (inode.contents.layout.layout_version == request.known_layout_version) return reply;
         ChunkTable::Page page = state_.chunks.read_chunks(context.transaction, inode,
                                                           request.first_chunk_index, request.end_chunk_index,
                                                           std::min(request.chunk_limit, kMaxChunkPageSize));
-        reply.layout = std::move(inode.contents.layout);
+        reply.layout = redact_layout(context.caller, std::move(inode.contents.layout));
         reply.chunks = std::move(page.chunks);
+        state_.shard.add_read_capabilities(identity, reply.chunks);
         reply.end_chunk_index = page.end_index;
         return reply;
       });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/health.h"
+#include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
 
@@ -199,7 +200,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   if (removes_mirror(change)) {
     RIDGE_ASSIGN(unconfirmed_mirror_ids, list_unconfirmed_mirrors(confirmation));
   }
-  ChangeMirrorsReply reply{.previous_layout = inode.contents.layout};
+  ChangeMirrorsReply reply{.previous_layout = redact_layout(context.caller, inode.contents.layout)};
   FileLayout layout = inode.contents.layout;
   if (new_inode != nullptr) {
     RIDGE_TRY(split_file(context.transaction, inode, change.mirror_id, unconfirmed_mirror_ids, *new_inode));
@@ -223,6 +224,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
 Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& identity,
                                                                ChangeMirrorsRequest request) {
   const MirrorChange& change = request.change;
+  const AuditScope audit_scope(state_.shard, identity, request);
   Confirmation confirmation;
   if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
     confirmation = co_await confirm_blobs(identity, request);
@@ -259,6 +261,7 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, Inod
 }
 
 Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, RestoreFileRequest request) {
+  const AuditScope audit_scope(state_.shard, identity, request);
   RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
   co_return co_await state_.shard.run_mutation<EmptyReply>(
       identity, request.header, request.inode_id,

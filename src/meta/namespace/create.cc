@@ -1,3 +1,4 @@
+#include "meta/audit_scope.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
@@ -8,15 +9,17 @@ namespace {
 
 Status validate_request(const Namespace& space, const CreateRequest& request) {
   const bool is_regular = request.type == FileType::kRegular;
-  const bool is_mode_valid = request.create_mode == CreateMode::kExclusive ||
-                             (request.create_mode == CreateMode::kReplace && request.type != FileType::kDirectory) ||
-                             (request.create_mode <= CreateMode::kUnnamed && is_regular);
+  const bool is_mode_valid =
+      request.create_mode == CreateMode::kExclusive ||
+      (request.create_mode == CreateMode::kReplace && request.type != FileType::kDirectory) ||
+      (request.create_mode <= CreateMode::kUnnamed && is_regular);
   if (request.type > FileType::kBlockDevice || !is_mode_valid || (request.contents && !is_regular)) {
     return make_error(ErrorCode::kInvalidArgument, "file type {} does not allow create_mode {} or contents",
                       request.type, request.create_mode);
   }
   if (request.symlink_target.size() > kMaxPathLength) {
-    return make_error(ErrorCode::kNameTooLong, "a symbolic link's target of {} bytes is longer than the limit of {}",
+    return make_error(ErrorCode::kNameTooLong,
+                      "a symbolic link's target of {} bytes is longer than the limit of {}",
                       request.symlink_target.size(), kMaxPathLength);
   }
   if (request.symlink_target.empty() == (request.type == FileType::kSymlink) ||
@@ -56,7 +59,8 @@ Inode make_requested_inode(const Caller& caller, const CreateRequest& request, c
 Result<InodeReply> store_new_inode(Namespace& space, RequestContext& context, CreateRequest& request,
                                    const Attributes& directory, InodeId inode_id) {
   if (request.type >= FileType::kCharacterDevice && !is_privileged(context.caller)) {
-    return make_error(ErrorCode::kNotPermitted, "only root may create the device {}", quote_name(request.name));
+    return make_error(ErrorCode::kNotPermitted, "only root may create the device {}",
+                      quote_name(request.name));
   }
   Inode inode = make_requested_inode(context.caller, request, directory, inode_id, context.now);
   if (inode.type == FileType::kRegular) {
@@ -81,18 +85,21 @@ Result<InodeReply> open_existing(Namespace& space, RequestContext& context, Crea
   if (get_shard_id(entry.inode_id) != space.shard.get_id()) return make_remote_reply(entry);
   RIDGE_ASSIGN(Inode inode, load_unlocked_inode(space.shard, context.transaction, entry.inode_id));
   RIDGE_TRY(check_open(space, context, inode, request.open));
-  const bool should_change = inode.type == FileType::kRegular && (request.contents || request.should_truncate);
+  const bool should_change =
+      inode.type == FileType::kRegular && (request.contents || request.should_truncate);
   if (should_change) {
     RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
     if (request.contents) {
       request.contents->should_truncate = true;
-      RIDGE_TRY(space.files.write_file(context.transaction, inode, context.session_id, std::move(*request.contents)));
+      RIDGE_TRY(space.files.write_file(context.transaction, inode, context.session_id,
+                                       std::move(*request.contents)));
     } else {
       RIDGE_TRY(space.files.truncate_file(context.transaction, inode, 0,
                                           request.open.access != 0 ? context.session_id : SessionId{}));
     }
     record_content_change(context.caller, context.now, inode);
-    inode.modification_time = request.modification_time.value_or(context.now);
+    inode.modification_time =
+        select_modification_time(context.caller, inode, request.modification_time, context.now);
     space.shard.get_inodes().store(context.transaction, inode);
   }
   InodeReply reply = open_inode(space, context, inode, request.open);
@@ -108,13 +115,15 @@ Result<InodeReply> create_on_this_shard(Namespace& space, RequestContext& contex
   const bool is_named = request.create_mode != CreateMode::kUnnamed;
   if (slot.entry.exists() && is_named) {
     if (request.create_mode == CreateMode::kExclusive) return make_exists_error(request.name);
-    if (request.create_mode == CreateMode::kOpenExisting) return open_existing(space, context, request, slot.entry);
+    if (request.create_mode == CreateMode::kOpenExisting)
+      return open_existing(space, context, request, slot.entry);
     needs_plan = true;
     return Error{ErrorCode::kBusy, {}};
   }
   RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
   const InodeId inode_id = space.allocator.allocate_id(context.transaction, context.session_id);
-  Result<InodeReply> reply = store_new_inode(space, context, request, get_attributes(*slot.directory), inode_id);
+  Result<InodeReply> reply =
+      store_new_inode(space, context, request, get_attributes(*slot.directory), inode_id);
   if (reply && is_named) write_name(space, context, std::move(slot), {inode_id, request.type});
   return reply;
 }
@@ -156,7 +165,8 @@ Task<Status> plan_create(Namespace& space, Plan& plan, const CreateRequest& requ
 Task<Result<InodeReply>> create_by_plan(Namespace& space, const Identity& identity, CreateRequest& request) {
   PlannedInode planned;
   const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
-    if (request.type == FileType::kDirectory) return InodeReply{.attributes = planned.attributes, .is_created = true};
+    if (request.type == FileType::kDirectory)
+      return InodeReply{.attributes = planned.attributes, .is_created = true};
     CreateRequest copy = request;  // Its contents are consumed, and a conflict starts another attempt.
     return store_new_inode(space, context, copy, planned.parent, planned.inode_id);
   };
@@ -178,6 +188,7 @@ Task<Status> plan_named_file(Namespace& space, Plan& plan, const Link& link, Ses
 
 Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request) {
   request.open.chunk_limit = 0;  // The reply is stored.
+  const AuditScope audit_scope(space.shard, identity, request);
   if (request.type != FileType::kDirectory) {
     bool needs_plan = false;
     Result<InodeReply> reply = co_await space.shard.run_mutation<InodeReply>(

@@ -1,3 +1,4 @@
+#include "meta/audit_scope.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
@@ -6,8 +7,8 @@
 namespace ridge {
 namespace {
 
-// Returns the inode with all of the change but its size, which it removes from `request` if it does not apply.
-// Stores nothing.
+// Returns the inode with all of the change but its size, which it removes from `request` if it does not
+// apply. Stores nothing.
 Result<Inode> load_changed_inode(Namespace& space, RequestContext& context, SetAttributesRequest& request) {
   if (get_shard_id(request.inode_id) != space.shard.get_id()) {
     return make_error(ErrorCode::kInvalidArgument, "inode {} is not on shard {}", request.inode_id,
@@ -53,7 +54,8 @@ Task<Status> plan_directory_update(Namespace& space, Plan& plan, SetAttributesRe
   if (!directory) co_return refuse_to_wait(space.shard, directory.error());
   update = get_shared_attributes(*directory);
   for (uint32_t index = 1; index < directory->directory->partition_count; ++index) {
-    plan.changes[get_partition_shard(directory->id, index, space.shard_count)].directory_updates.push_back(update);
+    plan.changes[get_partition_shard(directory->id, index, space.shard_count)].directory_updates.push_back(
+        update);
   }
   co_return {};
 }
@@ -78,6 +80,7 @@ Task<Result<InodeReply>> update_partitioned_directory(Namespace& space, const Id
 Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity& identity,
                                                SetAttributesRequest request) {
   request.open.chunk_limit = 0;  // The reply is stored.
+  const AuditScope audit_scope(space.shard, identity, request);
   bool needs_plan = false;
   const auto set_attributes = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(Inode inode, load_changed_inode(space, context, request));
@@ -85,8 +88,8 @@ Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity&
     if (needs_plan) return Error{ErrorCode::kBusy, {}};
     return store_changed_inode(space, context, request, inode);
   };
-  Result<InodeReply> reply =
-      co_await space.shard.run_mutation<InodeReply>(identity, request.header, request.inode_id, set_attributes);
+  Result<InodeReply> reply = co_await space.shard.run_mutation<InodeReply>(identity, request.header,
+                                                                           request.inode_id, set_attributes);
   if (needs_plan) reply = co_await update_partitioned_directory(space, identity, request);
   co_return reply;
 }

@@ -42,7 +42,7 @@ class Checker : public FileCluster {
 
   // Stores a stale file with chunks 0 and 1, in a closed grant.
   Task<> store_file() {
-    Shard shard(store, get_connection(), {});
+    Shard shard(store, get_connection(), {}, {});
     FileState state(shard, store, {});
     const SessionId session_id{1};
     const GrantId grant_id = state.grants.open_grant(store, session_id).value();
@@ -67,7 +67,7 @@ class Checker : public FileCluster {
   }
 
   Task<std::vector<std::string>> find_violations() {
-    Shard shard(store, get_connection(), {});
+    Shard shard(store, get_connection(), {}, {});
     FileState state(shard, store, {});
     const CheckShardReply reply = (co_await ShardChecker(state).continue_check({})).value();
     EXPECT_TRUE(reply.is_finished);

@@ -114,7 +114,7 @@ BOTH_RUNTIMES_TEST(RpcAuthentication, NamesTheCauseOfARefusal) {
   Key raised_role = make_test_key(Role::kUser);
   raised_role.identity.role = Role::kServer;
   const Key revoked_key = derive_key(kTestSecret, {.key_id = 9});
-  echo.server.set_revoked_key_ids({9});
+  echo.server.revoke_keys(std::array{revoked_key.identity.key_id});
   const std::vector<std::pair<Key, std::string>> cases = {
       {derive_key({.cluster_id = kTestSecret.cluster_id}, {}), "wrong key"},
       {raised_role, "wrong key"},
@@ -133,7 +133,7 @@ BOTH_RUNTIMES_TEST(RpcAuthentication, RevokesKeyOfOpenConnection) {
   EchoServer echo;
   RpcClient client(make_test_key());
   EXPECT_OK(co_await echo.call(client, {}));
-  echo.server.set_revoked_key_ids({make_test_key().identity.key_id});
+  echo.server.revoke_keys(std::array{make_test_key().identity.key_id});
   EXPECT_ERROR(co_await echo.call(client, {}), ErrorCode::kUnauthenticated);
 }
 

@@ -40,26 +40,26 @@ SIMULATION_TEST_F(TargetService, TargetsOfOneServerServeTheirOwnBlobsAcrossACras
   EXPECT_ERROR(co_await connection.call_target(kTargetId, blob.make_read()), ErrorCode::kNotFound);
 }
 
-SIMULATION_TEST_F(TargetService, UserCannotUseReservesOrDelete) {
+SIMULATION_TEST_F(TargetService, MountKeyCannotUseReservesOrDelete) {
   CO_ASSERT_OK(co_await cluster.start());
-  CO_ASSERT_ASSIGN(const auto user, co_await ClusterConnection::connect(
-                                        cluster.get_connection_options({.role = Role::kUser})));
+  CO_ASSERT_ASSIGN(const auto client, co_await ClusterConnection::connect(
+                                        cluster.get_connection_options({.role = Role::kMount})));
   const TestBlob blob{1, 100};
-  EXPECT_OK(co_await user->call_target(kTargetId, blob.make_put()));
+  EXPECT_OK(co_await client->call_target(kTargetId, blob.make_put()));
   for (const IoClass io_class : {IoClass::kResync, IoClass::kScrub}) {
-    EXPECT_ERROR(co_await user->call_target(kTargetId, blob.make_put(io_class)),
+    EXPECT_ERROR(co_await client->call_target(kTargetId, blob.make_put(io_class)),
                  ErrorCode::kPermissionDenied);
-    EXPECT_ERROR(co_await user->call_target(kTargetId, blob.make_read(io_class)),
+    EXPECT_ERROR(co_await client->call_target(kTargetId, blob.make_read(io_class)),
                  ErrorCode::kPermissionDenied);
   }
-  EXPECT_ERROR(co_await user->call_target(kTargetId, DeleteBlobsRequest{{blob.get_id()}}),
+  EXPECT_ERROR(co_await client->call_target(kTargetId, DeleteBlobsRequest{{blob.get_id()}}),
                ErrorCode::kPermissionDenied);
-  EXPECT_ERROR(co_await user->call_target(kTargetId, blob.make_put(IoClass{9})), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(co_await client->call_target(kTargetId, blob.make_put(IoClass{9})), ErrorCode::kInvalidArgument);
   for (const ShardId shard_id : {kRootShard, ShardId{5}}) {
-    EXPECT_ERROR(co_await user->call_target(kTargetId, TestBlob(1, 100, shard_id).make_put()),
+    EXPECT_ERROR(co_await client->call_target(kTargetId, TestBlob(1, 100, shard_id).make_put()),
                  ErrorCode::kInvalidArgument);
   }
-  EXPECT_OK(co_await user->call_target(kTargetId, blob.make_read()));
+  EXPECT_OK(co_await client->call_target(kTargetId, blob.make_read()));
 }
 
 SIMULATION_TEST_F(TargetService, CorruptionFoundByAReadRaisesTheReconcileSequence) {

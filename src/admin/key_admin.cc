@@ -1,0 +1,62 @@
+#include "admin/key_admin.h"
+
+#include <map>
+#include <set>
+
+#include "cluster/map_changes.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 256;
+
+// Returns the address of every server thread, with the name of its node.
+std::map<Address, std::string> list_server_threads(const ClusterMap& map) {
+  std::map<Address, std::string> threads;
+  for (const MetaNodeInfo& node : map.meta_nodes) {
+    if (node.is_removed && !node.is_up) continue;
+    for (uint32_t index = 0; index < map.meta_thread_count; ++index)
+      threads[get_thread_address(node.address, index)] = node.name;
+  }
+  for (const TargetInfo& target : map.targets) {
+    if (target.state != TargetState::kFailed) threads[target.address] = get_server_name(map, target.id);
+  }
+  return threads;
+}
+
+Task<> confirm_revocations(RpcClient& client, Address address, std::string name, uint64_t map_epoch,
+                           std::set<std::string>& unconfirmed_names) {
+  if (!co_await client.call(address, kNodeRoute, ApplyRevocationsRequest{map_epoch}, {.timeout = 10s}))
+    unconfirmed_names.insert(std::move(name));
+}
+
+}  // namespace
+
+Task<Result<std::vector<KeyInfo>>> list_keys(ClusterConnection& connection) {
+  std::vector<KeyInfo> keys;
+  ListKeysRequest request;
+  do {
+    RIDGE_CO_ASSIGN(ListKeysReply reply, co_await connection.call_shard(kRootShard, request));
+    if (reply.keys.empty()) break;
+    std::ranges::move(reply.keys, std::back_inserter(keys));
+    request.first_key_id = keys.back().identity.key_id + 1;
+  } while (request.first_key_id != 0);
+  co_return keys;
+}
+
+Task<Result<std::vector<std::string>>> revoke_key(ClusterConnection& connection, RevokeKeyRequest request) {
+  RIDGE_CO_ASSIGN(const MapEpochReply reply, co_await connection.call_shard(kRootShard, request));
+  RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
+  std::set<std::string> unconfirmed_names;
+  TaskGroup calls;
+  for (const auto& [address, name] : list_server_threads(*connection.get_map())) {
+    calls.spawn(
+        confirm_revocations(connection.get_rpc_client(), address, name, reply.epoch, unconfirmed_names));
+    co_await calls.join(kMaxConcurrentCallCount - 1);
+  }
+  co_await calls.join();
+  co_return std::vector(unconfirmed_names.begin(), unconfirmed_names.end());
+}
+
+}  // namespace ridge

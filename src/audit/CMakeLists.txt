@@ -1,0 +1,1 @@
+ridge_add_library(audit ridge_protocol)

@@ -1,0 +1,89 @@
+#include "meta/audit_scope.h"
+
+#include <fmt/ranges.h>
+
+namespace ridge {
+namespace {
+
+std::string_view format_sync_mode(SyncMode mode) {
+  return mode == SyncMode::kImmediate ? "immediate" : "delayed";
+}
+
+std::string format_parity_option(Geometry geometry) {
+  return geometry.has_parity() ? " --ec " + format_geometry(geometry) : "";
+}
+
+std::string format_policy_options(const Policy& policy) {
+  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, format_parity_option(policy.geometry),
+                     format_sync_mode(policy.sync_mode));
+}
+
+std::string format_flags(const MirrorFlagChange& change) {
+  std::vector<std::string_view> flags;
+  if (change.is_nosync) flags.emplace_back(*change.is_nosync ? "nosync" : "^nosync");
+  if (change.is_preferred) flags.emplace_back(*change.is_preferred ? "prefer" : "^prefer");
+  return fmt::to_string(fmt::join(flags, ","));
+}
+
+AuditedOperation describe_change(const MirrorChange& change) {
+  const std::string mirror_option = fmt::format("--mirror-id {}", change.mirror_id);
+  const std::string parity_option = format_parity_option(change.geometry);
+  switch (change.action) {
+    case MirrorAction::kAddDataMirrors:
+      return {"mirror extend", fmt::format("-N {}{}", change.count, parity_option)};
+    case MirrorAction::kExtendToTotal:
+      return {"mirror extend", fmt::format("--total {}{}", change.count, parity_option)};
+    case MirrorAction::kAddParity:
+      return {"mirror extend", mirror_option + parity_option};
+    case MirrorAction::kSetFlags:
+      return {"mirror set", fmt::format("{} --flags {}", mirror_option, format_flags(change.flags))};
+    case MirrorAction::kDelete:
+      return {"mirror delete", mirror_option};
+    case MirrorAction::kSplit:
+      return {"mirror split", fmt::format("{} -f inode:{}/{}", mirror_option, change.new_link.directory_id,
+                                          change.new_link.name)};
+    case MirrorAction::kSetSyncMode:
+      return {"mirror set", fmt::format("--sync {}", format_sync_mode(change.sync_mode))};
+  }
+  return {"mirror", fmt::format("unknown action {}", change.action)};
+}
+
+}  // namespace
+
+std::optional<AuditedOperation> describe_request(const ChangeMirrorsRequest& request) {
+  if (request.change.is_dry_run) return std::nullopt;
+  AuditedOperation operation = describe_change(request.change);
+  operation.inode_id = request.inode_id;
+  return operation;
+}
+
+std::optional<AuditedOperation> describe_request(const RestoreFileRequest& request) {
+  return AuditedOperation{"lost restore", "", request.inode_id};
+}
+
+std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request) {
+  if (!request.change.policy) return std::nullopt;
+  return AuditedOperation{"policy set", format_policy_options(*request.change.policy), request.inode_id};
+}
+
+std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
+  if (!request.policy) return std::nullopt;
+  return AuditedOperation{.action = request.type == FileType::kDirectory ? "policy set" : "mirror create",
+                          .arguments = format_policy_options(*request.policy),
+                          .link = Link{request.directory_id, request.name}};
+}
+
+void AuditScope::append_record(Transaction& transaction, const Result<std::string>& result) const {
+  AuditRecord record =
+      make_audit_record(identity_, header_.credentials.user_id, operation_->action, operation_->arguments);
+  record.inode_id = operation_->inode_id;
+  record.link = operation_->link;
+  if (!record.link && get_shard_id(record.inode_id) == shard_.get_id()) {
+    const Result<Inode> inode = shard_.get_inodes().load(transaction, record.inode_id);
+    if (inode && !inode->links.empty()) record.link = inode->links.front();
+  }
+  if (!result) record.error = result.error();
+  shard_.get_audit_log().append_record(std::move(record));
+}
+
+}  // namespace ridge

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cluster/connection.h"
+#include "protocol/key_messages.h"
+#include "rpc/server.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Makes one thread's server refuse the keys that the root group has revoked, from its construction on.
+class RevocationFollower {
+ public:
+  RevocationFollower(RpcServer& server, ClusterConnection& connection);
+
+  Task<Result<EmptyReply>> apply_revocations(const Identity& caller, ApplyRevocationsRequest request);
+
+ private:
+  void apply_known_revocations();
+  Task<> follow_map();
+
+  RpcServer& server_;
+  ClusterConnection& connection_;
+  size_t applied_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

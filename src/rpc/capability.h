@@ -1,0 +1,45 @@
+#pragma once
+
+// Capabilities: what a user key shows a target to read or store a blob. See docs/security.md.
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "rpc/identity.h"
+
+namespace ridge {
+
+// Issues and verifies capabilities. Each is a 64-bit MAC of a key id and a blob or grant id, under the
+// cluster secret from which that key was derived, so it is valid for exactly as long as the key is.
+// Other roles need none: they are issued zero, and always pass.
+class CapabilityAuthority {
+ public:
+  explicit CapabilityAuthority(const ClusterSecret& cluster_secret);
+
+  uint64_t issue_read_capability(const Identity& holder, BlobId blob_id) const;
+  // It covers every blob of the grant.
+  uint64_t issue_write_capability(const Identity& holder, GrantId grant_id) const;
+
+  // These return kPermissionDenied.
+  Status verify_read_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
+  Status verify_write_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
+
+ private:
+  using Cipher = std::shared_ptr<EVP_CIPHER_CTX>;
+
+  struct Ciphers {
+    uint32_t secret_generation = 0;
+    Cipher read_cipher;
+    Cipher write_cipher;
+  };
+
+  void add_ciphers(uint32_t secret_generation, const Secret& secret);
+  uint64_t compute_mac(const Identity& holder, Cipher Ciphers::* cipher, uint64_t id) const;
+
+  std::vector<Ciphers> ciphers_;
+};
+
+}  // namespace ridge

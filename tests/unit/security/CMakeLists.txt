@@ -1,0 +1,1 @@
+ridge_add_test(security ridge_client ridge_admin ridge_test_cluster)

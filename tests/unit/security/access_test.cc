@@ -1,0 +1,241 @@
+#include "base/checksum.h"
+#include "cluster/map_changes.h"
+#include "meta/namespace/peer_messages.h"
+#include "protocol/key_messages.h"
+#include "protocol/resync_messages.h"
+#include "protocol/shard_admin_messages.h"
+#include "replica/export_messages.h"
+#include "replica/messages.h"
+#include "unit/security/security_fixture.h"
+
+namespace ridge {
+namespace {
+
+constexpr ShardId kShard = get_shard_id(kRootInode);
+constexpr ErrorCode kDenied = ErrorCode::kPermissionDenied;
+
+class UserKey : public SecurityFixture {};
+
+PutBlobRequest make_put_request(BlobId blob_id, uint64_t capability) {
+  return {.blob_id = blob_id,
+          .checksum = compute_checksum(kPrivateText),
+          .data = Bytes::copy_from(kPrivateText),
+          .capability = capability};
+}
+
+FileWrite make_write(const BlobRef& blob) {
+  Layer layer = make_layer_shape(0, {{0, kPrivateText.size()}}, {});
+  layer.units = {blob};
+  return {.chunks = {{.layer = layer}}, .minimum_size = kPrivateText.size()};
+}
+
+SIMULATION_TEST_F(UserKey, CannotReadAnotherUsersFileWhateverItAsserts) {
+  CO_ASSERT_OK(co_await start());
+  for (const Credentials& credentials : {Credentials{}, {.user_id = 1001}, {.is_prechecked = true}}) {
+    EXPECT_ERROR(co_await other_user->get_file(credentials, private_link), kDenied);
+    EXPECT_ERROR(co_await other_user->open_file(credentials, private_id, O_RDONLY), kDenied);
+    EXPECT_ERROR(co_await other_user->put_file(credentials, private_link, Bytes::copy_from("x")), kDenied);
+  }
+  EXPECT_ERROR(co_await get_private_layout(*other_user), kDenied);
+  CO_ASSERT_ASSIGN(const GetLayoutReply summary, co_await get_private_layout(*other_user, 0));
+  EXPECT_TRUE(summary.chunks.empty());
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, private_link));
+  EXPECT_EQ(contents.data.to_string(), kPrivateText);
+}
+
+SIMULATION_TEST_F(UserKey, ReadsABlobOnlyWithItsOwnCapabilityForThatBlob) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*owner));
+  const BlobRef& blob = get_first_blob(layout);
+  const std::vector<ReadCapability>& capabilities = layout.chunks[0].capabilities;
+  CO_ASSERT_EQ(capabilities.size(), 2U);
+  const uint64_t capability = find_capability(capabilities, blob.blob_id);
+  const auto read_blob = [&](Client& client, uint64_t value) {
+    return client.get_connection().call_target(blob.target_id, make_read_request(blob, value));
+  };
+  EXPECT_OK(co_await read_blob(*owner, capability));
+  EXPECT_ERROR(co_await read_blob(*owner, capabilities[0].value ^ capabilities[1].value ^ capability),
+               kDenied);
+  EXPECT_ERROR(co_await read_blob(*other_user, 0), kDenied);
+  EXPECT_ERROR(co_await read_blob(*other_user, capability), kDenied);
+
+  CO_ASSERT_ASSIGN(const GetLayoutReply admin_layout, co_await get_private_layout(*admin));
+  EXPECT_TRUE(admin_layout.chunks.at(0).capabilities.empty());
+  EXPECT_OK(co_await read_blob(*admin, 0));
+}
+
+SIMULATION_TEST_F(UserKey, StoresBlobsOnlyUnderItsOwnGrants) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const auto own_grant,
+                   co_await other_user->get_shard_caller().call_read(kShard, AcquireGrantRequest{}));
+  CO_ASSERT_ASSIGN(const auto foreign_grant,
+                   co_await owner->get_shard_caller().call_read(kShard, AcquireGrantRequest{}));
+  const auto put_blob = [&](GrantId grant_id, uint64_t capability) {
+    return other_user->get_connection().call_target(TargetId{1},
+                                                    make_put_request(make_blob_id(grant_id, 7), capability));
+  };
+  EXPECT_OK(co_await put_blob(own_grant.grant_id, own_grant.capability));
+  const GrantId future_grant_id{to_integer(foreign_grant.grant_id) + kBlobsPerGrant};
+  for (const uint64_t capability : {uint64_t{0}, own_grant.capability, foreign_grant.capability}) {
+    EXPECT_ERROR(co_await put_blob(foreign_grant.grant_id, capability), kDenied);
+    EXPECT_ERROR(co_await put_blob(future_grant_id, capability), kDenied);
+  }
+}
+
+SIMULATION_TEST_F(UserKey, AReadCapabilityIsNoWriteCapability) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*owner));
+  const BlobRef& blob = get_first_blob(layout);
+  // The first blob of a grant has the grant's id, so both MACs have the same message.
+  CO_ASSERT_EQ(get_index_in_grant(blob.blob_id), 0U);
+  const PutBlobRequest request =
+      make_put_request(blob.blob_id, find_capability(layout.chunks[0].capabilities, blob.blob_id));
+  EXPECT_ERROR(co_await owner->get_connection().call_target(blob.target_id, request), kDenied);
+}
+
+SIMULATION_TEST_F(UserKey, CannotAttachAnotherUsersBlobs) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*owner));
+  CO_ASSERT_ASSIGN(const auto grant,
+                   co_await owner->get_shard_caller().call_read(kShard, AcquireGrantRequest{}));
+  const BlobRef uncommitted_blob{TargetId{1}, make_blob_id(grant.grant_id, 0),
+                                 compute_checksum(kPrivateText)};
+  CreateRequest request{.directory_id = kRootInode, .name = "copy"};
+  for (const BlobRef& blob : {get_first_blob(layout), uncommitted_blob}) {
+    request.contents = make_write(blob);
+    EXPECT_ERROR(co_await other_user->get_shard_caller().call_mutation(kShard, request),
+                 ErrorCode::kGrantClosed);
+  }
+  request.header = {.session_id = owner->get_shard_caller().get_session_id(), .sequence = 100};
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, request), kDenied);
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, CloseSessionRequest{request.header}),
+               kDenied);
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(
+                   kShard, RenewGrantsRequest{request.header, {}, {grant.grant_id}}),
+               kDenied);
+  EXPECT_OK(co_await owner->get_shard_caller().call_mutation(kShard, request));
+}
+
+SIMULATION_TEST_F(UserKey, CannotChangeAnotherUsersMirrors) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.mode = 0666}));
+  CO_ASSERT_ASSIGN(const GetLayoutReply before, co_await get_private_layout(*owner));
+  FileAdmin file_admin(other_user->get_shard_caller(), {.is_prechecked = true});
+  for (uint8_t action = 0; action <= to_integer(MirrorAction::kSetSyncMode); ++action) {
+    const MirrorChange change{.action = MirrorAction{action},
+                              .mirror_id = MirrorId{2},
+                              .count = 1,
+                              .new_link = {kRootInode, "split"}};
+    EXPECT_ERROR(co_await file_admin.change_mirrors(private_id, change), ErrorCode::kNotPermitted);
+  }
+  EXPECT_ERROR(co_await file_admin.restore_file(private_id), ErrorCode::kNotPermitted);
+  EXPECT_ERROR(co_await other_user->set_attributes({}, kRootInode, {.policy = Policy{1}}),
+               ErrorCode::kNotPermitted);
+  CO_ASSERT_ASSIGN(const GetLayoutReply after, co_await get_private_layout(*owner));
+  EXPECT_EQ(encode(after), encode(before));
+}
+
+SIMULATION_TEST_F(UserKey, CannotSplitIntoADirectoryThatItMayNotWrite) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await admin->set_attributes({}, kRootInode, {.mode = 0755}));
+  const MirrorChange split{
+      .action = MirrorAction::kSplit, .mirror_id = MirrorId{2}, .new_link = {kRootInode, "split"}};
+  EXPECT_ERROR(co_await FileAdmin(owner->get_shard_caller(), {}).change_mirrors(private_id, split), kDenied);
+}
+
+SIMULATION_TEST_F(UserKey, DoesNotLearnAnotherSessionsId) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.mode = 0666}));
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await owner->open_file({}, private_id, O_WRONLY | O_TRUNC));
+  CO_ASSERT_ASSIGN(const GetLayoutReply full, co_await get_private_layout(*admin));
+  CO_ASSERT_EQ(full.layout->truncating_session_id, owner->get_shard_caller().get_session_id());
+
+  ShardCaller& caller = other_user->get_shard_caller();
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*other_user));
+  EXPECT_EQ(layout.layout->truncating_session_id, SessionId{});
+  CO_ASSERT_ASSIGN(
+      const InodeReply inode,
+      co_await caller.call_read(kShard, GetInodeRequest{.inode_id = private_id, .open = {kReadAccess}}));
+  EXPECT_EQ(inode.layout->truncating_session_id, SessionId{});
+  CO_ASSERT_ASSIGN(const auto commit,
+                   co_await caller.call_mutation(kShard, CommitWriteRequest{.inode_id = private_id}));
+  EXPECT_EQ(commit.layout.truncating_session_id, SessionId{});
+}
+
+SIMULATION_TEST_F(UserKey, SetsAnExplicitTimeOnlyOnItsOwnFiles) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.mode = 0666}));
+  const PutOptions options{.modification_time = WallTime(1s)};
+  CO_ASSERT_ASSIGN(Attributes file,
+                   co_await other_user->put_file({}, private_link, Bytes::copy_from("x"), options));
+  EXPECT_EQ(file.modification_time, file.change_time);
+  CO_ASSERT_ASSIGN(file, co_await owner->put_file({}, private_link, Bytes::copy_from("x"), options));
+  EXPECT_EQ(file.modification_time, options.modification_time);
+}
+
+// Sends every method id to every kind of route, so that a new handler cannot open up to user keys unnoticed.
+SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
+  const std::set<MethodId> expected_methods = {
+      GetMapRequest::kMethod,         GetClusterStatusRequest::kMethod,
+      FindLeaderRequest::kMethod,     PutBlobRequest::kMethod,
+      ReadBlobRequest::kMethod,       KeepAliveRequest::kMethod,
+      CloseSessionRequest::kMethod,   GetMinimumIssueTimeRequest::kMethod,
+      LookupRequest::kMethod,         GetInodeRequest::kMethod,
+      SetAttributesRequest::kMethod,  CreateRequest::kMethod,
+      RemoveRequest::kMethod,         LinkRequest::kMethod,
+      RenameRequest::kMethod,         ReadDirectoryRequest::kMethod,
+      GetXattrRequest::kMethod,       ListXattrsRequest::kMethod,
+      SetXattrRequest::kMethod,       SetLockRequest::kMethod,
+      TestLockRequest::kMethod,       AcquireGrantRequest::kMethod,
+      RenewGrantsRequest::kMethod,    CommitWriteRequest::kMethod,
+      PunchHoleRequest::kMethod,      GetLayoutRequest::kMethod,
+      ResyncFileRequest::kMethod,     ChangeMirrorsRequest::kMethod,
+      RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
+      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod};
+  CO_ASSERT_OK(co_await start());
+  const ClusterMap map = *admin->get_connection().get_map();
+  std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},
+                                                     {map.targets[0].address, get_route(TargetId{1})}};
+  for (const ShardId shard_id : {kRootShard, kShard}) {
+    for (const Address& address : get_replica_addresses(map, shard_id)) {
+      for (const Route route : {get_route(shard_id), kNodeRoute, kSessionRoute, kReplicaRoute})
+        services.emplace_back(address, route);
+    }
+  }
+  std::set<MethodId> reached_methods;
+  std::set<MethodId> refused_methods;
+  for (const auto& [address, route] : services) {
+    for (MethodId method = 0; method < 1000; ++method) {
+      const auto reply =
+          co_await other_user->get_connection().get_rpc_client().call_encoded(address, route, method, {}, {});
+      if (reply.has_error_code(ErrorCode::kNotLeader)) break;
+      const std::string message = reply ? "" : reply.error().message;
+      if (message.find("has no method") != std::string::npos) continue;
+      (message.find("needs a key of role") == std::string::npos ? reached_methods : refused_methods)
+          .insert(method);
+    }
+  }
+  EXPECT_EQ(reached_methods, expected_methods);
+  EXPECT_THAT(refused_methods,
+              testing::IsSupersetOf({DeleteBlobsRequest::kMethod, ListBlobsRequest::kMethod,
+                                     ResyncChunkRequest::kMethod, RegisterTargetsRequest::kMethod,
+                                     PrepareRequest::kMethod, ReadExportRequest::kMethod,
+                                     RevokeKeyRequest::kMethod, ReadAuditLogRequest::kMethod}));
+}
+
+SIMULATION_TEST_F(UserKey, DoesNotAuthenticateWithAnAlteredIdentity) {
+  CO_ASSERT_OK(co_await start());
+  const std::vector<std::function<void(Identity&)>> changes = {
+      [](Identity& identity) { identity.role = Role::kServer; },
+      [](Identity& identity) { identity.user_id = 1001; }, [](Identity& identity) { identity.key_id = 1001; },
+      [](Identity& identity) { identity.secret_generation = 1; },
+      [](Identity& identity) { identity.group_ids.push_back(0); }};
+  for (const auto& change : changes) {
+    ConnectionOptions options = cluster.get_connection_options(make_user_identity(1002));
+    change(options.key.identity);
+    EXPECT_ERROR(co_await ClusterConnection::connect(options), ErrorCode::kUnauthenticated);
+  }
+}
+
+}  // namespace
+}  // namespace ridge
