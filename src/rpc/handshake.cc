@@ -12,7 +12,6 @@ namespace {
 constexpr std::string_view kMagic = "RIDGEFS";
 constexpr uint8_t kWireVersion = 1;
 constexpr size_t kMaxHandshakeFrameSize = 16 * kKiB;
-constexpr Duration kCloseDelay = 100ms;
 
 constexpr std::string_view kServerProofPurpose = "ridge server proof";
 constexpr std::string_view kClientProofPurpose = "ridge client proof";
@@ -161,7 +160,6 @@ Task<Result<Identity>> run_server_handshake(Channel& channel, const ClusterSecre
   if (!identity && !identity.has_error_code(ErrorCode::kUnreachable)) {
     std::ignore =
         co_await send_frame(channel, FrameType::kClose, encode(identity.error()), !has_sent_preamble);
-    // Input that arrives after the close resets the connection, which can discard the reason.
     co_await sleep_for(kCloseDelay);
   }
   co_return identity;

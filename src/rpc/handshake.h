@@ -11,6 +11,10 @@
 
 namespace ridge {
 
+// How long a socket stays open after a kClose frame. Input that arrives after its closure resets the
+// connection, which can discard the frame.
+inline constexpr Duration kCloseDelay = 100ms;
+
 // A stream and its reader, which may hold bytes that arrived with the end of the handshake.
 struct Channel {
   explicit Channel(std::unique_ptr<Stream> connected_stream)

@@ -34,6 +34,7 @@ Task<Error> ServerConnection::serve(Channel& channel) {
     const TimePoint deadline = get_time() + kCloseTimeout;
     while ((is_writing_ || !output_.empty()) && co_await output_written_.wait_until(deadline)) {
     }
+    co_await sleep_for(kCloseDelay);
   }
   co_return close_reason_;
 }
