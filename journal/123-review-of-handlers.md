@@ -13,6 +13,9 @@ every kind of route with a user key and compares the reachable set with a list, 
 | At the limit of 512 unauthenticated connections a server accepted 512 more a second. A full listen backlog of 4,096 would then delay a real client by 8 s, and calls give up after 2 s of silence | 2,048 and 0.5 s, which drains the backlog in 1 s. The figures are computed from the constants |
 | A call above the key's role left no trace | The audit log for the root group's commands, and a rate-limited warning for the rest |
 
+Closing a revoked key's connections at once exposed a race that the simulator found: a request that crossed the close frame
+reset the connection, and the client reported `kUnreachable` without the reason. The server now keeps the socket for 100 ms.
+
 ## Found to be right
 
 - Asserted credentials and `is_prechecked` are replaced for a user key in one function, and requests between shards that carry a

@@ -134,7 +134,8 @@ def test_audit_log_keeps_names_as_text(shared_cluster: Cluster, public_directory
 
     all_records = shared_cluster.run_json("audit", "--since", "1h")
     records = [record for record in all_records if record["key_id"] == holder.key_id]
-    assert [(record["action"], record["arguments"], record["path"], record["result"]) for record in records] == [
+    field_names = ("action", "arguments", "path", "result")
+    assert [tuple(record[name] for name in field_names) for record in records] == [
         ("key register", "--role user --uid 1001 --gid 1001", None, "ok"),
         ("mirror create", "-N 2 --sync delayed", path, "ok"),
         ("mirror delete", "--mirror-id 2", path, "ok"),
@@ -191,7 +192,9 @@ def test_secret_rotation_under_load(start_cluster: Callable[..., Cluster]) -> No
     assert b"generation 0 of the cluster secret" in old_user.run("ls", "ridge:/", exit_code=1).stderr
 
 
-def test_idle_unauthenticated_connections_do_not_keep_a_client_out(start_cluster: Callable[..., Cluster]) -> None:
+def test_idle_unauthenticated_connections_do_not_keep_a_client_out(
+    start_cluster: Callable[..., Cluster],
+) -> None:
     cluster = start_cluster(storage_count=1)
     addresses = tomllib.loads(cluster.config_path.read_text())["meta"]
     addresses += [target["address"] for target in cluster.run_json("server", "list", "--targets")]
