@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/file_system.h"
+#include "runtime/synchronization.h"
 #include "simulation/simulated_inode.h"
 
 namespace ridge {
@@ -52,6 +53,8 @@ class SimulatedDisk final : public FileSystem {
   void corrupt_byte(const std::string& path, uint64_t offset);
   // Flips one bit of a random written byte below `directory`. Returns false if there is none.
   bool corrupt_random_byte(const std::string& directory = "/");
+  // Notified by each write to a file, which is then not yet synced.
+  Condition& get_write_condition() { return write_condition_; }
 
  private:
   class OpenFile;
@@ -78,6 +81,7 @@ class SimulatedDisk final : public FileSystem {
   InodeMap durable_files_;
   std::vector<DirectoryChange> unsynced_changes_;
   uint64_t change_count_ = 0;
+  Condition write_condition_;
 };
 
 }  // namespace ridge

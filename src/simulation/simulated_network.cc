@@ -11,6 +11,7 @@ namespace {
 // The unread bytes at which a writer waits.
 constexpr size_t kWindowBytes = 4 * kMiB;
 constexpr size_t kMaxSegmentBytes = 256 * kKiB;
+constexpr uint64_t kHandshakeWriteCount = 2;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 constexpr Duration kConnectRetryInterval = 500ms;
 
@@ -76,13 +77,14 @@ class SimulatedNetwork::Socket final : public Stream {
   }
 
   Task<Status> write_all(ByteChain data) override {
+    add_duplicate(data);
     for (size_t offset = 0; offset < data.size();) {
       while (output_->unread_bytes >= kWindowBytes && !output_->is_reset) co_await output_->changed.wait();
       if (output_->is_reset) co_return make_reset_error(remote_address_);
       size_t length = std::min(data.size() - offset, kMaxSegmentBytes);
       // Receivers must cope with any split of the stream.
       if (network_.scheduler_.draw_boolean(0.1)) length = 1 + network_.scheduler_.draw_index(length);
-      network_.send_segment(output_, Bytes::take_string(data.slice(offset, length).to_string()));
+      network_.send_segment(output_, data.slice(offset, length));
       offset += length;
     }
     co_return {};
@@ -92,7 +94,20 @@ class SimulatedNetwork::Socket final : public Stream {
   bool is_loopback() const override { return output_->source_host == output_->destination_host; }
 
  private:
+  void add_duplicate(ByteChain& data) {
+    if (++write_count_ <= kHandshakeWriteCount) return;
+    if (!duplicate_.empty() && network_.scheduler_.draw_boolean(0.3)) {
+      duplicate_.append(data);
+      data = std::exchange(duplicate_, {});
+    } else if (duplicate_.empty() && network_.duplication_probability_ > 0 &&
+               network_.scheduler_.draw_boolean(network_.duplication_probability_)) {
+      duplicate_ = data;
+    }
+  }
+
   SimulatedNetwork& network_;
+  uint64_t write_count_ = 0;
+  ByteChain duplicate_;
   std::shared_ptr<Pipe> input_;
   std::shared_ptr<Pipe> output_;
   Address remote_address_;
@@ -182,6 +197,15 @@ void SimulatedNetwork::isolate(const std::string& host_name) {
 
 void SimulatedNetwork::heal() {
   blocked_links_.clear();
+  release_held_segments();
+}
+
+void SimulatedNetwork::unblock(const std::string& source_host, const std::string& destination_host) {
+  blocked_links_.extract({source_host, destination_host});
+  release_held_segments();
+}
+
+void SimulatedNetwork::release_held_segments() {
   for (const std::shared_ptr<Pipe>& pipe : pipes_) {
     for (; pipe->held_segment_count > 0; --pipe->held_segment_count) schedule_delivery(pipe);
   }
@@ -249,7 +273,7 @@ void SimulatedNetwork::deliver_segment(Pipe& pipe) {
   pipe.segments_in_flight.pop_front();
   if (pipe.has_receiver) {
     pipe.has_ended = segment.empty();
-    if (!segment.empty()) pipe.received_slices.push_back(segment.flatten());
+    std::ranges::copy(segment.get_slices(), std::back_inserter(pipe.received_slices));
     pipe.changed.notify_all();
   } else if (!hosts_without_power_.contains(pipe.destination_host)) {
     pipe.reset();

@@ -25,7 +25,13 @@ class SimulatedNetwork {
   void block(const std::string& source_host, const std::string& destination_host);
   // Blocks both directions between `host_name` and every other host.
   void isolate(const std::string& host_name);
+  // Undoes one block() with the same arguments.
+  void unblock(const std::string& source_host, const std::string& destination_host);
+  // Undoes every block() and isolate().
   void heal();
+  // Repeats each write of an established connection with this probability, before a later write. TCP never
+  // does that, but a write is whole RPC frames, so it stands for any retry that the protocols must tolerate.
+  void set_duplication_probability(double probability) { duplication_probability_ = probability; }
   // Resets every connection of `host_name`, and drops the bytes in flight.
   void reset_connections(const std::string& host_name);
   // A host without power does not close or refuse connections: its peers only hear silence.
@@ -43,10 +49,12 @@ class SimulatedNetwork {
   void send_segment(const std::shared_ptr<Pipe>& pipe, ByteChain segment);
   void schedule_delivery(const std::shared_ptr<Pipe>& pipe);
   void deliver_segment(Pipe& pipe);
+  void release_held_segments();
 
   Scheduler& scheduler_;
   LatencyRange latency_{20us, 200us};
-  std::set<std::pair<std::string, std::string>> blocked_links_;
+  double duplication_probability_ = 0;
+  std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> hosts_without_power_;
   std::map<Address, ListeningSocket*> listeners_;
   // Each pipe stays at least until both ends are closed and nothing is in flight.

@@ -1,1 +1,1 @@
-ridge_add_test(simulation ridge_admin ridge_client ridge_test_cluster)
+ridge_add_test(simulation_model ridge_simulation_models)

@@ -1,33 +1,51 @@
-#include "simulation/file_model.h"
+#include "simulation/cluster/file_model.h"
 
+#include "simulation/cluster/append_model.h"
 #include "support/assertions.h"
 
 namespace ridge {
 namespace {
 
-constexpr FileModel::Change kPutOfTwoCells{0, 2, FileModel::kCellCount, true};
+constexpr uint32_t kCellCount = FileModel::kCellCount;
 
 class FileModelTest : public testing::Test {
  protected:
   std::string put_file(bool is_acknowledged) {
-    const FileModel::WriteId id = model.begin_write(kPutOfTwoCells);
+    const FileModel::WriteId id = model.begin_write({0, 2, kCellCount, true, false, 2});
     if (is_acknowledged) model.acknowledge_write(id);
-    return model.make_write_data(id);
+    return std::string(model.make_cell_data(id, 0).view()).append(model.make_cell_data(id, 1).view());
   }
-  Status check_read(std::string_view contents) { return model.check_read(model.begin_read(), contents); }
+  FileModel::Snapshot make_snapshot(std::string_view contents) {
+    return {InodeId{1}, ++generation, Bytes::copy_from(contents)};
+  }
+  Status check_read(std::string_view contents) {
+    return model.check_read(model.begin_read(), make_snapshot(contents));
+  }
 
   FileModel model{"/file", 16};
+  uint64_t generation = 0;
 };
 
-TEST_F(FileModelTest, RejectsStaleMissingAndCorruptContents) {
+TEST_F(FileModelTest, RejectsStaleTruncatedAndCorruptContents) {
   const std::string old_contents = put_file(true);
   std::string new_contents = put_file(true);
   EXPECT_OK(check_read(new_contents));
   EXPECT_FALSE(check_read(old_contents));
   EXPECT_FALSE(check_read(""));
   EXPECT_FALSE(check_read(new_contents.substr(0, 16)));
+  EXPECT_FALSE(check_read(new_contents + std::string(16, '\0')));
   new_contents.back() ^= 1;
   EXPECT_FALSE(check_read(new_contents));
+}
+
+TEST_F(FileModelTest, DistinguishesAMissingFileFromAnEmptyOne) {
+  EXPECT_FALSE(check_read(""));
+  model.acknowledge_write(model.begin_write({0, 0, kCellCount, true, false, 0}));
+  EXPECT_OK(check_read(""));
+  EXPECT_FALSE(model.check_read(model.begin_read(), std::nullopt));
+  model.acknowledge_write(model.begin_write({.end_cell = kCellCount, .is_removal = true}));
+  EXPECT_OK(model.check_read(model.begin_read(), std::nullopt));
+  EXPECT_FALSE(check_read(""));
 }
 
 TEST_F(FileModelTest, UnacknowledgedPutIsAtomicAndStaysOnceSeen) {
@@ -39,11 +57,32 @@ TEST_F(FileModelTest, UnacknowledgedPutIsAtomicAndStaysOnceSeen) {
   EXPECT_FALSE(check_read(old_contents));
 }
 
-TEST_F(FileModelTest, ReadMayMissAConcurrentWrite) {
-  const std::string old_contents = put_file(true);
+TEST_F(FileModelTest, ReadMayMissAConcurrentWriteButAGenerationHasOneVersion) {
+  FileModel::Snapshot snapshot = make_snapshot(put_file(true));
   const uint64_t start_time = model.begin_read();
-  put_file(true);
-  EXPECT_OK(model.check_read(start_time, old_contents));
+  const std::string new_contents = put_file(true);
+  EXPECT_OK(model.check_read(start_time, snapshot));
+  snapshot.data = Bytes::copy_from(new_contents);
+  EXPECT_FALSE(model.check_read(start_time, snapshot));
+}
+
+TEST(AppendModel, RejectsMissingRepeatedTornAndReorderedRecords) {
+  const auto check_records = [](std::initializer_list<AppendModel::RecordId> ids,
+                                size_t dropped_byte_count = 0) {
+    AppendModel model(20);
+    model.acknowledge_append(model.begin_append());
+    model.acknowledge_append(model.begin_append());
+    model.begin_append();
+    std::string contents;
+    for (const AppendModel::RecordId id : ids) contents += model.make_record(id);
+    return model.check_read(model.begin_read(), contents.substr(0, contents.size() - dropped_byte_count));
+  };
+  EXPECT_OK(check_records({0, 1}));
+  EXPECT_OK(check_records({0, 1, 2}));
+  EXPECT_FALSE(check_records({0}));
+  EXPECT_FALSE(check_records({0, 1, 1}));
+  EXPECT_FALSE(check_records({0, 1, 2}, 1));
+  EXPECT_FALSE(check_records({1, 0}));
 }
 
 }  // namespace

@@ -1,0 +1,25 @@
+#pragma once
+
+// Hooks for the whole-cluster simulation (docs/testing.md), which compiles the files that include this header
+// a second time, with RIDGE_SIMULATION_HOOKS. In the product they are constants. Use them in source files only.
+
+#ifdef RIDGE_SIMULATION_HOOKS
+
+#include <string_view>
+
+namespace ridge {
+void record_branch(std::string_view name);
+bool is_bug_planted(std::string_view name);
+}  // namespace ridge
+
+// Counts a rare branch. The simulation may inject a fault into the process right after it.
+#define RIDGE_RECORD_BRANCH(name) ::ridge::record_branch(name)
+// True in a run that must prove that the checkers catch this bug.
+#define RIDGE_IS_BUG_PLANTED(name) ::ridge::is_bug_planted(name)
+
+#else
+
+#define RIDGE_RECORD_BRANCH(name) static_cast<void>(0)
+#define RIDGE_IS_BUG_PLANTED(name) false
+
+#endif

@@ -1,0 +1,221 @@
+// The FaultInjector methods for disks and operator actions.
+
+#include <spdlog/spdlog.h>
+
+#include "admin/cluster_admin.h"
+#include "cluster/health.h"
+#include "node/meta_directory.h"
+#include "simulation/cluster/faults.h"
+#include "simulation/cluster/hooks.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 3min;
+
+}  // namespace
+
+Task<> FaultInjector::apply_disk_conditions(std::string host_name, Duration duration, DiskConditions conditions) {
+  cluster_.get_host(host_name).get_disk().set_conditions(conditions);
+  co_await sleep_for(duration);
+  cluster_.get_host(host_name).get_disk().set_conditions(scenario_.disk_conditions);
+}
+
+Task<> FaultInjector::slow_down_disk(std::string host_name, Duration duration) {
+  increment_counter("fault: slow-disk");
+  return apply_disk_conditions(std::move(host_name), duration, {.latency = {10ms, 1s}});
+}
+
+// Another program fills the file system of one server, or of all.
+Task<> FaultInjector::fill_disk(std::string host_name, Duration duration) {
+  increment_counter("fault: full-disk");
+  TaskGroup tasks;
+  for (const std::string& name : draw_boolean(0.3) ? cluster_.get_storage_names() : std::vector{host_name}) {
+    const DiskSpace space = *cluster_.get_host(name).get_disk().get_space("/");
+    DiskConditions conditions = scenario_.disk_conditions;
+    conditions.capacity_bytes = space.total_bytes - space.available_bytes + draw_value({0, 8192, 200'000});
+    faulty_disk_host_names_.insert(name);
+    tasks.spawn(apply_disk_conditions(name, duration, conditions));
+  }
+  co_await tasks.join();
+}
+
+Task<> FaultInjector::inject_disk_errors(std::string host_name, Duration duration) {
+  increment_counter("fault: disk-errors");
+  DiskConditions conditions = scenario_.disk_conditions;
+  conditions.read_error_probability = draw_value({0.0, 0.3, 1.0});
+  conditions.write_error_probability = draw_value({0.0, 0.3});
+  conditions.sync_error_probability = draw_value({0.0, 0.3});
+  faulty_disk_host_names_.insert(host_name);
+  needs_scrub_ = true;
+  co_await apply_disk_conditions(host_name, duration, conditions);
+  // A target takes no writes after a failed one, until its server restarts.
+  co_await (draw_boolean(0.5) ? kill_process(host_name, 0s) : crash_host(host_name, 0s));
+}
+
+bool FaultInjector::try_reserve_damage(const std::string& host_name) {
+  const std::string& configured_name = cluster_.get_storage_options(host_name).failure_domain;
+  const std::string& domain_name = configured_name.empty() ? host_name : configured_name;
+  if (damaged_domain_names_.size() < scenario_.max_damaged_domain_count) damaged_domain_names_.insert(domain_name);
+  return damaged_domain_names_.contains(domain_name);
+}
+
+Task<> FaultInjector::empty_storage_disk(std::string host_name, Duration duration) {
+  if (!try_reserve_damage(host_name)) co_return;
+  increment_counter("fault: empty-storage-disk");
+  SimulatedHost& host = cluster_.get_host(host_name);
+  host.crash();
+  host.get_disk().wipe(draw_element(cluster_.get_storage_options(host_name).targets).directory);
+  co_await sleep_for(duration);
+  restart_host(host_name);
+}
+
+Task<> FaultInjector::roll_back_storage_disk(std::string host_name, Duration duration) {
+  if (!try_reserve_damage(host_name)) co_return;
+  increment_counter("fault: old-storage-disk");
+  SimulatedHost& host = cluster_.get_host(host_name);
+  const DiskSnapshot snapshot = host.get_disk().take_snapshot();
+  co_await sleep_for(duration);
+  host.crash();
+  host.get_disk().restore_snapshot(snapshot);
+  restart_host(host_name);
+}
+
+Task<> FaultInjector::corrupt_storage_disk(std::string host_name, Duration duration) {
+  if (!try_reserve_damage(host_name)) co_return;
+  increment_counter("fault: storage-bit-rot");
+  corrupted_host_names_.insert(host_name);
+  needs_scrub_ = true;
+  for (int count = draw_value({1, 10, 100}); count > 0; --count) cluster_.get_host(host_name).get_disk().corrupt_random_byte();
+  if (draw_boolean(0.3)) co_await kill_process(host_name, duration);
+}
+
+Task<bool> FaultInjector::wait_for_metadata_health(Duration timeout) {
+  for (const TimePoint deadline = get_time() + timeout; get_time() < deadline; co_await sleep_for(200ms)) {
+    if (co_await check_metadata_health(cluster_.get_connection())) co_return true;
+    restart_exited_node(damaged_meta_name_);
+  }
+  co_return false;
+}
+
+Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) {
+  return damage_meta_disk(std::move(host_name), duration, true, [](SimulatedDisk& disk) {
+    increment_counter("fault: empty-meta-disk");
+    disk.wipe();
+  });
+}
+
+Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration duration) {
+  return damage_meta_disk(std::move(host_name), duration, false, nullptr);
+}
+
+// The store that stands in for RocksDB has no checksums, so only the log is corrupted.
+Task<> FaultInjector::corrupt_meta_log(std::string host_name, Duration duration) {
+  return damage_meta_disk(host_name, duration, true, [this, host_name](SimulatedDisk& disk) {
+    increment_counter("fault: meta-bit-rot");
+    corrupted_host_names_.insert(host_name);
+    for (int count = draw_value({1, 30}); count > 0; --count)
+      disk.corrupt_random_byte(get_log_directory(cluster_.get_meta_options(host_name), 0));
+  });
+}
+
+// A null `damage` restores the disk as it was `duration` earlier.
+Task<> FaultInjector::damage_meta_disk(std::string host_name, Duration duration, bool may_need_new_id,
+                                       std::function<void(SimulatedDisk&)> damage) {
+  if (scenario_.cluster.meta_count == 1 || !damaged_meta_name_.empty()) co_return;
+  damaged_meta_name_ = host_name;
+  is_replacing_meta_node_ = may_need_new_id;
+  SimulatedHost& host = cluster_.get_host(host_name);
+  if (co_await wait_for_metadata_health(2s)) {
+    const DiskSnapshot snapshot = host.get_disk().take_snapshot();
+    if (!damage) co_await sleep_for(duration);
+    spdlog::info("fault: damaging the disk of {}", host_name);
+    host.crash();
+    if (damage) {
+      damage(host.get_disk());
+      co_await sleep_for(duration);
+    } else {
+      increment_counter("fault: old-meta-disk");
+      host.get_disk().restore_snapshot(snapshot);
+    }
+    restart_host(host_name);
+    if (!damage && draw_boolean(0.5)) co_await crash_host(draw_host_name(HostKind::kMeta), duration);
+    EXPECT_TRUE(co_await wait_for_metadata_health(kRecoveryTimeout)) << "no convergence: " << host_name << " does not recover";
+  }
+  damaged_meta_name_.clear();
+  is_replacing_meta_node_ = false;
+}
+
+Task<> FaultInjector::change_server(std::string host_name, Duration duration, ServerAction action) {
+  changed_server_names_.insert(host_name);
+  ClusterConnection& connection = cluster_.get_connection();
+  std::ignore = co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, action});
+  co_await sleep_for(duration);
+  std::ignore = co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, ServerAction::kEnable});
+}
+
+Task<> FaultInjector::drain_server(std::string host_name, Duration duration) {
+  increment_counter("fault: drain-server");
+  return change_server(std::move(host_name), duration, ServerAction::kDrain);
+}
+
+Task<> FaultInjector::fail_server(std::string host_name, Duration duration) {
+  increment_counter("fault: fail-server");
+  return change_server(std::move(host_name), duration, ServerAction::kFail);
+}
+
+Task<> FaultInjector::pause_resync(std::string /*host_name*/, Duration duration) {
+  increment_counter("fault: pause-resync");
+  has_paused_resync_ = true;
+  std::ignore = co_await set_resync_paused(cluster_.get_connection(), true);
+  co_await sleep_for(duration);
+  std::ignore = co_await set_resync_paused(cluster_.get_connection(), false);
+}
+
+Task<> FaultInjector::rebalance(std::string /*host_name*/, Duration /*duration*/) {
+  increment_counter("fault: rebalance");
+  std::ignore = co_await rebalance_targets(cluster_.get_connection());
+}
+
+// A request of an action may have been delayed past the request that undid it.
+Task<Status> FaultInjector::undo_operator_actions() {
+  ClusterConnection& connection = cluster_.get_connection();
+  if (has_paused_resync_) RIDGE_CO_TRY(co_await set_resync_paused(connection, false));
+  for (const std::string& name : changed_server_names_)
+    RIDGE_CO_TRY(co_await connection.call_shard(kRootShard, ChangeServerRequest{name, ServerAction::kEnable}));
+  co_return {};
+}
+
+void FaultInjector::restart_exited_node(const std::string& host_name) {
+  const std::optional<Error> error = cluster_.take_exit_error(host_name);
+  if (!error) return;
+  spdlog::info("{} has exited: {}", host_name, error->message);
+  if (error->code == ErrorCode::kCorrupt && corrupted_host_names_.contains(host_name)) {
+    increment_counter("check: node refused a corrupt disk");
+    cluster_.wipe_node(host_name);
+  } else if (!faulty_disk_host_names_.contains(host_name) ||
+             (error->code != ErrorCode::kIo && error->code != ErrorCode::kNoSpace)) {
+    ADD_FAILURE() << "unexpected exit of " << host_name << ": " << error->message;
+    return;
+  }
+  cluster_.start_node(host_name);
+}
+
+Task<Status> FaultInjector::recover_cluster() {
+  // A server with several targets runs without one that it could not open.
+  for (const std::string& name : faulty_disk_host_names_) {
+    if (scenario_.cluster.targets_per_server > 1) co_await kill_process(name, 0s);
+  }
+  // Stale requests arrive, and connections that a partition left half open are reset.
+  co_await sleep_for(100ms);
+  for (const TimePoint deadline = get_time() + kRecoveryTimeout;; co_await sleep_for(200ms)) {
+    for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {
+      for (const std::string& name : *names) restart_exited_node(name);
+    }
+    Status status = co_await undo_operator_actions();
+    if (status) status = co_await cluster_.wait_until_ready(0s);
+    if (status || get_time() >= deadline || testing::Test::HasFailure()) co_return status;
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "admin/file_admin.h"
+#include "simulation/cluster/file_model.h"
+#include "simulation/cluster/random.h"
+#include "simulation/cluster/workload.h"
+
+namespace ridge {
+
+// The cluster's report that a generation survives the loss of `fault_tolerance` failure domains.
+struct ProtectionClaim {
+  InodeId inode_id{};
+  Generation generation = 0;
+  uint32_t fault_tolerance = 0;
+};
+
+struct SharedFile {
+  FileModel model;
+  Link link;
+  // It is never unlinked or replaced, so a descriptor that stays open must see every write.
+  bool has_fixed_inode = false;
+  // No change starts after this virtual time, so that protected contents meet the faults too.
+  Duration freeze_time{};
+  uint64_t pending_mirror_change_count = 0;  // Includes those whose outcome is unknown.
+  uint64_t started_mirror_change_count = 0;
+  std::optional<ProtectionClaim> claim;  // Since the last mirror change.
+
+  bool is_frozen() const { return get_simulator().get_scheduler().get_time() >= freeze_time; }
+};
+
+// Puts, overwrites, truncates, punches, replaces, unlinks and reads shared files, a few of them hot.
+class FileWorkload final : public Workload {
+ public:
+  explicit FileWorkload(const Scenario& scenario);
+
+  Task<Status> create_files(Client& client) override;
+  Task<> run_operation(Client& client) override;
+  Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override;
+
+  SharedFile& draw_file();
+  std::deque<SharedFile>& get_files() { return files_; }
+
+ private:
+  const Scenario& scenario_;
+  std::deque<SharedFile> files_;
+  RandomMix write_mix_;
+  double read_probability_ = draw_value({0.2, 0.5});
+};
+
+// Runs every mirror command on the files of `files`.
+std::unique_ptr<Workload> make_mirror_workload(const Scenario& scenario, FileWorkload& files);
+
+Task<Result<InodeId>> look_up_inode(Client& client, Link link);
+// Returns nullopt for a missing file.
+Task<Result<std::optional<FileModel::Snapshot>>> read_snapshot(Client& client, Link link);
+// Updates `file.claim`.
+Task<Status> record_protection(Client& client, SharedFile& file);
+
+}  // namespace ridge

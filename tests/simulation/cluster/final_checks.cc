@@ -1,0 +1,185 @@
+#include "simulation/cluster/final_checks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/cluster_admin.h"
+#include "client/namespace/tree_walk.h"
+#include "simulation/cluster/hooks.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kConvergenceTimeout = 3min;
+
+class FinalChecker {
+ public:
+  explicit FinalChecker(FinishedRun run)
+      : run_(std::move(run)), client_(run_.client), connection_(client_.get_connection()) {}
+
+  Task<> run_checks() {
+    using Step = Task<> (FinalChecker::*)();
+    const Step last_step = draw_boolean(0.85) ? &FinalChecker::check_fault_tolerance : &FinalChecker::check_space_returns;
+    for (const Step step : {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
+                            &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,
+                            &FinalChecker::check_invariants, last_step}) {
+      if (!testing::Test::HasFailure()) co_await (this->*step)();
+    }
+  }
+
+ private:
+  Task<Result<std::vector<TargetReport>>> list_working_targets() {
+    RIDGE_CO_ASSIGN(GetClusterStatusReply reply, co_await connection_.call_shard(kRootShard, GetClusterStatusRequest{true}));
+    std::erase_if(reply.targets, [](const TargetReport& target) { return !target.is_reachable; });
+    co_return reply.targets;
+  }
+
+  Task<> scrub_targets() {
+    if (!run_.faults.needs_scrub()) co_return;
+    CO_ASSERT_ASSIGN(const StartScrubReply scrub, co_await connection_.call_shard(kRootShard, StartScrubRequest{}));
+    const auto is_finished = [&](const TargetReport& target) {
+      return target.status.completed_scrub_sequence >= scrub.scrub_sequence;
+    };
+    for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(200ms)) {
+      CO_ASSERT_ASSIGN(const std::vector<TargetReport> targets, co_await list_working_targets());
+      if (std::ranges::all_of(targets, is_finished)) co_return;
+      CO_ASSERT_LT(get_time(), deadline) << "no convergence: the scrub does not finish";
+    }
+  }
+
+  Task<> wait_for_convergence() {
+    for (const auto wait_for_work : {wait_for_repair, wait_for_resync}) {
+      CO_ASSERT_ASSIGN(const WaitResult result, co_await wait_for_work(connection_, {.deadline = get_time() + kConvergenceTimeout}));
+      CO_ASSERT_TRUE(result.outcome != WaitOutcome::kPending && result.unplaceable_file_count == 0)
+          << "no convergence: " << result.pending_file_count << " files are pending and "
+          << result.unplaceable_file_count << " unplaceable";
+    }
+    lost_files_.clear();
+    CO_ASSERT_OK(co_await list_lost_files(client_.get_namespace(), connection_,
+                                          [&](const LostFile& file) { lost_files_[file.inode_id] = file; }));
+  }
+
+  Task<> check_losses() {
+    const size_t damaged_count = run_.faults.get_damaged_domain_count();
+    increment_counter("check: lost file", lost_files_.size());
+    for (const auto& [inode_id, file] : lost_files_) {
+      spdlog::info("{} (inode {}) is lost: {}", file.path, inode_id, file.reason);
+      EXPECT_GT(damaged_count, 0) << "data loss without damage: " << file.path << ": " << file.reason;
+    }
+    for (const SharedFile& file : run_.files.get_files()) {
+      if (damaged_count == 0 || !file.claim || file.claim->fault_tolerance < damaged_count) continue;
+      const Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, file.claim->inode_id);
+      if (!reply || reply->attributes.data_generation != file.claim->generation) continue;
+      increment_counter("check: protected file met damage");
+      EXPECT_FALSE(lost_files_.contains(file.claim->inode_id))
+          << "data loss within tolerance: " << file.model.get_path() << " had " << file.claim->fault_tolerance;
+    }
+  }
+
+  Task<> check_workloads() {
+    std::set<InodeId> lost_inode_ids;
+    for (const auto& [inode_id, file] : lost_files_) lost_inode_ids.insert(inode_id);
+    for (Workload* workload : run_.workloads) co_await workload->check_files(client_, lost_inode_ids);
+  }
+
+  // A restore must bring back exactly the generation that the layout calls retained.
+  Task<> restore_file(SharedFile& file, InodeId inode_id) {
+    CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin_.describe_layout(inode_id));
+    const Status status = co_await admin_.restore_file(inode_id);
+    record_outcome("lost restore", status);
+    if (!status) co_return;
+    CO_ASSERT_ASSIGN(auto snapshot, co_await read_snapshot(client_, file.link));
+    snapshot.value().generation = report.layout.retained_snapshot.value().generation;
+    EXPECT_OK(file.model.check_read(0, snapshot)) << "after a restore";
+    lost_files_.erase(inode_id);
+  }
+
+  Task<> resolve_losses() {
+    if (lost_files_.empty()) co_return;
+    for (SharedFile& file : run_.files.get_files()) {
+      const Result<InodeId> inode_id = co_await look_up_inode(client_, file.link);
+      if (inode_id && lost_files_.contains(*inode_id)) co_await restore_file(file, *inode_id);
+    }
+    for (const auto& [inode_id, file] : lost_files_) {
+      if (file.path.empty()) continue;
+      CO_ASSERT_ASSIGN(const Link link, co_await client_.resolve_link({}, file.path));
+      if (draw_boolean(0.5))
+        EXPECT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
+      else
+        EXPECT_OK(co_await client_.put_file({}, link, Bytes::copy_from("new contents")));
+    }
+    // A file without a name stays until the session of its crashed client expires.
+    for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
+      co_await wait_for_convergence();
+      if (lost_files_.empty() || testing::Test::HasFailure()) co_return;
+      CO_ASSERT_LT(get_time(), deadline) << "no convergence: " << lost_files_.begin()->second.path << " stays lost";
+    }
+  }
+
+  Task<> check_layout(const TreeEntry& entry) {
+    if (entry.entry.type != FileType::kRegular) co_return;
+    CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin_.describe_layout(entry.entry.inode_id));
+    EXPECT_FALSE(has_stale_mirror(report.layout)) << "no convergence: " << entry.path << " is stale";
+    EXPECT_TRUE(report.is_protected || !has_redundancy(report.layout)) << "no convergence: " << entry.path << " is unprotected";
+    CO_ASSERT_ASSIGN(const VerifyReport verification, co_await admin_.verify_mirrors(entry.entry.inode_id));
+    for (const VerifyFinding& finding : verification.findings) {
+      const Mirror* mirror = find_mirror(report.layout, finding.mirror_id);
+      ADD_FAILURE() << "wrong mirror " << to_integer(mirror->id) << " of " << entry.path << ": " << finding.reason;
+    }
+    fault_tolerances_[entry.path] = report.fault_tolerance;
+  }
+
+  Task<> check_layouts() {
+    const auto report_error = [](const std::string& path, const Error& error) { ADD_FAILURE() << path << ": " << error.message; };
+    co_await walk_tree(client_.get_namespace(), {}, kRootInode, "",
+                       {.visit_entry = std::bind_front(&FinalChecker::check_layout, this), .report_error = report_error});
+  }
+
+  Task<> check_invariants() {
+    CO_ASSERT_ASSIGN(const CheckReport report, co_await check_cluster(client_.get_namespace(), connection_));
+    for (const std::string& violation : report.violations) ADD_FAILURE() << "fsck: " << violation;
+  }
+
+  // The reported protection must be real, whatever the history of the file.
+  Task<> check_fault_tolerance() {
+    std::vector<std::string> names = run_.cluster.get_storage_names();
+    std::ranges::shuffle(names, get_runtime().get_random());
+    for (uint32_t killed_count = 1; killed_count <= 2; ++killed_count) {
+      run_.cluster.get_host(names[killed_count]).kill();
+      for (const auto& [path, fault_tolerance] : fault_tolerances_) {
+        if (fault_tolerance < killed_count) continue;
+        increment_counter("check: read after a server loss");
+        EXPECT_OK(co_await client_.get_file({}, path)) << "data loss within tolerance";
+      }
+    }
+  }
+
+  Task<> check_space_returns() {
+    increment_counter("check: space returns");
+    for (const auto& [path, fault_tolerance] : fault_tolerances_) {
+      CO_ASSERT_ASSIGN(const Link link, co_await client_.resolve_link({}, path));
+      CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
+    }
+    for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
+      CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(connection_, StatusDetail::kCounters));
+      CO_ASSERT_ASSIGN(const std::vector<TargetReport> targets, co_await list_working_targets());
+      uint64_t blob_count = 0;
+      for (const TargetReport& target : targets) blob_count += target.status.blob_count;
+      if (blob_count == 0 && status.counts == FileCounts()) co_return;
+      CO_ASSERT_LT(get_time(), deadline) << "leak: " << status.counts.file_count << " files remain, with "
+                                         << status.counts.blob_count << " blobs, and the disks hold " << blob_count;
+    }
+  }
+
+  FinishedRun run_;
+  Client& client_;
+  ClusterConnection& connection_;
+  FileAdmin admin_{client_.get_shard_caller(), {}};
+  std::map<InodeId, LostFile> lost_files_;
+  std::map<std::string, uint32_t> fault_tolerances_;  // Of every regular file, by path.
+};
+
+}  // namespace
+
+Task<> run_final_checks(FinishedRun run) { co_await FinalChecker(std::move(run)).run_checks(); }
+
+}  // namespace ridge

@@ -1,0 +1,29 @@
+#pragma once
+
+// The simulation's side of base/simulation_hooks.h, and the coverage counters.
+
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+struct SimulationHooks {
+  std::string planted_bug_name;
+  std::map<std::string, uint64_t, std::less<>> counters;
+  // Notified by each RIDGE_RECORD_BRANCH, after it has set the next two.
+  Condition branch_reached;
+  std::string_view last_branch_name;
+  std::string last_branch_host_name;
+};
+
+SimulationHooks& get_hooks();
+
+void increment_counter(std::string_view name, uint64_t amount = 1);
+
+// Counts the outcome of an operation. An error that no fault can explain fails the run.
+void record_outcome(std::string_view operation_name, const Status& status);
+
+}  // namespace ridge

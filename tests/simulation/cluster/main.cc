@@ -1,0 +1,103 @@
+// Runs the whole cluster under the faults and workloads that each seed draws. scripts/simulate runs many
+// copies of it; docs/testing.md describes both. Each seed prints one line of JSON.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+#include <sys/time.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "admin/cluster_admin.h"
+#include "simulation/cluster/final_checks.h"
+#include "simulation/cluster/hooks.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxReportedFailureCount = 3;
+// SIGVTALRM ends a run that loops without advancing virtual time.
+constexpr itimerval kSeedCpuLimit{.it_value = {.tv_sec = 120}};
+
+class FailureCollector final : public testing::EmptyTestEventListener {
+ public:
+  void OnTestPartResult(const testing::TestPartResult& result) override {
+    spdlog::error("{}:{}: {}", result.file_name() == nullptr ? "" : result.file_name(), result.line_number(),
+                  result.message());
+    if (messages.size() < kMaxReportedFailureCount) messages.emplace_back(result.message());
+  }
+
+  std::vector<std::string> messages;
+};
+
+Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
+  const Scenario scenario = draw_scenario();
+  spdlog::info("scenario: {}", format_scenario(scenario));
+  SimulatedCluster cluster(simulator, scenario.cluster);
+  CO_ASSERT_OK(co_await cluster.start());
+  CO_ASSERT_ASSIGN(
+      const auto client,
+      co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
+
+  FileWorkload files(scenario);
+  const std::array others = {make_mirror_workload(scenario, files), make_append_workload(scenario),
+                             make_rename_workload()};
+  std::vector<Workload*> workloads = {&files};
+  std::vector<Workload*> weighted_workloads(4, &files);
+  for (const std::unique_ptr<Workload>& workload : others) {
+    const size_t weight = draw_value({0, 1, 1, 3});
+    if (weight > 0) workloads.push_back(workload.get());
+    weighted_workloads.insert(weighted_workloads.end(), weight, workload.get());
+  }
+  for (Workload* workload : workloads) CO_ASSERT_OK(co_await workload->create_files(*client));
+  CO_ASSERT_OK(co_await wait_for_resync(client->get_connection()));
+  for (SharedFile& file : files.get_files()) CO_ASSERT_OK(co_await record_protection(*client, file));
+
+  simulator.get_network().set_latency(scenario.network_latency);
+  for (const auto* names : {&cluster.get_meta_names(), &cluster.get_storage_names()}) {
+    for (const std::string& name : *names)
+      cluster.get_host(name).get_disk().set_conditions(scenario.disk_conditions);
+  }
+  WorkloadRunner clients(cluster, scenario, weighted_workloads);
+  FaultInjector faults(cluster, scenario, clients, required_fault_name);
+  co_await faults.inject_faults();
+  spdlog::info("the faults have stopped");
+  CO_ASSERT_OK(co_await faults.recover_cluster()) << "no convergence";
+  co_await clients.wait_for_clients();
+  spdlog::info("the clients have stopped");
+  co_await run_final_checks({cluster, *client, faults, files, workloads});
+  increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
+}
+
+}  // namespace
+}  // namespace ridge
+
+int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  std::string required_fault_name;
+  CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
+  parser.add_option("first_seed", first_seed);
+  parser.add_option("seed_count", seed_count);
+  parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
+  parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
+  CLI11_PARSE(parser, argument_count, arguments);
+
+  testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
+  delete listeners.Release(listeners.default_result_printer());
+  auto* failures = new ridge::FailureCollector;  // GoogleTest owns it.
+  listeners.Append(failures);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && failures->messages.empty(); ++seed) {
+    setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
+    const uint64_t trace_hash = ridge::run_simulation(
+        [&](ridge::Simulator& simulator) { return ridge::run_scenario(simulator, required_fault_name); },
+        seed, std::chrono::minutes(20));
+    const nlohmann::json result = {{"seed", seed},
+                                   {"trace_hash", trace_hash},
+                                   {"failures", failures->messages},
+                                   {"counters", std::exchange(ridge::get_hooks().counters, {})}};
+    std::cout << result << '\n' << std::flush;
+  }
+  return failures->messages.empty() ? 0 : 1;
+}

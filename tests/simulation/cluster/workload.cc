@@ -1,0 +1,68 @@
+#include "simulation/cluster/workload.h"
+
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
+
+namespace ridge {
+
+Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy) {
+  CreateRequest request{.directory_id = kRootInode,
+                        .name = std::move(name),
+                        .type = FileType::kDirectory,
+                        .mode = 0755,
+                        .policy = policy};
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().create(std::move(request)));
+  co_return reply.attributes.inode_id;
+}
+
+WorkloadRunner::WorkloadRunner(SimulatedCluster& cluster, const Scenario& scenario,
+                               std::vector<Workload*> workloads)
+    : cluster_(cluster), scenario_(scenario), workloads_(std::move(workloads)) {
+  for (uint32_t index = 0; index < scenario.client_count; ++index)
+    start_client(client_names_.emplace_back(fmt::format("client-{}", index)));
+}
+
+WorkloadRunner::~WorkloadRunner() {
+  for (const std::string& name : client_names_) cluster_.get_host(name).kill();
+}
+
+void WorkloadRunner::start_client(const std::string& host_name) {
+  SimulatedHost& host = cluster_.get_host(host_name);
+  if (!host.has_running_process()) host.start_process([this] { return run_client(); });
+}
+
+Task<> WorkloadRunner::wait_for_clients() {
+  for (const std::string& name : client_names_) {
+    EXPECT_TRUE(co_await wait_until([&] { return !cluster_.get_host(name).has_running_process(); }, 5min))
+        << "no convergence: an operation of " << name << " hangs";
+  }
+}
+
+Task<> WorkloadRunner::run_client() {
+  while (!is_stopping_) {
+    ClientOptions options{.connection = cluster_.get_connection_options(),
+                          .write_buffer_bytes = scenario_.write_buffer_bytes,
+                          .unavailable_timeout = draw_value<Duration>({100ms, 3s})};
+    // A short timeout leaves requests in flight whose caller has given up.
+    options.connection.shard_timeout = draw_value<Duration>({2s, 60s, 60s});
+    const auto client = co_await Client::connect(std::move(options));
+    if (!client) {
+      record_outcome("connect", client.error());
+      co_await sleep_for(100ms);
+      continue;
+    }
+    TaskGroup tasks;
+    for (uint32_t index = 0; index < scenario_.tasks_per_client; ++index)
+      tasks.spawn(run_operations(**client));
+    co_await tasks.join();
+    // It reports the writes that failed during the faults, which the models already allow for.
+    std::ignore = co_await (*client)->close();
+  }
+}
+
+Task<> WorkloadRunner::run_operations(Client& client) {
+  for (; !is_stopping_; co_await sleep_for(get_random_duration(0ms, scenario_.max_think_time)))
+    co_await draw_element(workloads_)->run_operation(client);
+}
+
+}  // namespace ridge

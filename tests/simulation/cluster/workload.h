@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "client/client.h"
+#include "simulation/cluster/scenario.h"
+
+namespace ridge {
+
+// One kind of client activity, with its checker. All client processes share the object. An operation may fail
+// because of the faults, or be cancelled by a crash; a result that the checker cannot explain fails the run.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  // Runs before the faults.
+  virtual Task<Status> create_files(Client& client) = 0;
+  virtual Task<> run_operation(Client& client) = 0;
+  // Runs after the faults, so every file that is not in `lost_inode_ids` must be readable.
+  virtual Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) = 0;
+};
+
+// Appends records to shared files, and reads them.
+std::unique_ptr<Workload> make_append_workload(const Scenario& scenario);
+// Moves files and directories between the directories of several shards.
+std::unique_ptr<Workload> make_rename_workload();
+
+// Creates a directory in the root.
+Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});
+
+// Runs the operations of `workloads` in client processes, each on the host "client-N".
+class WorkloadRunner {
+ public:
+  WorkloadRunner(SimulatedCluster& cluster, const Scenario& scenario, std::vector<Workload*> workloads);
+  ~WorkloadRunner();
+
+  const std::vector<std::string>& get_client_names() const { return client_names_; }
+  // Does nothing if the client is running.
+  void start_client(const std::string& host_name);
+  // Lets the running operations finish, and starts no more.
+  void request_stop() { is_stopping_ = true; }
+  // Returns once the clients have closed. An operation that hangs fails the run.
+  Task<> wait_for_clients();
+
+ private:
+  Task<> run_client();
+  Task<> run_operations(Client& client);
+
+  SimulatedCluster& cluster_;
+  const Scenario& scenario_;
+  std::vector<Workload*> workloads_;  // One that is listed twice runs twice as often.
+  std::vector<std::string> client_names_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace ridge
