@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/editor.h"
 
 namespace ridge {
@@ -177,7 +178,8 @@ Status LayoutEditor::check_mirror_split(MirrorId mirror_id,
         mirror_id, mirror->source_mirror_id);
   }
   RIDGE_TRY(check_remaining_copy(mirror_id, unconfirmed_mirror_ids));
-  if (mirror->newest_chunk_generation > mirror->generation) {
+  if (mirror->newest_chunk_generation > mirror->generation &&
+      !RIDGE_IS_BUG_PLANTED("split-of-mixed-generations")) {
     return make_error(
         ErrorCode::kRefused,
         "mirror {} does not hold one complete generation; run 'ridge mirror resync' first, or delete it",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/editor.h"
 
 namespace ridge {
@@ -24,6 +25,10 @@ void set_missing_flags(Chunk& chunk, std::span<const BlobId> blob_ids, bool is_m
 // Attaches parity only to the exact units that it was computed from, wherever repair has moved them.
 bool attach_parity(ChunkCopy* copy, Layer source) {
   if (copy == nullptr || !source.parity) return false;
+  if (RIDGE_IS_BUG_PLANTED("no-parity-identity-check") && !copy->layers.empty()) {
+    copy->layers.back().parity = source.parity;
+    return true;
+  }
   for (Layer& layer : copy->layers) {
     if (!layer.parity && layer.generation == source.generation && layer.ranges == source.ranges &&
         std::ranges::equal(layer.units, source.units, {}, &BlobRef::checksum, &BlobRef::checksum)) {
@@ -31,6 +36,7 @@ bool attach_parity(ChunkCopy* copy, Layer source) {
       return true;
     }
   }
+  RIDGE_RECORD_BRANCH("parity of older contents rejected");
   return false;
 }
 
@@ -58,6 +64,7 @@ bool LayoutEditor::apply_copy_result(const FileLayout& snapshot, Chunk& chunk, G
   }
   if (copy == nullptr) copy = &chunk.copies.emplace_back();
   *copy = {.mirror_id = result.mirror_id, .generation = generation};
+  if (RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes")) copy->generation = chunk.generation;
   if (result.layer) {
     copy->data_ranges = result.layer->ranges;
     copy->layers.push_back(std::move(*result.layer));
@@ -92,11 +99,13 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
   if (!old_chunk) return false;
 
   set_missing_flags(chunk, result.missing_blob_ids, true);
+  if (result.chunk_generation < chunk.generation) RIDGE_RECORD_BRANCH("resync result overtaken by a write");
   bool is_accepted = false;
   for (const BlobReplacement& replacement : result.replacements) {
     visit_blobs(chunk, [&](BlobRef& blob) {
       if (blob.blob_id != replacement.old_blob_id || blob.checksum != replacement.new_blob.checksum) return;
       blob = replacement.new_blob;
+      RIDGE_RECORD_BRANCH("blob repaired or moved");
       is_accepted = true;
     });
   }
@@ -154,6 +163,7 @@ void LayoutEditor::recheck_chunk(ChunkIndex index, std::span<const BlobId> missi
   if (!old_chunk) return;
   set_missing_flags(chunk, present_blob_ids, false);
   set_missing_flags(chunk, missing_blob_ids, true);
+  if (!missing_blob_ids.empty()) RIDGE_RECORD_BRANCH("reconciliation found a missing blob");
   chunk.flags = derive_chunk_flags(layout_, chunk, map_);
   if (chunk == *old_chunk) return;
   store_chunk(&*old_chunk, std::move(chunk));

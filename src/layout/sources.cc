@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -64,7 +66,7 @@ std::vector<SourceGroup> group_by_sources(const Chunk& chunk, const RangeList& r
     if ((*copy)->generation == chunk.generation) continue;
     RangeList changed_ranges =
         intersect_ranges(remaining_ranges, get_ranges_changed_since(current_copy, (*copy)->generation));
-    if (changed_ranges.empty()) continue;
+    if (changed_ranges.empty() || RIDGE_IS_BUG_PLANTED("read-from-stale-mirror")) continue;
     remaining_ranges = subtract_ranges(remaining_ranges, changed_ranges);
     groups.push_back({std::move(changed_ranges), {copies.begin(), copy}});
   }

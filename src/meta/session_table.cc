@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -32,11 +33,13 @@ SessionTable::SessionTable(Leadership& leadership, const ShardOptions& options)
   {
     const BackgroundTransaction transaction(leadership_);
     std::vector<SessionId> session_ids;
-    scan_prefix(*transaction, make_key(KeyPrefix::kActiveSession), [&](std::string_view key, std::string_view) {
-      session_ids.push_back(take_key_component<SessionId>(key));
-    });
+    scan_prefix(*transaction, make_key(KeyPrefix::kActiveSession),
+                [&](std::string_view key, std::string_view) {
+                  session_ids.push_back(take_key_component<SessionId>(key));
+                });
     for (const SessionId session_id : session_ids) {
-      insert_session(session_id, load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
+      insert_session(session_id,
+                     load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
     }
     replay_journal(*transaction);
     minimum_issue_time_s_ =
@@ -113,7 +116,8 @@ SessionTable::Session* SessionTable::find_active(SessionId session_id) {
 
 Result<SessionTable::Session*> SessionTable::activate(Transaction& transaction, const Caller& caller,
                                                       SessionId session_id) {
-  if (session_id == SessionId{}) return make_error(ErrorCode::kInvalidArgument, "the request has no session_id");
+  if (session_id == SessionId{})
+    return make_error(ErrorCode::kInvalidArgument, "the request has no session_id");
   Session* session = find_active(session_id);
   if (session == nullptr) {
     SessionRecord record = load_record<SessionRecord>(transaction, make_session_key(session_id))
@@ -147,16 +151,17 @@ std::vector<SessionId> SessionTable::list_sessions_keeping_files_open() const {
 std::optional<Result<std::string>> SessionTable::find_result(Session& session, const RequestHeader& header) {
   if (header.sequence <= header.acknowledged_sequence ||
       header.sequence - header.acknowledged_sequence >= kSequenceWindow) {
-    return make_error(ErrorCode::kInvalidArgument, "sequence {} is outside the window after {}", header.sequence,
-                      header.acknowledged_sequence);
+    return make_error(ErrorCode::kInvalidArgument, "sequence {} is outside the window after {}",
+                      header.sequence, header.acknowledged_sequence);
   }
   acknowledge_results(session, header.acknowledged_sequence);
   if (const auto stored = session.results.find(header.sequence); stored != session.results.end()) {
+    RIDGE_RECORD_BRANCH("retry answered from the stored result");
     return stored->second;
   }
   if (header.sequence <= session.acknowledged_sequence) {
-    return make_error(ErrorCode::kSessionExpired, "session {} has already acknowledged request {}", session.id,
-                      header.sequence);
+    return make_error(ErrorCode::kSessionExpired, "session {} has already acknowledged request {}",
+                      session.id, header.sequence);
   }
   if (header.issue_time_s < minimum_issue_time_s_) {
     return make_error(ErrorCode::kSessionExpired,
@@ -170,6 +175,7 @@ std::optional<Result<std::string>> SessionTable::find_result(Session& session, c
 void SessionTable::store_result(Session& session, const RequestHeader& header,
                                 const Result<std::string>& result) {
   session.newest_issue_time_s = std::max(session.newest_issue_time_s, header.issue_time_s);
+  if (RIDGE_IS_BUG_PLANTED("retry-applied-twice")) return;
   session.results.try_emplace(session.results.end(), header.sequence, result);
   pending_slot_.items.push_back({.session_id = session.id,
                                  .acknowledged_sequence = session.acknowledged_sequence,
@@ -234,6 +240,7 @@ Task<> SessionTable::expire_sessions() {
     std::ranges::sort(expired_ids);
     for (const SessionId session_id : expired_ids) {
       const BackgroundTransaction transaction(leadership_);
+      RIDGE_RECORD_BRANCH("session expired");
       end_session(*transaction, sessions_.at(session_id));
     }
   }
@@ -274,7 +281,8 @@ std::optional<std::string> SessionTable::purge_page(const std::string& begin_key
   };
   transaction->scan(begin_key, get_prefix_end(make_key(KeyPrefix::kSession)), visit_record);
   if (!purged_keys.empty()) {
-    transaction->put(make_key(KeyPrefix::kMinimumIssueTime), encode(MinimumIssueTimeRecord{minimum_issue_time_s_}));
+    transaction->put(make_key(KeyPrefix::kMinimumIssueTime),
+                     encode(MinimumIssueTimeRecord{minimum_issue_time_s_}));
   }
   for (std::string& key : purged_keys) transaction->erase(std::move(key));
   return next_key;

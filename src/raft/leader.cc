@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 #include "raft/node.h"
 
 namespace ridge::raft {
 
 void Node::become_leader() {
+  RIDGE_RECORD_BRANCH("leader elected");
   role_ = Role::kLeader;
   restart_proof_.reset();
   pre_votes_.clear();
   failed_election_count_ = 0;
   read_sequence_ = 0;
   has_read_request_ = false;
+  RIDGE_RECORD_BRANCH("membership change committed");
   update_followers();
   settled_index_ = term_start_index_ = append_entry({}, false);
 }
@@ -135,8 +138,9 @@ void Node::report_unreachable(MetaNodeId member_id) {
 }
 
 void Node::advance_commit_index() {
-  const uint64_t index = get_follower_quorum_value(
-      durable_index_, [](const Follower& follower) { return follower.durable_index; });
+  const uint64_t index = get_follower_quorum_value(durable_index_, [&](const Follower& follower) {
+    return RIDGE_IS_BUG_PLANTED("commit-without-quorum") ? durable_index_ : follower.durable_index;
+  });
   if (index <= commit_index_ || index < term_start_index_) return;
   const bool was_changing_members = is_changing_members();
   raise_commit_index(index);

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 
 namespace ridge::raft {
 
@@ -24,6 +25,7 @@ Node::Node(NodeOptions options, SnapshotMetadata snapshot, LogRecord saved)
   commit_index_ = matched_index_ = std::clamp(saved.commit_index, applied_index_, durable_index_);
   reset_election_timer();
   tick_recovery();
+  if (RIDGE_IS_BUG_PLANTED("vote-from-old-disk")) restart_proof_.reset();
 }
 
 void Node::tick() {
@@ -246,6 +248,7 @@ void Node::append_from_leader(uint64_t previous_index, std::vector<Entry> entrie
   for (Entry& entry : entries) {
     ++index;
     if (index <= commit_index_ || log_.contains({entry.term, index})) continue;
+    if (index <= log_.get_last_index()) RIDGE_RECORD_BRANCH("conflicting log entries dropped");
     log_.truncate_after(index - 1);
     submitted_index_ = std::min(submitted_index_, index - 1);
     pending_index_ = std::min(pending_index_, index - 1);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "raft/node.h"
 
 namespace ridge::raft {
@@ -65,6 +66,7 @@ void Node::advance_restart_proof() {
   restart_proof_->evaluate(!has_waited ? kAllVoters : is_recovery_overridden_ ? kAnyVoters : kOneOldDisk);
   if (!has_fence_term && restart_proof_->get_fence_term()) {
     fence_term_ = *restart_proof_->get_fence_term();
+    RIDGE_RECORD_BRANCH("restarted replica adopted a fence term");
     if (fence_term_ > term_) adopt_term(fence_term_);
     send_handshakes();
   }
@@ -79,6 +81,7 @@ void Node::advance_restart_proof() {
 }
 
 void Node::complete_recovery() {
+  RIDGE_RECORD_BRANCH("restarted replica readmitted by the leader");
   restart_proof_.reset();
   fence_term_ = term_;
   needs_append_reply_ = true;

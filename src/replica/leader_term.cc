@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 #include "replica/write_list.h"
 #include "rpc/message.h"
 
@@ -101,6 +102,7 @@ Task<> LeaderTerm::commit_transaction() {
   // The commit of the open batch proves the leadership, because its entry is appended later than now.
   if (required_batch_ == batches_.back().sequence) return wait_for_result(required_batch_, 0);
   request_processing_();
+  if (RIDGE_IS_BUG_PLANTED("read-from-deposed-leader")) return wait_for_result(required_batch_, 0);
   const bool is_current = node_.is_leader() && node_.get_term() == term_;
   return wait_for_result(required_batch_, is_current ? node_.request_read() : UINT64_MAX);
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
+#include "base/simulation_hooks.h"
 #include "replica/write_list.h"
 
 namespace ridge {
@@ -151,6 +152,7 @@ Task<> Replica::run_snapshot_transfer(GroupMember receiver) {
 }
 
 Task<Status> Replica::send_snapshot(const GroupMember& receiver) {
+  RIDGE_RECORD_BRANCH("snapshot sent");
   if (!raft::find_member(node_.list_members_needing_snapshot(), receiver.id)) co_return {};
   SnapshotPartRequest request{.receiver_id = receiver.id,
                               .shard_id = shard_id_,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
 
 namespace ridge::storage {
@@ -77,12 +78,14 @@ Result<Record> BlobReader::verify_record(const IndexedBlob& blob, std::string_vi
       header->get_blob_checksum() != location.checksum) {
     return Error{ErrorCode::kCorrupt, "the record header does not match its checksum"};
   }
-  if (!verify_blocks(*header, data_offset / kChecksumBlockSize, data.view()))
+  if (!verify_blocks(*header, data_offset / kChecksumBlockSize, data.view()) &&
+      !RIDGE_IS_BUG_PLANTED("no-checksum-on-read"))
     return Error{ErrorCode::kCorrupt, "a block does not match its checksum"};
   return Record{std::move(*header), std::move(data)};
 }
 
 Error BlobReader::report_damage(const IndexedBlob& blob, const Error& cause) {
+  RIDGE_RECORD_BRANCH("damaged blob found");
   Error error = make_error(cause.code == ErrorCode::kCorrupt ? ErrorCode::kCorrupt : ErrorCode::kIo,
                            "blob {} at offset {} of {} is damaged: {}", blob.blob_id, blob.location.offset,
                            directory_.get_segment_path(blob.location.segment_id), cause.message);

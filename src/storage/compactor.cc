@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 
 namespace ridge::storage {
 namespace {
@@ -124,6 +125,7 @@ std::optional<SegmentId> Compactor::select_segment() {
 }
 
 Task<Status> Compactor::compact_segment(SegmentId segment_id) {
+  RIDGE_RECORD_BRANCH("segment compacted");
   BlobIndex& index = engine_.index;
   engine_.writer.request_seal(segment_id);
   while (index.get_segment(segment_id).state != SegmentState::kSealed) {

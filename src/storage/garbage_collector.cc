@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge::storage {
 namespace {
 
@@ -99,7 +101,9 @@ Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
       break;
     }
     for (const GrantState& state : (*reply)->grants) {
-      if (state.is_closed && std::ranges::binary_search(grant_ids, state.grant_id)) apply_grant_state(state);
+      if ((state.is_closed || RIDGE_IS_BUG_PLANTED("early-blob-deletion")) &&
+          std::ranges::binary_search(grant_ids, state.grant_id))
+        apply_grant_state(state);
     }
     entry = pending_grants_.upper_bound(grant_ids.back());
   }
@@ -116,6 +120,7 @@ void GarbageCollector::apply_grant_state(const GrantState& state) {
        entry != blobs.end() && get_grant_id(entry->first) == state.grant_id; ++entry) {
     if (!is_in_bitmap(state.live_bitmap, entry->first)) garbage_ids.push_back(entry->first);
   }
+  if (!garbage_ids.empty()) RIDGE_RECORD_BRANCH("uncommitted blob collected");
   for (const BlobId blob_id : garbage_ids) store_.delete_blob(blob_id);
 }
 

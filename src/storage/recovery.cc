@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
 #include "storage/segment_writer.h"
 
@@ -130,6 +131,7 @@ Task<Result<RecoveredSegment>> scan_and_seal(DiskFile& file, DiskPosition file_e
   SegmentScanner scanner(file, file_end);
   std::vector<FooterEntry> entries = co_await scanner.scan_records();
   if (scanner.get_damaged_record_count() > 0) {
+    RIDGE_RECORD_BRANCH("torn record dropped");
     spdlog::warn("{}: left out {} torn or corrupt records; shards repair those that were acknowledged", path,
                  scanner.get_damaged_record_count());
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge::storage {
 namespace {
 
@@ -165,6 +167,8 @@ Task<Status> SegmentWriter::write_durably(Bytes contents) {
   burst_byte_count_ += contents.size();
   const uint64_t required_size = segment_->end_offset + contents.size();
   if (required_size > segment_->allocated_size) co_await preallocate_space(required_size);
+  if (RIDGE_IS_BUG_PLANTED("acknowledge-before-sync"))
+    co_return co_await segment_->file->write(segment_->end_offset, contents);
   co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
 }
 

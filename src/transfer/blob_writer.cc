@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -97,6 +98,7 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
       selector_.record_failure((*choices)[index].target_id);
       failed_target_ids.push_back((*choices)[index].target_id);
+      RIDGE_RECORD_BRANCH("blob written to another target");
       failed_units.push_back(std::move(units[index]));
     }
     units = std::move(failed_units);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/simulation_hooks.h"
 #include "erasure/reed_solomon.h"
 #include "layout/health.h"
 #include "transfer/race.h"
@@ -150,6 +151,7 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(
     co_return make_error(ErrorCode::kCorrupt, "{}: rebuilt unit {} does not match its write-time checksum",
                          context, unit_index);
   }
+  RIDGE_RECORD_BRANCH("unit rebuilt from parity");
   co_return cut_fragments(extents, unit, 0);
 }
 
@@ -180,7 +182,8 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
   monitor_.record_read(range.size(), get_time() - start_time);
   const uint32_t expected_checksum =
       range.size() == get_unit_size(layer, unit_index) ? blob.checksum : reply->checksum;
-  if (reply->data.size() != range.size() || compute_checksum(reply->data) != expected_checksum) {
+  if (reply->data.size() != range.size() ||
+      (compute_checksum(reply->data) != expected_checksum && !RIDGE_IS_BUG_PLANTED("no-checksum-on-read"))) {
     co_return make_error(ErrorCode::kCorrupt,
                          "{}: the bytes received for blob {} do not match their checksum",
                          get_server_name(*connection_.get_map(), blob.target_id), blob.blob_id);

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/simulation_hooks.h"
 #include "protocol/file_messages.h"
 #include "runtime/runtime.h"
 
@@ -121,6 +122,7 @@ Status GrantTable::check_claim(SessionId session_id, std::span<const BlobRef> bl
     const BlobId blob_id = blobs[index].blob_id;
     const auto entry = open_grants_.find(get_grant_id(blob_id));
     if (entry == open_grants_.end() || entry->second.session_id != session_id) {
+      RIDGE_RECORD_BRANCH("commit refused for a closed grant");
       return make_error(ErrorCode::kGrantClosed,
                         "blob {} is not in an open grant of this session on shard {}", blob_id, shard_id_);
     }

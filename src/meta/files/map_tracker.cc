@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -34,7 +36,7 @@ bool MapTracker::update_mark(TargetMark& mark, const TargetInfo& target) const {
   mark.is_draining = target.is_draining;
   mark.reconcile_sequence = target.reconcile_sequence;
   mark.needs_recheck |= changes_flags;
-  mark.needs_verification |= may_have_lost_blobs;
+  mark.needs_verification |= may_have_lost_blobs && !RIDGE_IS_BUG_PLANTED("no-reconciliation");
   if (may_have_lost_blobs) mark.first_safe_grant_id = grants_.get_next_grant_id();
   return may_have_lost_blobs || changes_flags;
 }
@@ -62,6 +64,7 @@ void MapTracker::adopt_map(Transaction& transaction) {
 void MapTracker::note_committed_blob(Transaction& transaction, const BlobRef& blob) {
   TargetMark& mark = record_.marks.at(to_integer(blob.target_id) - 1);
   if (get_grant_id(blob.blob_id) < mark.first_safe_grant_id && !std::exchange(mark.has_late_blob, true)) {
+    RIDGE_RECORD_BRANCH("blob committed after its target restarted");
     store_record(transaction);
   }
 }

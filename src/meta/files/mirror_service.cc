@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/health.h"
 #include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
@@ -103,6 +104,7 @@ struct MirrorService::Confirmation {
   absl::btree_map<MirrorId, MirrorBlobs> mirrors;
   uint64_t restore_count = 0;
   bool is_complete = false;
+  std::optional<Inode> cached_inode;  // Only for a planted bug.
 };
 
 void MirrorService::add_handlers(RpcService& service, InodeCreator& inode_creator) {
@@ -130,6 +132,7 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
       const BackgroundTransaction transaction(state_.leadership);
       const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
       if (!inode) co_return confirmation;
+      if (RIDGE_IS_BUG_PLANTED("split-from-cached-layout")) confirmation.cached_inode = *inode;
       const ChunkTable::Page page =
           state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
       next_index = page.end_index;
@@ -170,6 +173,7 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
     if (mirror.has_missing_blob || !std::ranges::all_of(mirror.target_ids, is_up))
       mirror_ids.push_back(mirror_id);
   }
+  if (!mirror_ids.empty()) RIDGE_RECORD_BRANCH("mirror could not be confirmed");
   return mirror_ids;
 }
 
@@ -179,6 +183,7 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
   FileEdit new_edit(state_, transaction, new_inode);
   RIDGE_ASSIGN(new_inode.contents.layout,
                edit.get_editor().split_mirror(mirror_id, unconfirmed_mirror_ids, new_edit));
+  RIDGE_RECORD_BRANCH("mirror split off");
   edit.finish_and_store();
   new_edit.finish();
   new_inode.mode = inode.mode;
@@ -196,6 +201,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
                                                         const Confirmation& confirmation, Inode* new_inode) {
   const MirrorChange& change = request.change;
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+  if (confirmation.cached_inode) inode = *confirmation.cached_inode;
   std::vector<MirrorId> unconfirmed_mirror_ids;
   if (removes_mirror(change)) {
     RIDGE_ASSIGN(unconfirmed_mirror_ids, list_unconfirmed_mirrors(confirmation));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/namespace.h"
@@ -140,6 +141,7 @@ Task<> Coordinator::prepare_shard(ShardId shard_id, PrepareRequest request, Dura
 }
 
 void Coordinator::record_decision(Transaction& transaction, Attempt& attempt) {
+  RIDGE_RECORD_BRANCH("two-phase commit decided");
   attempt.is_committed = true;
   if (!attempt.participants.empty()) transaction.put(make_decision_key(attempt.id), encode(attempt));
 }

@@ -1,5 +1,6 @@
 #include "meta/namespace/participant.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/namespace.h"
 #include "meta/records.h"
@@ -94,7 +95,8 @@ Task<> Participant::resolve_transaction(TransactionId transaction_id, uint64_t t
       transaction_id.coordinator_id, GetOutcomeRequest{transaction_id, space_.shard.get_id()});
   const auto found = prepared_.find(transaction_id);
   if (found == prepared_.end() || found->second.record.token != token) co_return;
-  if (outcome && outcome->is_decided) {
+  if (outcome && (outcome->is_decided || RIDGE_IS_BUG_PLANTED("participant-aborts-alone"))) {
+    RIDGE_RECORD_BRANCH("prepared transaction resolved by a query");
     const BackgroundTransaction transaction(space_.shard.get_leadership());
     finish(*transaction, transaction_id, outcome->committed_token);
   } else {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
@@ -92,6 +93,7 @@ Task<Status> Partitioner::partition_directory(InodeId directory_id) {
 }
 
 Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
+  RIDGE_RECORD_BRANCH("directory partitioned");
   Shard& shard = space_.shard;
   Leadership& leadership = shard.get_leadership();
   const TimePoint deadline = get_time() + kStepTimeout;

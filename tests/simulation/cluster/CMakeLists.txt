@@ -25,3 +25,29 @@ set_target_properties(cluster_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 
 set(simulate ${PROJECT_SOURCE_DIR}/scripts/simulate --program $<TARGET_FILE:cluster_simulation>)
 add_test(NAME simulation_replay COMMAND ${simulate} --jobs 1 --seed-count 20 --replay)
+foreach(first_seed RANGE 1 300 50)
+  add_test(NAME simulation_seeds_${first_seed} COMMAND ${simulate} --jobs 1 --first-seed ${first_seed} --seed-count 50)
+endforeach()
+
+# Runs seeds with a planted bug until a checker reports `failure_regex`. The remaining arguments go to the runner.
+function(ridge_add_planted_bug_test name failure_regex)
+  add_test(NAME planted_bug_${name} COMMAND ${simulate} --jobs 2 --seed-count 3000 --bug ${name}
+                                            --expect-failure "${failure_regex}" ${ARGN})
+  set_tests_properties(planted_bug_${name} PROPERTIES PROCESSORS 2 LABELS planted_bugs)
+endfunction()
+
+ridge_add_planted_bug_test(acknowledge-before-sync "data loss")
+ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --fault isolate-leader)
+ridge_add_planted_bug_test(early-blob-deletion "data loss")
+ridge_add_planted_bug_test(lost-blob-deletion "keeps .* blobs that no file references")
+ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
+ridge_add_planted_bug_test(no-parity-identity-check "no convergence|wrong mirror|fsck")
+ridge_add_planted_bug_test(no-reconciliation "hidden loss|wrong mirror" --fault old-storage-disk)
+ridge_add_planted_bug_test(participant-aborts-alone "wrong names|stale read|fsck" --fault one-way-partition)
+ridge_add_planted_bug_test(read-from-deposed-leader "stale read|wrong names" --fault isolate-leader)
+ridge_add_planted_bug_test(read-from-stale-mirror "stale read|two versions")
+ridge_add_planted_bug_test(resync-ignores-later-writes "stale read|two versions")
+ridge_add_planted_bug_test(retry-applied-twice "already committed|wrong names|duplicate effect" --fault reset-connections)
+ridge_add_planted_bug_test(split-from-cached-layout "stale read|two versions|last copy")
+ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read|fsck")
+ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)

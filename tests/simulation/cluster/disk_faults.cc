@@ -13,9 +13,19 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 3min;
 
+// A server with several targets starts without the damaged ones, whose disks an operator then replaces.
+Task<> replace_corrupt_targets(SimulatedDisk& disk, const StorageServerOptions& options) {
+  for (const TargetOptions& target : options.targets) {
+    if ((co_await Target::open(target, options.node.cluster_secret.cluster_id))
+            .has_error_code(ErrorCode::kCorrupt))
+      disk.wipe(target.directory);
+  }
+}
+
 }  // namespace
 
-Task<> FaultInjector::apply_disk_conditions(std::string host_name, Duration duration, DiskConditions conditions) {
+Task<> FaultInjector::apply_disk_conditions(std::string host_name, Duration duration,
+                                            DiskConditions conditions) {
   cluster_.get_host(host_name).get_disk().set_conditions(conditions);
   co_await sleep_for(duration);
   cluster_.get_host(host_name).get_disk().set_conditions(scenario_.disk_conditions);
@@ -56,7 +66,8 @@ Task<> FaultInjector::inject_disk_errors(std::string host_name, Duration duratio
 bool FaultInjector::try_reserve_damage(const std::string& host_name) {
   const std::string& configured_name = cluster_.get_storage_options(host_name).failure_domain;
   const std::string& domain_name = configured_name.empty() ? host_name : configured_name;
-  if (damaged_domain_names_.size() < scenario_.max_damaged_domain_count) damaged_domain_names_.insert(domain_name);
+  if (damaged_domain_names_.size() < scenario_.max_damaged_domain_count)
+    damaged_domain_names_.insert(domain_name);
   return damaged_domain_names_.contains(domain_name);
 }
 
@@ -86,7 +97,8 @@ Task<> FaultInjector::corrupt_storage_disk(std::string host_name, Duration durat
   increment_counter("fault: storage-bit-rot");
   corrupted_host_names_.insert(host_name);
   needs_scrub_ = true;
-  for (int count = draw_value({1, 10, 100}); count > 0; --count) cluster_.get_host(host_name).get_disk().corrupt_random_byte();
+  for (int count = draw_value({1, 10, 100}); count > 0; --count)
+    cluster_.get_host(host_name).get_disk().corrupt_random_byte();
   if (draw_boolean(0.3)) co_await kill_process(host_name, duration);
 }
 
@@ -98,52 +110,66 @@ Task<bool> FaultInjector::wait_for_metadata_health(Duration timeout) {
   co_return false;
 }
 
-Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) {
-  return damage_meta_disk(std::move(host_name), duration, true, [](SimulatedDisk& disk) {
-    increment_counter("fault: empty-meta-disk");
-    disk.wipe();
-  });
+Task<bool> FaultInjector::begin_meta_damage(std::string host_name, bool may_need_new_id) {
+  if (scenario_.cluster.meta_count == 1 || !damaged_meta_name_.empty()) co_return false;
+  damaged_meta_name_ = host_name;
+  is_replacing_meta_node_ = may_need_new_id;
+  if (co_await wait_for_metadata_health(2s)) co_return true;
+  damaged_meta_name_.clear();
+  is_replacing_meta_node_ = false;
+  co_return false;
 }
 
+Task<> FaultInjector::end_meta_damage() {
+  restart_host(damaged_meta_name_);
+  EXPECT_TRUE(co_await wait_for_metadata_health(kRecoveryTimeout))
+      << "no convergence: " << damaged_meta_name_ << " does not recover";
+  damaged_meta_name_.clear();
+  is_replacing_meta_node_ = false;
+}
+
+Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) {
+  if (!co_await begin_meta_damage(host_name, true)) co_return;
+  increment_counter("fault: empty-meta-disk");
+  cluster_.get_host(host_name).crash();
+  cluster_.get_host(host_name).get_disk().wipe();
+  co_await sleep_for(duration);
+  co_await end_meta_damage();
+}
+
+// Another node may miss the same entries and a third may then crash, so that the old disk decides an
+// election.
 Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration duration) {
-  return damage_meta_disk(std::move(host_name), duration, false, nullptr);
+  if (!co_await begin_meta_damage(host_name, false)) co_return;
+  increment_counter("fault: old-meta-disk");
+  std::vector<std::string> other_names = cluster_.get_meta_names();
+  std::erase(other_names, host_name);
+  std::ranges::shuffle(other_names, get_runtime().get_random());
+  SimulatedHost& host = cluster_.get_host(host_name);
+  const DiskSnapshot snapshot = host.get_disk().take_snapshot();
+  TaskGroup other_faults;
+  if (draw_boolean(0.7)) other_faults.spawn(kill_process(other_names[0], duration));
+  co_await sleep_for(duration);
+  spdlog::info("fault: {} gets its old disk", host_name);
+  host.crash();
+  host.get_disk().restore_snapshot(snapshot);
+  restart_host(host_name);
+  if (draw_boolean(0.7)) co_await crash_host(other_names[1], get_random_duration(0s, 4s));
+  co_await other_faults.join();
+  co_await end_meta_damage();
 }
 
 // The store that stands in for RocksDB has no checksums, so only the log is corrupted.
 Task<> FaultInjector::corrupt_meta_log(std::string host_name, Duration duration) {
-  return damage_meta_disk(host_name, duration, true, [this, host_name](SimulatedDisk& disk) {
-    increment_counter("fault: meta-bit-rot");
-    corrupted_host_names_.insert(host_name);
-    for (int count = draw_value({1, 30}); count > 0; --count)
-      disk.corrupt_random_byte(get_log_directory(cluster_.get_meta_options(host_name), 0));
-  });
-}
-
-// A null `damage` restores the disk as it was `duration` earlier.
-Task<> FaultInjector::damage_meta_disk(std::string host_name, Duration duration, bool may_need_new_id,
-                                       std::function<void(SimulatedDisk&)> damage) {
-  if (scenario_.cluster.meta_count == 1 || !damaged_meta_name_.empty()) co_return;
-  damaged_meta_name_ = host_name;
-  is_replacing_meta_node_ = may_need_new_id;
+  if (!co_await begin_meta_damage(host_name, true)) co_return;
+  increment_counter("fault: meta-bit-rot");
+  corrupted_host_names_.insert(host_name);
   SimulatedHost& host = cluster_.get_host(host_name);
-  if (co_await wait_for_metadata_health(2s)) {
-    const DiskSnapshot snapshot = host.get_disk().take_snapshot();
-    if (!damage) co_await sleep_for(duration);
-    spdlog::info("fault: damaging the disk of {}", host_name);
-    host.crash();
-    if (damage) {
-      damage(host.get_disk());
-      co_await sleep_for(duration);
-    } else {
-      increment_counter("fault: old-meta-disk");
-      host.get_disk().restore_snapshot(snapshot);
-    }
-    restart_host(host_name);
-    if (!damage && draw_boolean(0.5)) co_await crash_host(draw_host_name(HostKind::kMeta), duration);
-    EXPECT_TRUE(co_await wait_for_metadata_health(kRecoveryTimeout)) << "no convergence: " << host_name << " does not recover";
-  }
-  damaged_meta_name_.clear();
-  is_replacing_meta_node_ = false;
+  host.crash();
+  for (int count = draw_value({1, 30}); count > 0; --count)
+    host.get_disk().corrupt_random_byte(get_log_directory(cluster_.get_meta_options(host_name), 0));
+  co_await sleep_for(duration);
+  co_await end_meta_damage();
 }
 
 Task<> FaultInjector::change_server(std::string host_name, Duration duration, ServerAction action) {
@@ -151,7 +177,8 @@ Task<> FaultInjector::change_server(std::string host_name, Duration duration, Se
   ClusterConnection& connection = cluster_.get_connection();
   std::ignore = co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, action});
   co_await sleep_for(duration);
-  std::ignore = co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, ServerAction::kEnable});
+  std::ignore =
+      co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, ServerAction::kEnable});
 }
 
 Task<> FaultInjector::drain_server(std::string host_name, Duration duration) {
@@ -182,7 +209,8 @@ Task<Status> FaultInjector::undo_operator_actions() {
   ClusterConnection& connection = cluster_.get_connection();
   if (has_paused_resync_) RIDGE_CO_TRY(co_await set_resync_paused(connection, false));
   for (const std::string& name : changed_server_names_)
-    RIDGE_CO_TRY(co_await connection.call_shard(kRootShard, ChangeServerRequest{name, ServerAction::kEnable}));
+    RIDGE_CO_TRY(
+        co_await connection.call_shard(kRootShard, ChangeServerRequest{name, ServerAction::kEnable}));
   co_return {};
 }
 
@@ -202,9 +230,15 @@ void FaultInjector::restart_exited_node(const std::string& host_name) {
 }
 
 Task<Status> FaultInjector::recover_cluster() {
-  // A server with several targets runs without one that it could not open.
-  for (const std::string& name : faulty_disk_host_names_) {
-    if (scenario_.cluster.targets_per_server > 1) co_await kill_process(name, 0s);
+  for (const std::string& name : cluster_.get_storage_names()) {
+    const bool may_lack_target =
+        faulty_disk_host_names_.contains(name) || corrupted_host_names_.contains(name);
+    if (scenario_.cluster.targets_per_server == 1 || !may_lack_target) continue;
+    SimulatedHost& host = cluster_.get_host(name);
+    host.kill();
+    co_await run_on_host(
+        host, [&] { return replace_corrupt_targets(host.get_disk(), cluster_.get_storage_options(name)); });
+    cluster_.start_node(name);
   }
   // Stale requests arrive, and connections that a partition left half open are reset.
   co_await sleep_for(100ms);

@@ -24,6 +24,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"crash-all", kAny, &FaultInjector::crash_all_servers},
                                       {"pause", kAny, &FaultInjector::pause_process},
                                       {"isolate", kAny, &FaultInjector::isolate_host},
+                                      {"isolate-leader", kMeta, &FaultInjector::isolate_leader},
                                       {"one-way-partition", kAny, &FaultInjector::block_one_direction},
                                       {"reset-connections", kAny, &FaultInjector::reset_connections},
                                       {"delay-messages", kAny, &FaultInjector::delay_messages},
@@ -51,7 +52,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
   for (const Fault& fault : list_faults()) {
     if (fault.name == required_fault_name) required_fault_ = &fault;
   }
-  RIDGE_ASSERT(required_fault_ != nullptr || required_fault_name.empty(), "unknown fault '{}'", required_fault_name);
+  RIDGE_ASSERT(required_fault_ != nullptr || required_fault_name.empty(), "unknown fault '{}'",
+               required_fault_name);
 }
 
 Task<> FaultInjector::inject_faults() {
@@ -69,9 +71,11 @@ Task<> FaultInjector::run_fault_sequence(TimePoint deadline) {
   while (true) {
     co_await sleep_for(get_random_duration(0s, scenario_.max_fault_interval));
     if (get_time() >= deadline) co_return;
-    const Fault& fault = required_fault_ != nullptr && draw_boolean(0.5) ? *required_fault_ : list_faults()[mix_.draw_index()];
+    const Fault& fault =
+        required_fault_ != nullptr && draw_boolean(0.5) ? *required_fault_ : list_faults()[mix_.draw_index()];
     const std::string host_name = co_await wait_for_trigger(fault.host_kind);
-    const Duration duration = get_random_duration(0s, std::min(draw_element(kMaxDurations), scenario_.duration));
+    const Duration duration =
+        get_random_duration(0s, std::min(draw_element(kMaxDurations), scenario_.duration));
     spdlog::info("fault: {} on {} for {:.3f} s", fault.name, host_name, to_seconds(duration));
     co_await (this->*fault.inject)(host_name, duration);
   }
@@ -144,15 +148,35 @@ Task<> FaultInjector::pause_process(std::string host_name, Duration duration) {
   cluster_.get_host(host_name).resume();
 }
 
-// The clients may stay connected, so that they reach a leader that has lost its group.
-Task<> FaultInjector::isolate_host(std::string host_name, Duration duration) {
-  increment_counter("fault: isolate");
+Task<> FaultInjector::separate_hosts(std::string host_name, std::vector<std::string> peer_names,
+                                     Duration duration) {
   TaskGroup tasks;
-  for (const std::string& peer_name : draw_boolean(0.5) ? std::vector<std::string>{"*"} : cluster_.get_meta_names()) {
+  for (const std::string& peer_name : peer_names) {
     tasks.spawn(block_link(host_name, peer_name, duration));
     tasks.spawn(block_link(peer_name, host_name, duration));
   }
   co_await tasks.join();
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): list_faults() holds member pointers.
+Task<> FaultInjector::isolate_host(std::string host_name, Duration duration) {
+  increment_counter("fault: isolate");
+  return separate_hosts(std::move(host_name), {"*"}, duration);
+}
+
+// One client stays with a leader that has lost its group, while another moves to the next leader. A slow
+// clock delays the moment at which the old leader steps down.
+Task<> FaultInjector::isolate_leader(std::string host_name, Duration duration) {
+  const ShardId shard_id{static_cast<uint16_t>(draw_integer(0, scenario_.cluster.shard_count))};
+  const auto leader_name = co_await with_timeout(100ms, cluster_.find_leader_name(shard_id));
+  if (leader_name && *leader_name) host_name = **leader_name;
+  increment_counter("fault: isolate-leader");
+  std::vector<std::string> peer_names = cluster_.get_meta_names();
+  peer_names.push_back(draw_element(clients_.get_client_names()));
+  SimulatedClock& clock = cluster_.get_host(host_name).get_clock();
+  clock.set_drift(draw_value({0, -800'000}));
+  co_await separate_hosts(host_name, std::move(peer_names), duration + get_random_duration(1s, 4s));
+  clock.set_drift(0);
 }
 
 Task<> FaultInjector::block_one_direction(std::string host_name, Duration duration) {

@@ -32,6 +32,7 @@ class FaultInjector {
   };
 
   static std::span<const Fault> list_faults();
+  static Task<> separate_hosts(std::string host_name, std::vector<std::string> peer_names, Duration duration);
   Task<> run_fault_sequence(TimePoint deadline);
   std::string draw_host_name(HostKind kind);
   // Waits for a moment at which a fault is likely to hurt, and returns the host to which that applies.
@@ -45,6 +46,7 @@ class FaultInjector {
   Task<> crash_all_servers(std::string host_name, Duration duration);
   Task<> pause_process(std::string host_name, Duration duration);
   Task<> isolate_host(std::string host_name, Duration duration);
+  Task<> isolate_leader(std::string host_name, Duration duration);
   Task<> block_one_direction(std::string host_name, Duration duration);
   Task<> reset_connections(std::string host_name, Duration duration);
   Task<> delay_messages(std::string host_name, Duration duration);
@@ -65,8 +67,9 @@ class FaultInjector {
   Task<> empty_meta_disk(std::string host_name, Duration duration);
   Task<> roll_back_meta_disk(std::string host_name, Duration duration);
   Task<> corrupt_meta_log(std::string host_name, Duration duration);
-  Task<> damage_meta_disk(std::string host_name, Duration duration, bool may_need_new_id,
-                          std::function<void(SimulatedDisk&)> damage);
+  // Returns false if the metadata service could not tolerate the damage now.
+  Task<bool> begin_meta_damage(std::string host_name, bool may_need_new_id);
+  Task<> end_meta_damage();
   Task<> change_server(std::string host_name, Duration duration, ServerAction action);
   Task<> drain_server(std::string host_name, Duration duration);
   Task<> fail_server(std::string host_name, Duration duration);

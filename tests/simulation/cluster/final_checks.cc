@@ -11,6 +11,20 @@ namespace {
 
 constexpr Duration kConvergenceTimeout = 3min;
 
+// Resync never moves one mirror to make room for another. With stripes of different widths, a unit shares
+// bytes with several units of each other mirror, so few domains can leave it without a place.
+bool may_be_unplaceable(const FileLayout& layout, uint32_t domain_count) {
+  std::set<uint32_t> unit_counts;
+  uint32_t total_unit_count = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData) continue;
+    const uint32_t unit_count = std::max(1U, get_mirror_geometry(layout, mirror.id).data_unit_count);
+    unit_counts.insert(unit_count);
+    total_unit_count += unit_count;
+  }
+  return unit_counts.size() > 1 && total_unit_count > domain_count;
+}
+
 class FinalChecker {
  public:
   explicit FinalChecker(FinishedRun run)
@@ -18,24 +32,28 @@ class FinalChecker {
 
   Task<> run_checks() {
     using Step = Task<> (FinalChecker::*)();
-    const Step last_step = draw_boolean(0.85) ? &FinalChecker::check_fault_tolerance : &FinalChecker::check_space_returns;
-    for (const Step step : {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
-                            &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,
-                            &FinalChecker::check_invariants, last_step}) {
+    const Step last_step =
+        draw_boolean(0.85) ? &FinalChecker::check_fault_tolerance : &FinalChecker::check_space_returns;
+    for (const Step step :
+         {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
+          &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,
+          &FinalChecker::check_invariants, last_step}) {
       if (!testing::Test::HasFailure()) co_await (this->*step)();
     }
   }
 
  private:
   Task<Result<std::vector<TargetReport>>> list_working_targets() {
-    RIDGE_CO_ASSIGN(GetClusterStatusReply reply, co_await connection_.call_shard(kRootShard, GetClusterStatusRequest{true}));
+    RIDGE_CO_ASSIGN(GetClusterStatusReply reply,
+                    co_await connection_.call_shard(kRootShard, GetClusterStatusRequest{true}));
     std::erase_if(reply.targets, [](const TargetReport& target) { return !target.is_reachable; });
     co_return reply.targets;
   }
 
   Task<> scrub_targets() {
     if (!run_.faults.needs_scrub()) co_return;
-    CO_ASSERT_ASSIGN(const StartScrubReply scrub, co_await connection_.call_shard(kRootShard, StartScrubRequest{}));
+    CO_ASSERT_ASSIGN(const StartScrubReply scrub,
+                     co_await connection_.call_shard(kRootShard, StartScrubRequest{}));
     const auto is_finished = [&](const TargetReport& target) {
       return target.status.completed_scrub_sequence >= scrub.scrub_sequence;
     };
@@ -48,10 +66,11 @@ class FinalChecker {
 
   Task<> wait_for_convergence() {
     for (const auto wait_for_work : {wait_for_repair, wait_for_resync}) {
-      CO_ASSERT_ASSIGN(const WaitResult result, co_await wait_for_work(connection_, {.deadline = get_time() + kConvergenceTimeout}));
-      CO_ASSERT_TRUE(result.outcome != WaitOutcome::kPending && result.unplaceable_file_count == 0)
-          << "no convergence: " << result.pending_file_count << " files are pending and "
-          << result.unplaceable_file_count << " unplaceable";
+      CO_ASSERT_ASSIGN(const WaitResult result,
+                       co_await wait_for_work(connection_, {.deadline = get_time() + kConvergenceTimeout}));
+      CO_ASSERT_NE(result.outcome, WaitOutcome::kPending)
+          << "no convergence: " << result.pending_file_count << " files are pending";
+      unplaceable_file_count_ = result.unplaceable_file_count;
     }
     lost_files_.clear();
     CO_ASSERT_OK(co_await list_lost_files(client_.get_namespace(), connection_,
@@ -71,7 +90,8 @@ class FinalChecker {
       if (!reply || reply->attributes.data_generation != file.claim->generation) continue;
       increment_counter("check: protected file met damage");
       EXPECT_FALSE(lost_files_.contains(file.claim->inode_id))
-          << "data loss within tolerance: " << file.model.get_path() << " had " << file.claim->fault_tolerance;
+          << "data loss within tolerance: " << file.model.get_path() << " had "
+          << file.claim->fault_tolerance;
     }
   }
 
@@ -111,27 +131,35 @@ class FinalChecker {
     for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
       co_await wait_for_convergence();
       if (lost_files_.empty() || testing::Test::HasFailure()) co_return;
-      CO_ASSERT_LT(get_time(), deadline) << "no convergence: " << lost_files_.begin()->second.path << " stays lost";
+      CO_ASSERT_LT(get_time(), deadline)
+          << "no convergence: " << lost_files_.begin()->second.path << " stays lost";
     }
   }
 
   Task<> check_layout(const TreeEntry& entry) {
     if (entry.entry.type != FileType::kRegular) co_return;
     CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin_.describe_layout(entry.entry.inode_id));
-    EXPECT_FALSE(has_stale_mirror(report.layout)) << "no convergence: " << entry.path << " is stale";
-    EXPECT_TRUE(report.is_protected || !has_redundancy(report.layout)) << "no convergence: " << entry.path << " is unprotected";
+    if (!is_file_synchronized(report.layout) || (has_redundancy(report.layout) && !report.is_protected)) {
+      increment_counter("check: unplaceable file");
+      EXPECT_TRUE(unplaceable_file_count_ > 0 &&
+                  may_be_unplaceable(report.layout, count_usable_domains(*connection_.get_map())))
+          << "no convergence: " << entry.path << " is not protected";
+    }
     CO_ASSERT_ASSIGN(const VerifyReport verification, co_await admin_.verify_mirrors(entry.entry.inode_id));
     for (const VerifyFinding& finding : verification.findings) {
-      const Mirror* mirror = find_mirror(report.layout, finding.mirror_id);
-      ADD_FAILURE() << "wrong mirror " << to_integer(mirror->id) << " of " << entry.path << ": " << finding.reason;
+      ADD_FAILURE() << "wrong mirror " << to_integer(finding.mirror_id) << " of " << entry.path << ": "
+                    << finding.reason;
     }
     fault_tolerances_[entry.path] = report.fault_tolerance;
   }
 
   Task<> check_layouts() {
-    const auto report_error = [](const std::string& path, const Error& error) { ADD_FAILURE() << path << ": " << error.message; };
-    co_await walk_tree(client_.get_namespace(), {}, kRootInode, "",
-                       {.visit_entry = std::bind_front(&FinalChecker::check_layout, this), .report_error = report_error});
+    const auto report_error = [](const std::string& path, const Error& error) {
+      ADD_FAILURE() << path << ": " << error.message;
+    };
+    co_await walk_tree(
+        client_.get_namespace(), {}, kRootInode, "",
+        {.visit_entry = std::bind_front(&FinalChecker::check_layout, this), .report_error = report_error});
   }
 
   Task<> check_invariants() {
@@ -160,13 +188,15 @@ class FinalChecker {
       CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
     }
     for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
-      CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(connection_, StatusDetail::kCounters));
+      CO_ASSERT_ASSIGN(const ShardStatus status,
+                       co_await get_file_status(connection_, StatusDetail::kCounters));
       CO_ASSERT_ASSIGN(const std::vector<TargetReport> targets, co_await list_working_targets());
       uint64_t blob_count = 0;
       for (const TargetReport& target : targets) blob_count += target.status.blob_count;
       if (blob_count == 0 && status.counts == FileCounts()) co_return;
-      CO_ASSERT_LT(get_time(), deadline) << "leak: " << status.counts.file_count << " files remain, with "
-                                         << status.counts.blob_count << " blobs, and the disks hold " << blob_count;
+      CO_ASSERT_LT(get_time(), deadline)
+          << "leak: " << status.counts.file_count << " files remain, with " << status.counts.blob_count
+          << " blobs, and the disks hold " << blob_count;
     }
   }
 
@@ -174,6 +204,7 @@ class FinalChecker {
   Client& client_;
   ClusterConnection& connection_;
   FileAdmin admin_{client_.get_shard_caller(), {}};
+  uint64_t unplaceable_file_count_ = 0;
   std::map<InodeId, LostFile> lost_files_;
   std::map<std::string, uint32_t> fault_tolerances_;  // Of every regular file, by path.
 };

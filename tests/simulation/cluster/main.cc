@@ -25,7 +25,9 @@ class FailureCollector final : public testing::EmptyTestEventListener {
   void OnTestPartResult(const testing::TestPartResult& result) override {
     spdlog::error("{}:{}: {}", result.file_name() == nullptr ? "" : result.file_name(), result.line_number(),
                   result.message());
-    if (messages.size() < kMaxReportedFailureCount) messages.emplace_back(result.message());
+    const std::string_view message = result.message();
+    if (messages.size() < kMaxReportedFailureCount)
+      messages.emplace_back(message.substr(0, message.find("\nGoogle Test trace")));
   }
 
   std::vector<std::string> messages;
