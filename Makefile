@@ -3,9 +3,12 @@ BUILD_DIRECTORY ?= build
 JOB_COUNT ?= $(shell nproc)
 # Value of -fsanitize. Use it with a separate BUILD_DIRECTORY.
 SANITIZER ?=
+# Arguments of ctest, such as "-R storage".
+TEST_ARGUMENTS ?=
+SEED_COUNT ?= 10000
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 
-.PHONY: all configure demo test lint format clean
+.PHONY: all configure demo test simulate lint format clean
 
 all: configure
 	$(BUILD) --target ridge ridge_shared ridge_python
@@ -21,7 +24,11 @@ demo: all
 test: configure
 	@scripts/install-packages test
 	$(BUILD)
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error $(TEST_ARGUMENTS)
+
+simulate: configure
+	$(BUILD) --target cluster_simulation
+	scripts/simulate --program $(BUILD_DIRECTORY)/tests/bin/cluster_simulation --jobs $(JOB_COUNT) --seed-count $(SEED_COUNT)
 
 lint: configure
 	@scripts/install-packages lint
