@@ -143,6 +143,7 @@ uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
 uint32_t get_required_domain_count(const FileLayout& layout) {
   uint32_t data_mirror_count = 0;
   uint32_t unstriped_mirror_count = 0;
+  uint32_t min_data_unit_count = kMaxDataUnitCount;
   uint32_t max_data_unit_count = 0;
   uint32_t max_stripe_width = 0;
   for (const Mirror& mirror : layout.mirrors) {
@@ -150,11 +151,18 @@ uint32_t get_required_domain_count(const FileLayout& layout) {
     const Geometry geometry = get_mirror_geometry(layout, mirror.id);
     ++data_mirror_count;
     if (!geometry.has_parity()) ++unstriped_mirror_count;
+    min_data_unit_count = std::min(min_data_unit_count, geometry.data_unit_count);
     max_data_unit_count = std::max(max_data_unit_count, geometry.data_unit_count);
     max_stripe_width = std::max(max_stripe_width, geometry.data_unit_count + geometry.parity_unit_count);
   }
+  // Resync does not move placed mirrors. Each of the others forbids one domain for each unit of the last, and
+  // they can leave the same single domain to several of its units.
+  const uint32_t other_mirror_count = data_mirror_count - 1;
+  const uint32_t last_mirror_domain_count =
+      other_mirror_count + std::min(min_data_unit_count, other_mirror_count);
   // An unstriped chunk shares bytes with every data unit of a stripe, so it needs a domain of its own.
-  return std::max({data_mirror_count, max_stripe_width, unstriped_mirror_count + max_data_unit_count});
+  return std::max({data_mirror_count, max_stripe_width, unstriped_mirror_count + max_data_unit_count,
+                   last_mirror_domain_count});
 }
 
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind) {

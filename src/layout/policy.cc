@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "layout/file_layout.h"
 
 namespace ridge {
 namespace {
@@ -53,8 +54,7 @@ Status validate_policy(const Policy& policy, uint32_t domain_count) {
     return make_error(ErrorCode::kInvalidArgument, "unknown sync mode {}", policy.sync_mode);
   }
   RIDGE_TRY(validate_geometry(policy.geometry));
-  const uint32_t required_count =
-      std::max(policy.data_mirror_count, policy.geometry.data_unit_count + policy.geometry.parity_unit_count);
+  const uint32_t required_count = get_required_domain_count(make_file_layout(policy));
   if (required_count > domain_count) {
     return make_error(ErrorCode::kRefused,
                       "policy -N {}{} cannot be placed: it needs {} failure domains, and the cluster has {}",

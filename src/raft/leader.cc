@@ -16,7 +16,7 @@ void Node::become_leader() {
   failed_election_count_ = 0;
   read_sequence_ = 0;
   has_read_request_ = false;
-  RIDGE_RECORD_BRANCH("membership change committed");
+
   update_followers();
   settled_index_ = term_start_index_ = append_entry({}, false);
 }
@@ -145,6 +145,7 @@ void Node::advance_commit_index() {
   const bool was_changing_members = is_changing_members();
   raise_commit_index(index);
   if (!was_changing_members || is_changing_members()) return;
+  RIDGE_RECORD_BRANCH("membership change committed");
   update_followers();
   settled_index_ = append_entry({}, false);
 }

@@ -140,7 +140,8 @@ Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) 
 // Another node may miss the same entries and a third may then crash, so that the old disk decides an
 // election.
 Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration duration) {
-  if (!co_await begin_meta_damage(host_name, false)) co_return;
+  // With a spare node replicas move, so an old disk may lack one, and is an empty disk for that group.
+  if (!co_await begin_meta_damage(host_name, scenario_.cluster.meta_count == 4)) co_return;
   increment_counter("fault: old-meta-disk");
   std::vector<std::string> other_names = cluster_.get_meta_names();
   std::erase(other_names, host_name);

@@ -15,14 +15,16 @@ constexpr Duration kConvergenceTimeout = 3min;
 // bytes with several units of each other mirror, so few domains can leave it without a place.
 bool may_be_unplaceable(const FileLayout& layout, uint32_t domain_count) {
   std::set<uint32_t> unit_counts;
+  uint32_t mirror_count = 0;
   uint32_t total_unit_count = 0;
   for (const Mirror& mirror : layout.mirrors) {
     if (mirror.kind != MirrorKind::kData) continue;
     const uint32_t unit_count = std::max(1U, get_mirror_geometry(layout, mirror.id).data_unit_count);
+    ++mirror_count;
     unit_counts.insert(unit_count);
     total_unit_count += unit_count;
   }
-  return unit_counts.size() > 1 && total_unit_count > domain_count;
+  return mirror_count > 2 && unit_counts.size() > 1 && total_unit_count > domain_count;
 }
 
 class FinalChecker {

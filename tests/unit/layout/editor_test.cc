@@ -154,6 +154,11 @@ TEST(Policy, DefaultsFollowTheDomainCountAndCanBePlaced) {
   EXPECT_EQ(get_default_policy(10), (Policy{.geometry = {4, 2}}));
   EXPECT_EQ(get_default_policy(11), (Policy{.geometry = {8, 2}}));
   EXPECT_TRUE(validate_policy({.geometry = {8, 2}}, 9).has_error_code(ErrorCode::kRefused));
+  // On 3 domains, two such mirrors can leave both data units of the third only the same domain.
+  EXPECT_TRUE(
+      validate_policy({.data_mirror_count = 3, .geometry = {2, 1}}, 3).has_error_code(ErrorCode::kRefused));
+  EXPECT_TRUE(validate_policy({.data_mirror_count = 3, .geometry = {2, 1}}, 4));
+  EXPECT_TRUE(validate_policy({.data_mirror_count = 2, .geometry = {2, 1}}, 3));
   for (const char* text : {"8", "8+0", "0+1", "33+2", "8+5", "a+b", "-8+2"})
     EXPECT_FALSE(parse_geometry(text)) << text;
 }
