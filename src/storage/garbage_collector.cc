@@ -114,6 +114,7 @@ Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
 // arrived after the query.
 void GarbageCollector::apply_grant_state(const GrantState& state) {
   pending_grants_.erase(state.grant_id);
+  if (RIDGE_IS_BUG_PLANTED("no-garbage-collection")) return;
   const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
   std::vector<BlobId> garbage_ids;
   for (auto entry = blobs.lower_bound(make_blob_id(state.grant_id, 0));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 #include "protocol/storage_messages.h"
 
@@ -117,7 +116,6 @@ Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, std::vector<BlobI
   const TargetInfo* target = state_.shard.get_map().find_target(target_id);
   // A failed target that returns compares all of its blobs with their grants.
   if (target != nullptr && target->state == TargetState::kFailed) co_return;
-  if (RIDGE_IS_BUG_PLANTED("lost-blob-deletion")) co_return;
   if (target != nullptr && target->state == TargetState::kUp && !silent_target_ids_.contains(target_id)) {
     if (co_await state_.connection.call_target(target_id, DeleteBlobsRequest{std::move(blob_ids)})) co_return;
     silent_target_ids_.insert(target_id);
