@@ -10,7 +10,7 @@ from library_client import LibraryClient
 from worker import Worker
 from workload import LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
 
-_READER_COUNT = 8
+_READER_COUNT = 32
 # An unlinked file exists for 9 s after its last close, and a killed client's files close after 30 s.
 _UNLINKED_FILE_TIMEOUT_S = 120
 _STATUS_COUNTS = ("stale", "degraded", "unavailable", "lost", "queued", "unplaceable")

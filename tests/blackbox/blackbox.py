@@ -155,7 +155,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("run work", "--administrators", "clients that change mirrors", type=int, default=2)
     add_option("run work", "--rate", "most requests a second, of all clients", type=float, default=400)
     add_option("run work", "--client-fault-interval", "mean seconds between faults", type=float, default=1)
-    add_option("run inject", "--hold", "mean seconds of a node's fault", type=float, default=0.7)
+    add_option("run inject", "--hold", "mean seconds of a node's fault", type=float, default=0.5)
     add_option("run", "--storage", "storage servers; at least 10", type=int, default=12)
     add_option("run", "--meta", "metadata nodes; at least 3", type=int, default=3)
     add_option("run", "--capacity", "capacity of each storage server", default="1G")
