@@ -1,0 +1,34 @@
+# The black-box fault test
+
+## Problem
+
+The simulation runs the protocol code, but not the kernel, FUSE, io_uring, RocksDB's files or the real defaults of
+the front ends, and it shares its assumptions with the code. This test was written from the documents alone.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Checking reads | A search such as Knossos or Porcupine; zones of uniquely written values | Zones. They are exact for unique values and take n log n, and one hot file has thousands of overlapping operations. A test compares them with exhaustive search on 1,500 random histories |
+| Removals, holes and truncation | They all write the same value, which makes the problem NP-complete | A sound, incomplete check for reads of zeros. One erasure without a reply excuses zeros for ever, so only a quarter of the keys are erased |
+| Library binding | The Python package; the C API through ctypes | ctypes. It has hole punching and the read timeout, and needs no fsspec on other hosts |
+| Which losses are legal | Ask for the layout after each write; derive it from waits | Waits. A layout is out of date at the next write to a hot file. A write is exposed from its start until an immediate acknowledgement or the end of a later `resync wait`. The second audit is exact: it uses each file's reported servers and `fault_tolerance` |
+| Client faults | By the injector; by the pool on each host | The pool, so that they also happen on separate machines |
+
+The checker was twice too lenient, and reading the accepted errors showed it:
+
+- It accepted errors for 10 s after each fault. Rounds of the short run are 2 s apart, so several servers always
+  counted as down. Faults are now recorded until `repair wait` returns, and the margin is 1 s.
+- It accepted any error while all nodes restarted. That hid the first two bugs below. An error must now come after the
+  documented timeout.
+
+## Found
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| A read through a mount failed with `EIO` after 4 s while its servers restarted | The mount kept the client's default `unavailable_timeout` of 3 s; only the C API set 30 s | Fixed in 8c2b18b, with a regression test |
+| With `--sync immediate`, `fsync` failed after 0.1 s while a server restarted | `resync_file` returned its first error | Fixed in 76f2269, with a regression test |
+| A partition between the clients and one metadata node, for 75 s: 192 failed requests, and writes fell from about 170 a second to almost none | The node's peers still reached it, so it kept its leaderships. Followers do not forward requests | Open, and stated in docs/promises.md. Forwarding needs delegated authentication; a transfer of leadership at a client's request lets one badly connected client move it back and forth |
+| After `rm` of a lost file, `lost list` showed an entry with an empty path for up to 15 s, and `resync wait` exited with 3 | An unlinked file exists for 9 s after its last close, or until the session of a killed client expires | As designed. The audit waits for the list to empty |
+
+No run returned a stale or wrong byte, lost a protected file or made a wrong mirror decision.
