@@ -1,7 +1,8 @@
 #pragma once
 
 // Hooks for the whole-cluster simulation (docs/testing.md), which compiles the files that include this header
-// a second time, with RIDGE_SIMULATION_HOOKS. In the product they are constants. Use them in source files only.
+// a second time, with RIDGE_SIMULATION_HOOKS. In the product they are constants. Use them in source files
+// only.
 
 #ifdef RIDGE_SIMULATION_HOOKS
 
@@ -16,10 +17,13 @@ bool is_bug_planted(std::string_view name);
 #define RIDGE_RECORD_BRANCH(name) ::ridge::record_branch(name)
 // True in a run that must prove that the checkers catch this bug.
 #define RIDGE_IS_BUG_PLANTED(name) ::ridge::is_bug_planted(name)
+// The size of a page or of one step of long work. Small files then reach the code for huge ones.
+#define RIDGE_STEP_SIZE(size) 2
 
 #else
 
 #define RIDGE_RECORD_BRANCH(name) static_cast<void>(0)
 #define RIDGE_IS_BUG_PLANTED(name) false
+#define RIDGE_STEP_SIZE(size) (size)
 
 #endif

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "base/simulation_hooks.h"
 #include "client/client_context.h"
 #include "client/file_putter.h"
 #include "client/link_resolver.h"
@@ -9,8 +10,8 @@
 namespace ridge {
 namespace {
 
-constexpr uint32_t kOpenChunkLimit = 8;
-constexpr uint32_t kGetChunkLimit = 64;
+constexpr uint32_t kOpenChunkLimit = RIDGE_STEP_SIZE(8);
+constexpr uint32_t kGetChunkLimit = RIDGE_STEP_SIZE(64);
 // How often a get starts again because the file was replaced and deleted while it was being read.
 constexpr int kMaxGetAttemptCount = 8;
 // Grants that are not released in this time expire.

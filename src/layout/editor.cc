@@ -5,13 +5,14 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 #include "layout/accounting.h"
 
 namespace ridge {
 namespace {
 
 // The chunks that a sweep visits in the transaction that starts it.
-constexpr size_t kInlineSweepChunkCount = 64;
+constexpr size_t kInlineSweepChunkCount = RIDGE_STEP_SIZE(64);
 
 bool has_blobs(const Chunk& chunk) {
   bool has_layer = false;
@@ -71,6 +72,7 @@ void LayoutEditor::start_sweep(Sweep sweep) {
   sweeps.push_back(sweep);
   run_sweep(sweeps.back(), kInlineSweepChunkCount);
   const ByteRange remaining_range = sweeps.back().range;
+  if (!remaining_range.empty()) RIDGE_RECORD_BRANCH("sweep deferred");
   // Only the order and the exact range of kZero matter, so the other kinds need one sweep each.
   Sweep& first_of_kind = *std::ranges::find(sweeps, sweep.kind, &Sweep::kind);
   if (remaining_range.empty()) {

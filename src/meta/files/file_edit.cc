@@ -2,10 +2,12 @@
 
 #include <cmath>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
-constexpr size_t kInlineErasedChunkCount = 32;
+constexpr size_t kInlineErasedChunkCount = RIDGE_STEP_SIZE(32);
 
 void record_duration(DurationHistogram& histogram, Duration duration) {
   const double duration_ms = std::max(1.0, 1000 * to_seconds(duration));

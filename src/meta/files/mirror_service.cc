@@ -11,7 +11,7 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kConfirmationPageSize = 512;
+constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
 constexpr Duration kWaitRequestTime = 1s;
 
 // Reads a file's chunks and discards changes, for a dry run.

@@ -1,12 +1,13 @@
 #include "meta/files/resync_pass.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
 namespace {
 
-constexpr size_t kSweepStepChunkCount = 256;
-constexpr size_t kCandidatePageSize = 64;
+constexpr size_t kSweepStepChunkCount = RIDGE_STEP_SIZE(256);
+constexpr size_t kCandidatePageSize = RIDGE_STEP_SIZE(64);
 constexpr size_t kMaxPassConcurrency = 256;
 // Readers and commits pay for each layer, and folding a chunk without gaps loses nothing to later writes.
 constexpr size_t kMaxSettlingLayerCount = 64;

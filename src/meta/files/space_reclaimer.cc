@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 #include "protocol/storage_messages.h"
 
 namespace ridge {
 namespace {
 
-constexpr size_t kReclaimStepChunkCount = 256;
+constexpr size_t kReclaimStepChunkCount = RIDGE_STEP_SIZE(256);
 constexpr size_t kReleaseStepFileCount = 256;
 constexpr int kExpiryChecksPerLifetime = 4;
 

@@ -241,7 +241,9 @@ Task<Status> FaultInjector::recover_cluster() {
         host, [&] { return replace_corrupt_targets(host.get_disk(), cluster_.get_storage_options(name)); });
     cluster_.start_node(name);
   }
-  // Stale requests arrive, and connections that a partition left half open are reset.
+  // The root group does not order operator requests, so an old copy of one must not follow those that undo
+  // it.
+  get_simulator().get_network().reset_connections("test");
   co_await sleep_for(100ms);
   for (const TimePoint deadline = get_time() + kRecoveryTimeout;; co_await sleep_for(200ms)) {
     for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {

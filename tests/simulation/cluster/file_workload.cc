@@ -31,21 +31,25 @@ Task<Result<ByteChain>> read_source_range(const FileModel& model, WriteId id, By
   for (uint32_t cell = 0; cell < kCellCount; ++cell) {
     const ByteRange cell_range = model.get_cell_range(cell);
     const ByteRange part = intersect_range(range, cell_range);
-    if (!part.empty()) data.append(model.make_cell_data(id, cell).slice(part.begin - cell_range.begin, part.size()));
+    if (!part.empty())
+      data.append(model.make_cell_data(id, cell).slice(part.begin - cell_range.begin, part.size()));
   }
   co_return data;
 }
 
-Task<Result<Attributes>> put_cells(Client& client, SharedFile& file, Link link, WriteId id, uint32_t cell_count,
-                                   CreateMode create_mode) {
-  FileSource source{file.model.get_file_size(cell_count), std::bind_front(read_source_range, std::cref(file.model), id)};
-  RIDGE_CO_ASSIGN(const Attributes attributes,
-                  co_await client.put_file({}, std::move(link), std::move(source), {.create_mode = create_mode}));
+Task<Result<Attributes>> put_cells(Client& client, SharedFile& file, Link link, WriteId id,
+                                   uint32_t cell_count, CreateMode create_mode) {
+  FileSource source{file.model.get_file_size(cell_count),
+                    std::bind_front(read_source_range, std::cref(file.model), id)};
+  RIDGE_CO_ASSIGN(
+      const Attributes attributes,
+      co_await client.put_file({}, std::move(link), std::move(source), {.create_mode = create_mode}));
   EXPECT_OK(file.model.check_put_generation(id, attributes.inode_id, attributes.data_generation));
   co_return attributes;
 }
 
-Task<Status> write_cells(OpenFile& handle, const FileModel& model, WriteId id, uint32_t first_cell, uint32_t end_cell) {
+Task<Status> write_cells(OpenFile& handle, const FileModel& model, WriteId id, uint32_t first_cell,
+                         uint32_t end_cell) {
   for (uint32_t cell = first_cell; cell < end_cell; ++cell)
     RIDGE_CO_TRY(co_await handle.write(model.get_cell_range(cell).begin, model.make_cell_data(id, cell)));
   co_return {};
@@ -98,7 +102,8 @@ Task<Status> punch_hole(Client& client, SharedFile& file) {
   const uint32_t end_cell = draw_integer(first_cell + 1, kCellCount);
   const WriteId id = begin_write(file, {first_cell, 0, end_cell});
   RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, file.link, O_WRONLY | O_CREAT));
-  RIDGE_CO_TRY(co_await handle.punch_hole({file.model.get_cell_range(first_cell).begin, file.model.get_file_size(end_cell)}));
+  RIDGE_CO_TRY(co_await handle.punch_hole(
+      {file.model.get_cell_range(first_cell).begin, file.model.get_file_size(end_cell)}));
   acknowledge_write(file, id);
   co_return co_await handle.close();
 }
@@ -181,7 +186,8 @@ Task<> check_lost_file(Client& client, SharedFile& file) {
 }  // namespace
 
 Task<Result<InodeId>> look_up_inode(Client& client, Link link) {
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().lookup_entry({}, link.directory_id, link.name));
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await client.get_namespace().lookup_entry({}, link.directory_id, link.name));
   co_return reply.attributes.inode_id;
 }
 
@@ -189,7 +195,8 @@ Task<Result<std::optional<FileModel::Snapshot>>> read_snapshot(Client& client, L
   Result<FileContents> contents = co_await client.get_file({}, std::move(link));
   if (contents.has_error_code(ErrorCode::kNotFound)) co_return std::nullopt;
   RIDGE_CO_TRY(contents);
-  co_return FileModel::Snapshot{contents->attributes.inode_id, contents->attributes.data_generation, std::move(contents->data)};
+  co_return FileModel::Snapshot{contents->attributes.inode_id, contents->attributes.data_generation,
+                                std::move(contents->data)};
 }
 
 Task<Status> record_protection(Client& client, SharedFile& file) {
@@ -202,21 +209,27 @@ Task<Status> record_protection(Client& client, SharedFile& file) {
   co_return {};
 }
 
-FileWorkload::FileWorkload(const Scenario& scenario) : scenario_(scenario), write_mix_(std::size(kWriteOperations)) {}
+FileWorkload::FileWorkload(const Scenario& scenario)
+    : scenario_(scenario), write_mix_(std::size(kWriteOperations)) {}
 
 Task<Status> FileWorkload::create_files(Client& client) {
   const uint32_t files_per_directory = draw_value({1, 2, 4});
   for (uint32_t directory_index = 0; directory_index < 3; ++directory_index) {
     const std::string directory_name = fmt::format("files-{}", directory_index);
-    RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, directory_name, draw_policy(scenario_)));
+    RIDGE_CO_ASSIGN(const InodeId directory_id,
+                    co_await create_directory(client, directory_name, draw_policy(scenario_)));
     for (uint32_t index = 0; index < files_per_directory; ++index) {
       const std::string name = fmt::format("file-{}", files_.size());
-      const uint64_t cell_size = std::min<uint64_t>(draw_value({16, 100, 4099, 9000, 40'000, 1'100'000}), scenario_.max_cell_size);
-      const uint32_t cells_per_chunk = cell_size > kMiB ? kCellCount : draw_value({kCellCount, kCellCount, 4U, 3U});
-      const Duration active_time = files_.empty() ? 1h : get_random_duration(-scenario_.duration / 2, 2 * scenario_.duration);
-      SharedFile& file = files_.emplace_back(FileModel(fmt::format("/{}/{}", directory_name, name), cell_size, cells_per_chunk),
-                                             Link{directory_id, name}, draw_boolean(0.6),
-                                             get_simulator().get_scheduler().get_time() + active_time);
+      const uint64_t cell_size =
+          std::min<uint64_t>(draw_value({16, 100, 4099, 9000, 40'000, 1'100'000}), scenario_.max_cell_size);
+      const uint32_t cells_per_chunk =
+          cell_size > kMiB ? kCellCount : draw_value({kCellCount, kCellCount, 4U, 3U, 1U});
+      const Duration active_time =
+          files_.empty() ? 1h : get_random_duration(-scenario_.duration / 2, 2 * scenario_.duration);
+      SharedFile& file = files_.emplace_back(
+          FileModel(fmt::format("/{}/{}", directory_name, name), cell_size, cells_per_chunk),
+          Link{directory_id, name}, draw_boolean(0.6),
+          get_simulator().get_scheduler().get_time() + active_time);
       RIDGE_CO_TRY(co_await put_file(client, file));
     }
   }

@@ -10,21 +10,22 @@ namespace ridge {
 namespace {
 
 constexpr Duration kConvergenceTimeout = 3min;
+constexpr Duration kCollectionTimeout = 40s;
 
 // Resync never moves one mirror to make room for another. With stripes of different widths, a unit shares
-// bytes with several units of each other mirror, so few domains can leave it without a place.
-bool may_be_unplaceable(const FileLayout& layout, uint32_t domain_count) {
-  std::set<uint32_t> unit_counts;
-  uint32_t mirror_count = 0;
-  uint32_t total_unit_count = 0;
-  for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData) continue;
-    const uint32_t unit_count = std::max(1U, get_mirror_geometry(layout, mirror.id).data_unit_count);
-    ++mirror_count;
-    unit_counts.insert(unit_count);
-    total_unit_count += unit_count;
+// bytes with several units of each other mirror, so few domains can leave it without a placement. A mirror
+// whose parity was deleted stays striped.
+bool may_be_unplaceable(const LayoutReport& report, uint32_t domain_count) {
+  std::vector<uint32_t> unit_counts;
+  size_t total_unit_count = 0;
+  for (const MirrorReport& entry : report.mirrors) {
+    if (entry.mirror.kind != MirrorKind::kData) continue;
+    unit_counts.push_back(get_mirror_geometry(report.layout, entry.mirror.id).data_unit_count);
+    total_unit_count += std::max<size_t>({1, unit_counts.back(), entry.server_names.size()});
   }
-  return mirror_count > 2 && unit_counts.size() > 1 && total_unit_count > domain_count;
+  const bool has_one_geometry =
+      unit_counts.front() > 0 && std::ranges::min(unit_counts) == std::ranges::max(unit_counts);
+  return unit_counts.size() > 2 && !has_one_geometry && total_unit_count > domain_count;
 }
 
 class FinalChecker {
@@ -66,7 +67,15 @@ class FinalChecker {
     }
   }
 
+  // A full target has room again once it has collected its garbage.
   Task<> wait_for_convergence() {
+    const TimePoint deadline = get_time() + kCollectionTimeout;
+    for (co_await wait_for_verdicts(); unplaceable_file_count_ > 0 && get_time() < deadline;
+         co_await wait_for_verdicts())
+      co_await sleep_for(5s);
+  }
+
+  Task<> wait_for_verdicts() {
     for (const auto wait_for_work : {wait_for_repair, wait_for_resync}) {
       CO_ASSERT_ASSIGN(const WaitResult result,
                        co_await wait_for_work(connection_, {.deadline = get_time() + kConvergenceTimeout}));
@@ -144,7 +153,7 @@ class FinalChecker {
     if (!is_file_synchronized(report.layout) || (has_redundancy(report.layout) && !report.is_protected)) {
       increment_counter("check: unplaceable file");
       EXPECT_TRUE(unplaceable_file_count_ > 0 &&
-                  may_be_unplaceable(report.layout, count_usable_domains(*connection_.get_map())))
+                  may_be_unplaceable(report, count_usable_domains(*connection_.get_map())))
           << "no convergence: " << entry.path << " is not protected";
     }
     CO_ASSERT_ASSIGN(const VerifyReport verification, co_await admin_.verify_mirrors(entry.entry.inode_id));

@@ -56,8 +56,9 @@ Scenario draw_scenario() {
   scenario.max_think_time =
       2 * scenario.duration * scenario.client_count * scenario.tasks_per_client / operation_count;
   scenario.max_fault_interval = scenario.duration / 4;
-  if (scenario.max_cell_size < 10'000 && draw_boolean(0.5))
-    scenario.cluster.target.capacity_bytes = 16 * kMiB;
+  if (scenario.max_cell_size < kMiB)
+    scenario.cluster.target.capacity_bytes = draw_value({4 * kMiB, 16 * kMiB, kGiB});
+  if (draw_boolean(0.03)) scenario.duration *= 4;
   return scenario;
 }
 

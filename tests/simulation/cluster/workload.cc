@@ -40,7 +40,9 @@ Task<> WorkloadRunner::wait_for_clients() {
 
 Task<> WorkloadRunner::run_client() {
   while (!is_stopping_) {
-    ClientOptions options{.connection = cluster_.get_connection_options(),
+    // A user key needs capabilities for its blobs.
+    const Identity identity{.role = draw_value({Role::kAdmin, Role::kUser}), .group_ids = {0}};
+    ClientOptions options{.connection = cluster_.get_connection_options(identity),
                           .write_buffer_bytes = scenario_.write_buffer_bytes,
                           .unavailable_timeout = draw_value<Duration>({100ms, 3s})};
     // A short timeout leaves requests in flight whose caller has given up.
