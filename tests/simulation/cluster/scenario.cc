@@ -48,6 +48,7 @@ Scenario draw_scenario() {
                     .tasks_per_client = draw_integer(1, 3),
                     .write_buffer_bytes = draw_value({kChunkSize, 256 * kMiB}),
                     .max_cell_size = draw_boolean(0.01) ? 1'100'000U : draw_value({1000U, 9000U, 40'000U}),
+                    .cancellation_probability = draw_value({0.0, 0.0, 0.03, 0.2}),
                     .duration = draw_value<Duration>({1s, 3s, 8s, 8s, 20s}),
                     .concurrent_fault_count = draw_value({0U, 1U, 1U, 1U, 2U, 2U, 2U, 2U, 3U, 3U}),
                     .max_damaged_domain_count = draw_value({0U, 0U, 0U, 1U, 1U, 1U, 2U, 3U})};

@@ -15,6 +15,7 @@ struct Scenario {
   Duration max_think_time{};
   uint64_t write_buffer_bytes = 0;
   uint64_t max_cell_size = 0;
+  double cancellation_probability = 0;  // Of each operation.
 
   Duration duration{};
   uint32_t concurrent_fault_count = 0;

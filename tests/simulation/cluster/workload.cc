@@ -53,18 +53,29 @@ Task<> WorkloadRunner::run_client() {
       co_await sleep_for(100ms);
       continue;
     }
+    const TimePoint end_time = get_time() + get_random_duration(0s, 3 * scenario_.duration);
     TaskGroup tasks;
     for (uint32_t index = 0; index < scenario_.tasks_per_client; ++index)
-      tasks.spawn(run_operations(**client));
+      tasks.spawn(run_operations(**client, end_time));
     co_await tasks.join();
     // It reports the writes that failed during the faults, which the models already allow for.
     std::ignore = co_await (*client)->close();
   }
 }
 
-Task<> WorkloadRunner::run_operations(Client& client) {
-  for (; !is_stopping_; co_await sleep_for(get_random_duration(0ms, scenario_.max_think_time)))
-    co_await draw_element(workloads_)->run_operation(client);
+Task<> WorkloadRunner::run_operations(Client& client, TimePoint end_time) {
+  for (; !is_stopping_ && get_time() < end_time;
+       co_await sleep_for(get_random_duration(0ms, scenario_.max_think_time))) {
+    TaskGroup operation;
+    operation.spawn(draw_element(workloads_)->run_operation(client));
+    if (!draw_boolean(scenario_.cancellation_probability)) {
+      co_await operation.join();
+      continue;
+    }
+    co_await sleep_for(get_random_duration(
+        0ms, 3 * (scenario_.network_latency.maximum + scenario_.disk_conditions.latency.maximum)));
+    increment_counter("fault: cancelled operation", operation.size());
+  }
 }
 
 }  // namespace ridge

@@ -44,7 +44,7 @@ class WorkloadRunner {
 
  private:
   Task<> run_client();
-  Task<> run_operations(Client& client);
+  Task<> run_operations(Client& client, TimePoint end_time);
 
   SimulatedCluster& cluster_;
   const Scenario& scenario_;

@@ -1,0 +1,11 @@
+# What the randomized simulation found
+
+Seed numbers change with the code, so they are not given.
+
+| Rate | Finding | Outcome |
+| --- | --- | --- |
+| 7 of 6,000 seeds, with the next row's second case | `-N 3 --ec 2+1` was accepted on three domains, but some files never became protected. Two mirrors can put their data units on domains (A, B) and (B, A), which leaves both units of the third only C. | Fixed: m mirrors of k units need m - 1 + min(k, m - 1) domains. The policy test has the case. |
+| 11 of 2,000 | The same dead end with three or more mirrors of different k on few domains, or with a mirror that stays striped after its parity was deleted. | Open. The file is reported as unplaceable and unprotected, and deleting a mirror resolves it. A bound that is always enough would refuse layouts that work for most files, and a full fix must move placed mirrors. The checker accepts only this case. |
+| 1 of 6,000 | `fsck` reported garbage on a target that had returned from failed. A shard dropped a deletion for it just after its first full pass, and the second pass comes after 60 to 75 s, but `fsck` waited 45 s. | Fixed: it waits 90 s. Only the simulation's seeds cover this. |
+| 1 of 10,000 | Resync stayed paused. The log is consistent with a timed-out copy of the pause request that arrived after the resume. Pause, drain and fail are idempotent, but are not ordered against the requests that undo them. | Open. It needs a copy that is delayed past the operator's next command, and `ridge status` shows the state. The fix is a map epoch as a condition in these requests. The run resets the operator's connections before it undoes its commands. |
+| 1 of 6,000 | With four metadata nodes, a disk from before the node joined a group has no replica of it. With a restart of another member the group then waits for an operator. | By design: it is the case of an empty disk and a restart. The faults treat it as such. |
