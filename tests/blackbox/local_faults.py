@@ -6,7 +6,6 @@ of the metadata nodes at once, and ends when the cluster reports that it has rec
 """
 
 import contextlib
-import itertools
 import os
 import random
 import shutil
@@ -51,13 +50,13 @@ class LocalFaultInjector:
     def run(self, duration_s: float) -> None:
         """Runs for at least `duration_s`, and until every kind of fault was injected."""
         deadline = time.monotonic() + duration_s
-        rounds = zip(self._cycle_shuffled(STORAGE_FAULTS), self._cycle_shuffled(META_FAULTS))
-        for round_index, (storage_fault, meta_fault) in enumerate(rounds):
+        meta_faults = self._cycle_shuffled(META_FAULTS)
+        for round_index, storage_fault in enumerate(self._cycle_shuffled(STORAGE_FAULTS)):
             if round_index >= len(STORAGE_FAULTS) and time.monotonic() >= deadline:
                 break
             time.sleep(self._hold_s)
             with self._recorder.record("requirement", name=f"recovery from {storage_fault}") as reply:
-                self._run_round(storage_fault, meta_fault)
+                self._run_round(storage_fault, meta_faults)
                 self._require_running_nodes()
             if reply:
                 break  # Further faults could exceed what the cluster tolerates.
@@ -70,15 +69,15 @@ class LocalFaultInjector:
             self._run_local("start", nodes)
 
     def _cycle_shuffled(self, faults: tuple[str, ...]) -> Iterator[str]:
-        for _ in itertools.count():
+        while True:
             yield from self._generator.sample(faults, len(faults))
 
-    def _run_round(self, storage_fault: str, meta_fault: str) -> None:
+    def _run_round(self, storage_fault: str, meta_faults: Iterator[str]) -> None:
         hold_s = self._generator.uniform(0.2, 1.8) * self._hold_s
         if storage_fault == "kill everything":
             self._kill_everything(hold_s)
             return
-        generator = self._generator
+        generator, meta_fault = self._generator, next(meta_faults)
         # The smallest fault tolerance of the policies is 1, so only transient faults hit more servers.
         server_count = 1 if storage_fault in DESTRUCTIVE_FAULTS else generator.choice([1, 1, 2])
         minority_count = (len(self._meta_nodes) - 1) // 2
