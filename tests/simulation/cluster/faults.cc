@@ -77,6 +77,7 @@ Task<> FaultInjector::run_fault_sequence(TimePoint deadline) {
     const Duration duration =
         get_random_duration(0s, std::min(draw_element(kMaxDurations), scenario_.duration));
     spdlog::info("fault: {} on {} for {:.3f} s", fault.name, host_name, to_seconds(duration));
+    get_hooks().has_injected_fault = true;
     co_await (this->*fault.inject)(host_name, duration);
   }
 }

@@ -34,6 +34,11 @@ bool is_bug_planted(std::string_view name) { return name == get_hooks().planted_
 void record_outcome(std::string_view operation_name, const Status& status) {
   spdlog::debug("{} ends: {}", operation_name, status ? "ok" : status.error().message);
   if (status) return increment_counter(fmt::format("operation: {}", operation_name));
+  const auto record_outage = [&](std::string_view counter_name) {
+    increment_counter(counter_name);
+    EXPECT_TRUE(get_hooks().has_injected_fault)
+        << "error without a fault, in " << operation_name << ": " << status.error().message;
+  };
   switch (status.error().code) {
     // Races with other clients, and decisions of the shard.
     case ErrorCode::kNotFound:
@@ -44,13 +49,13 @@ void record_outcome(std::string_view operation_name, const Status& status) {
     case ErrorCode::kNoSpace:
       return increment_counter("error: no space");
     case ErrorCode::kDataUnavailable:
-      return increment_counter("error: data unavailable");
+      return record_outage("error: data unavailable");
     case ErrorCode::kBusy:
     case ErrorCode::kIo:
     case ErrorCode::kNotLeader:
     case ErrorCode::kTimeout:
     case ErrorCode::kUnreachable:
-      return increment_counter("error: outage");
+      return record_outage("error: outage");
     default:
       ADD_FAILURE() << "unexpected error of " << operation_name << ": " << status.error().message;
   }

@@ -12,6 +12,7 @@ namespace ridge {
 
 struct SimulationHooks {
   std::string planted_bug_name;
+  bool has_injected_fault = false;  // In the present run.
   std::map<std::string, uint64_t, std::less<>> counters;
   // Notified by each RIDGE_RECORD_BRANCH, after it has set the next two.
   Condition branch_reached;
@@ -23,7 +24,8 @@ SimulationHooks& get_hooks();
 
 void increment_counter(std::string_view name, uint64_t amount = 1);
 
-// Counts the outcome of an operation. An error that no fault can explain fails the run.
+// Counts the outcome of an operation. An error that no fault can explain fails the run, and so does an outage
+// before the first fault.
 void record_outcome(std::string_view operation_name, const Status& status);
 
 }  // namespace ridge
