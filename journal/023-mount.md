@@ -52,9 +52,8 @@ that keeps both size and modification time goes unseen.
 
 - **Direct I/O does not cover sendfile, splice and copy_file_range.** A test expected them to see another client's
   save on an open descriptor, and both that it tried returned 0 bytes. The kernel clamps them to its cached size, and
-  `fuse_splice_read` reads the page cache; no request reaches the mount, so it cannot be fixed here. The test now checks
-  the weaker rule in docs/mount.md: they are current as of the last open or stat. Implementing COPY_FILE_RANGE at least keeps
-  that call's bytes current.
+  `fuse_splice_read` reads the page cache; no request reaches the mount, so it cannot be fixed here. The test was then
+  narrowed, which was no fix: journal 160 has what the mount can do after all.
 - **EINTR duplicated an append.** The first version answered any request with EINTR on SIGINT or SIGTERM while
   the handler ran on. Python repeats the write, and the file held the record twice. Python also takes EINTR from
   close for success, and a batch scheduler's SIGTERM would have broken the checkpoint that it asks for. Now only

@@ -5,6 +5,7 @@
 
 #include "fuse/operations.h"
 #include "fuse/session.h"
+#include "fuse/system_call.h"
 
 namespace ridge {
 namespace {
@@ -24,6 +25,8 @@ void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
 
 Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
   if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
+  // If the previous close ends a lock fence, this handle must not extend it.
+  co_await wait_for_lock_releases(request.get_context(), inode_id);
   Credentials credentials = request.get_credentials();
   if ((info.flags & kExecuteFlag) != 0) {
     RIDGE_CO_TRY(
@@ -49,9 +52,15 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   co_return {};
 }
 
-Task<Status> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t size) {
+Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t size) {
   request.mark_as_repeatable();
-  const auto handle = get_handle(request, handle_id);
+  const auto handle = get_handle(request, info.fh);
+  // Only direct reads have a lock owner. sendfile(2) and splice(2) use cached pages without a request, so no
+  // page may be cached except for a mapping (journal/160-kernel-copies.md).
+  if (info.lock_owner == 0 && !request.get_context().uses_page_cache &&
+      co_await is_filling_cache_without_mapping(request.get_thread_id())) {
+    co_return Error{ErrorCode::kInvalidArgument, "sendfile and splice need O_DIRECT or -o page_cache"};
+  }
   RIDGE_CO_ASSIGN(ByteChain data, co_await handle->file.read(offset, size));
   // libfuse adds one vector for the header.
   if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
@@ -82,8 +91,15 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
                          uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
-  RIDGE_CO_ASSIGN(const ByteChain data,
-                  co_await source_handle->file.read(source_offset, std::min(size, kMaxCopySize)));
+  size = std::min(size, kMaxCopySize);
+  RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
+  if (data.size() > size) {
+    // The kernel limits a copy to the size that it saw last, and the next call would report the end.
+    if (size < kMaxCopySize && size < co_await get_requested_copy_size(request.get_thread_id())) {
+      co_return Error{ErrorCode::kInvalidArgument, "the source has grown since its last open or stat"};
+    }
+    data = data.slice(0, size);
+  }
   if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
   if (destination_handle->is_synchronous) RIDGE_CO_TRY(co_await destination_handle->file.sync());
   request.reply(fuse_reply_write, data.size());
@@ -151,7 +167,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     start_request(request, handle_create, to_link(directory, name), mode, *file);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
-                       fuse_file_info* file) { start_request(request, handle_read, file->fh, offset, size); };
+                       fuse_file_info* file) { start_request(request, handle_read, *file, offset, size); };
   operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t size, off_t offset,
                         fuse_file_info* file) {
     FuseSession& session = static_cast<MountContext*>(fuse_req_userdata(request))->session;

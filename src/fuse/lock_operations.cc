@@ -21,7 +21,7 @@ Task<Status> commit_and_unlock(Client& client, InodeId inode_id, FileLock lock) 
 }
 
 Task<Status> acquire_lock(MountContext& context, InodeId inode_id, FileLock lock, bool should_wait) {
-  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
+  co_await wait_for_lock_releases(context, inode_id);
   // It may replace an exclusive lock, and so admit readers.
   if (lock.mode == LockMode::kShared) co_await context.client.flush_file(inode_id);
   NamespaceClient& names = context.client.get_namespace();
@@ -54,6 +54,10 @@ Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
 }
 
 }  // namespace
+
+Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
+  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
+}
 
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
   handle.lock_owners.erase({LockKind::kPosix, owner_id});

@@ -17,8 +17,9 @@ namespace {
 constexpr auto kIgnoredOptions =
     std::to_array<std::string_view>({"", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users",
                                      "nouser", "owner", "group", "async", "atime", "relatime", "nodiratime"});
-constexpr auto kFuseOptions = std::to_array<std::string_view>(
-    {"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "noatime", "sync", "dirsync"});
+constexpr auto kFuseOptions =
+    std::to_array<std::string_view>({"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec",
+                                     "noatime", "sync", "dirsync", "default_permissions"});
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
@@ -72,6 +73,8 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       allows_other_users = name == "allow_other";
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
+      // Only the kernel can check every way of opening a device.
+      if (name == "dev") options.fuse_options.emplace_back("default_permissions");
     } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
                !name.starts_with("comment=") && !name.starts_with("user=")) {
       return make_error(

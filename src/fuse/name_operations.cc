@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "fuse/operations.h"
+#include "fuse/system_call.h"
 
 namespace ridge {
 namespace {
@@ -27,6 +28,20 @@ Status reply_with_entry(Request& request, Result<InodeReply> reply) {
   return {};
 }
 
+bool is_special_file(FileType type) {
+  return type != FileType::kRegular && type != FileType::kDirectory && type != FileType::kSymlink;
+}
+
+// The kernel opens FIFOs, sockets and devices itself, so their lookup is the only request of an open.
+Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
+  const Credentials credentials = request.get_credentials();
+  const AccessMask access = co_await get_special_file_access(request.get_thread_id());
+  if (access != 0) {
+    RIDGE_CO_TRY(co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access}));
+  }
+  co_return {};
+}
+
 // A rename may replace a file between the kernel's lookup and its open or stat. The kernel retries only once,
 // so the lookup of that retry keeps its file alive.
 Task<Status> handle_repeated_lookup(Request& request, Link link) {
@@ -35,6 +50,9 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   if (reply && reply->attributes.type == FileType::kRegular) {
     request.get_context().background_tasks.spawn(
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
+  }
+  if (reply && is_special_file(reply->attributes.type)) {
+    RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
   co_return reply_with_entry(request, std::move(reply));
 }
@@ -56,6 +74,9 @@ Task<Status> handle_lookup(Request& request, Link link) {
     } else {
       reply = co_await request.get_namespace().get_inode(credentials, inode_id);
     }
+  }
+  if (reply && is_special_file(reply->attributes.type)) {
+    RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
   co_return reply_with_entry(request, std::move(reply));
 }

@@ -17,5 +17,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations);
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
 Task<> release_handle_locks(MountContext& context, FileHandle& handle);
+// Waits until no release_handle_locks() is running for the file.
+Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id);
 
 }  // namespace ridge

@@ -45,8 +45,10 @@ bool offers_direct_mmap(std::string_view request) {
 }  // namespace
 
 struct FuseSession::Callbacks {
-  static void initialize(void* /*context*/, fuse_conn_info* connection) {
+  static void initialize(void* context, fuse_conn_info* connection) {
     connection->want = connection->capable & kRequestedCapabilities;
+    // A thread must wait for its page cache reads, so that the mount can identify its system call.
+    if (!static_cast<MountContext*>(context)->uses_page_cache) connection->want &= ~FUSE_CAP_ASYNC_READ;
     connection->max_write = kMaxWriteSize;
     connection->max_background = kMaxBackgroundRequestCount;
     connection->congestion_threshold = kMaxBackgroundRequestCount;

@@ -86,6 +86,7 @@ SessionTable::Session& SessionTable::insert_session(SessionId session_id, Sessio
                                               .acknowledged_sequence = record.acknowledged_sequence,
                                               .newest_issue_time_s = record.newest_issue_time_s,
                                               .keeps_files_open = record.keeps_files_open,
+                                              .incarnation = record.incarnation,
                                               .last_contact_time = get_time()};
   for (StoredResult& stored : record.results) restore_result(session, std::move(stored));
   session_added_.notify_all();
@@ -97,7 +98,8 @@ void SessionTable::write_record(Transaction& transaction, Session& session) {
                        .acknowledged_sequence = session.acknowledged_sequence,
                        .newest_issue_time_s = session.newest_issue_time_s,
                        .keeps_files_open = session.keeps_files_open,
-                       .write_time_s = get_wall_time_s()};
+                       .write_time_s = get_wall_time_s(),
+                       .incarnation = session.incarnation};
   for (const auto& [sequence, result] : session.results) {
     record.results.push_back(make_stored_result(sequence, result));
   }
@@ -123,6 +125,8 @@ Result<SessionTable::Session*> SessionTable::activate(Transaction& transaction, 
     SessionRecord record = load_record<SessionRecord>(transaction, make_session_key(session_id))
                                .value_or(SessionRecord{.key_id = caller.key_id});
     if (record.key_id == caller.key_id) {
+      // The clock keeps the number unique after the record has been purged.
+      record.incarnation = std::max(record.incarnation + 1, get_wall_time_s());
       session = &insert_session(session_id, std::move(record));
       write_record(transaction, *session);
       transaction.put(make_key(KeyPrefix::kActiveSession, session_id), {});

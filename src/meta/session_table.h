@@ -32,6 +32,7 @@ class SessionTable {
     uint64_t acknowledged_sequence = 0;
     uint64_t newest_issue_time_s = 0;
     bool keeps_files_open = false;
+    uint64_t incarnation = 0;  // Not zero, and different each time that the session becomes active.
     absl::btree_map<uint64_t, Result<std::string>> results;  // By sequence number.
 
     // Not stored.
@@ -51,13 +52,16 @@ class SessionTable {
   void mark_as_keeping_files_open(Transaction& transaction, Session& session);
   std::vector<SessionId> list_sessions_keeping_files_open() const;
 
-  // Applies the header's acknowledgement. Returns the stored result, or a refusal, if the request must not run.
+  // Applies the header's acknowledgement. Returns the stored result, or a refusal, if the request must not
+  // run.
   std::optional<Result<std::string>> find_result(Session& session, const RequestHeader& header);
   void store_result(Session& session, const RequestHeader& header, const Result<std::string>& result);
   bool has_stored_result(Transaction& transaction, const RequestHeader& header);
 
   Status close(Transaction& transaction, const Caller& caller, const RequestHeader& header);
-  void add_end_hook(std::function<void(Transaction&, SessionId)> hook) { end_hooks_.push_back(std::move(hook)); }
+  void add_end_hook(std::function<void(Transaction&, SessionId)> hook) {
+    end_hooks_.push_back(std::move(hook));
+  }
   uint64_t get_minimum_issue_time_s() const { return minimum_issue_time_s_; }
 
   void flush_deferred_writes(Transaction& transaction);
@@ -75,6 +79,7 @@ class SessionTable {
     bool keeps_files_open = false;
     uint64_t write_time_s = 0;
     std::vector<StoredResult> results;
+    uint64_t incarnation = 0;
   };
   struct JournalItem {
     SessionId session_id{};

@@ -56,7 +56,9 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
     return std::move(*stored);
   }
   is_replay = false;
-  Result<std::string> result = body(context);
+  const bool has_lost_lock =
+      header.required_incarnation != 0 && header.required_incarnation != session->incarnation;
+  Result<std::string> result = has_lost_lock ? make_lost_lock_error() : body(context);
   if (result || !is_transient_error(result.error().code)) {
     sessions_->store_result(*session, header, result);
     if (const auto scope = audit_scopes_.find(&header); scope != audit_scopes_.end()) {

@@ -218,11 +218,17 @@ struct SetXattrRequest {
   XattrCondition condition = XattrCondition::kNone;
 };
 
+struct SetLockReply {
+  uint64_t incarnation =
+      0;  // Of the session on this shard. It changes when the session resumes after expiry.
+  bool holds_locks = false;  // The session has a lock on the inode after the request.
+};
+
 // A mutation that takes, converts or releases a lock. It never waits: a conflict is kWouldBlock.
 struct SetLockRequest {
   static constexpr MethodId kMethod = 425;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = EmptyReply;
+  using Reply = SetLockReply;
 
   RequestHeader header;
   InodeId inode_id{};

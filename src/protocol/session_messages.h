@@ -41,11 +41,20 @@ struct RequestHeader {
   // Wall time of the first attempt. A shard refuses, with kSessionExpired, a request that is as old as one
   // whose stored result it has discarded without an acknowledgement.
   uint64_t issue_time_s = 0;
+  // If not zero, the mutation depends on a lock that was taken in this incarnation of the session
+  // (SetLockReply). A shard refuses it with kIo if the session has expired since.
+  uint64_t required_incarnation = 0;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.
 inline uint64_t get_wall_time_s() {
   return static_cast<uint64_t>(std::max(Duration{}, get_runtime().get_wall_time().time_since_epoch()) / 1s);
+}
+
+inline Error make_lost_lock_error() {
+  return {ErrorCode::kIo,
+          "the client's session expired while it held a lock on the file; close all of the file's "
+          "descriptors on this client, and open it again"};
 }
 
 // True for errors that changed nothing, and after which the same request may still be executed.

@@ -28,7 +28,8 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
 Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
                                                        std::string name, OpenOptions open) {
   RIDGE_CO_TRY(validate_name(name));
-  const LookupRequest request{{std::move(credentials), caller_.get_session_id()}, directory_id, std::move(name), open};
+  const LookupRequest request{
+      {std::move(credentials), caller_.get_session_id()}, directory_id, std::move(name), open};
   while (true) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
     prepare_open(shard_id, open);
@@ -39,8 +40,8 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
   }
 }
 
-Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeId directory_id, std::string name,
-                                                 OpenOptions open) {
+Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeId directory_id,
+                                                 std::string name, OpenOptions open) {
   // Inode ids are never reused, so the same missing inode twice is a dangling name, not a race.
   for (InodeId missing_id{};;) {
     Result<InodeReply> reply = co_await lookup_entry(credentials, directory_id, name, open);
@@ -56,8 +57,8 @@ Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeI
 Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, InodeId inode_id,
                                                     OpenOptions open) {
   prepare_open(get_shard_id(inode_id), open);
-  Result<InodeReply> reply =
-      co_await caller_.call_read(get_shard_id(inode_id), GetInodeRequest{{std::move(credentials)}, inode_id, open});
+  Result<InodeReply> reply = co_await caller_.call_read(
+      get_shard_id(inode_id), GetInodeRequest{{std::move(credentials)}, inode_id, open});
   finish_open(reply, open);
   co_return reply;
 }
@@ -90,7 +91,8 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
   }
 }
 
-Task<Result<InodeReply>> NamespaceClient::open_remote_file(const CreateRequest& request, const Attributes& entry) {
+Task<Result<InodeReply>> NamespaceClient::open_remote_file(const CreateRequest& request,
+                                                           const Attributes& entry) {
   if (request.should_truncate && !request.contents && entry.type == FileType::kRegular) {
     return set_attributes(request.header.credentials, entry.inode_id, {.size = 0}, request.open);
   }
@@ -115,8 +117,8 @@ Task<Result<InodeReply>> NamespaceClient::make_symlink(Credentials credentials, 
                  .symlink_target = std::move(target)});
 }
 
-Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId inode_id, InodeId directory_id,
-                                               std::string name, bool should_replace) {
+Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId inode_id,
+                                               InodeId directory_id, std::string name, bool should_replace) {
   LinkRequest request{{std::move(credentials)}, directory_id, std::move(name), inode_id, should_replace};
   co_return co_await mutate_name(request);
 }
@@ -130,11 +132,13 @@ Task<Status> NamespaceClient::unlink(Credentials credentials, InodeId directory_
   return remove({{std::move(credentials)}, directory_id, std::move(name), false});
 }
 
-Task<Status> NamespaceClient::remove_directory(Credentials credentials, InodeId directory_id, std::string name) {
+Task<Status> NamespaceClient::remove_directory(Credentials credentials, InodeId directory_id,
+                                               std::string name) {
   return remove({{std::move(credentials)}, directory_id, std::move(name), true});
 }
 
-Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link destination, RenameMode mode) {
+Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link destination,
+                                     RenameMode mode) {
   RenameRequest request{{std::move(credentials)}, source.directory_id,         std::move(source.name),
                         destination.directory_id, std::move(destination.name), mode};
   RIDGE_CO_TRY(co_await mutate_name(request));
@@ -150,7 +154,8 @@ Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRe
   }
 }
 
-Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, InodeId directory_id, DirectoryPage& page) {
+Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, InodeId directory_id,
+                                              DirectoryPage& page) {
   std::vector<Task<Result<InodeReply>>> calls;
   for (const DirectoryEntry& entry : page.entries) {
     if (!entry.attributes) calls.push_back(get_inode(credentials, entry.inode_id));
@@ -175,7 +180,8 @@ Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, In
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory(Credentials credentials, InodeId directory_id,
-                                                            DirectoryCursor cursor, bool should_include_attributes,
+                                                            DirectoryCursor cursor,
+                                                            bool should_include_attributes,
                                                             uint32_t entry_limit) {
   DirectoryPage page{.next_cursor = std::min(cursor, kEndCursor)};
   while (page.entries.empty() && page.next_cursor < kEndCursor) {
@@ -196,8 +202,8 @@ Task<Result<std::string>> NamespaceClient::get_path(InodeId inode_id) {
     if (!visited_ids.insert(current_id).second) {
       co_return make_error(ErrorCode::kConflict, "a directory above inode {} was moved meanwhile", inode_id);
     }
-    RIDGE_CO_ASSIGN(GetLinksReply reply,
-                    co_await caller_.call_read(get_shard_id(current_id), GetLinksRequest{.inode_id = current_id}));
+    RIDGE_CO_ASSIGN(GetLinksReply reply, co_await caller_.call_read(get_shard_id(current_id),
+                                                                    GetLinksRequest{.inode_id = current_id}));
     if (reply.links.empty()) co_return make_error(ErrorCode::kNotFound, "inode {} has no name", current_id);
     names.push_back(std::move(reply.links.front().name));
     current_id = reply.links.front().directory_id;
@@ -207,14 +213,17 @@ Task<Result<std::string>> NamespaceClient::get_path(InodeId inode_id) {
   co_return path.empty() ? "/" : path;
 }
 
-Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, InodeId inode_id, std::string name) {
-  RIDGE_CO_ASSIGN(GetXattrReply reply,
-                  co_await caller_.call_read(get_shard_id(inode_id),
-                                             GetXattrRequest{{std::move(credentials)}, inode_id, std::move(name)}));
+Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, InodeId inode_id,
+                                                     std::string name) {
+  RIDGE_CO_ASSIGN(
+      GetXattrReply reply,
+      co_await caller_.call_read(get_shard_id(inode_id),
+                                 GetXattrRequest{{std::move(credentials)}, inode_id, std::move(name)}));
   co_return std::move(reply.value);
 }
 
-Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials credentials, InodeId inode_id) {
+Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials credentials,
+                                                                    InodeId inode_id) {
   RIDGE_CO_ASSIGN(ListXattrsReply reply,
                   co_await caller_.call_read(get_shard_id(inode_id),
                                              ListXattrsRequest{{std::move(credentials)}, inode_id}));
@@ -233,21 +242,23 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
   const ShardId shard_id = get_shard_id(inode_id);
   const std::tuple owner(inode_id, lock.kind, lock.owner_id);
   SetLockRequest request{{std::move(credentials)}, inode_id, lock};
+  LockFences& fences = caller_.get_lock_fences();
   if (lock.mode == LockMode::kUnlocked) {
     if (!lock_owners_.contains(owner)) co_return {};
     // Before the call, so that a lock that is taken during it stays recorded.
     if (lock.begin_offset == 0 && lock.end_offset == UINT64_MAX) lock_owners_.erase(owner);
-    const Result<EmptyReply> reply = co_await caller_.send_mutation(shard_id, request);
+    const uint64_t acquisition_count = fences.get_acquisition_count(inode_id);
+    const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false);
     if (!reply) lock_owners_.insert(owner);
     RIDGE_CO_TRY(reply);
-    co_return {};
+    co_return fences.record_release(inode_id, *reply, acquisition_count);
   }
   while (true) {
     lock_owners_.insert(owner);
-    const Result<EmptyReply> reply = co_await caller_.send_mutation(shard_id, request);
+    const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request);
     if (reply) {
       lock_owners_.insert(owner);
-      co_return {};
+      co_return fences.record_acquisition(inode_id, *reply);
     }
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
     const TestLockRequest wait_request{{request.header.credentials}, inode_id, lock, true};
@@ -268,7 +279,8 @@ Task<Result<std::optional<FileLock>>> NamespaceClient::test_lock(Credentials cre
 Task<Status> NamespaceClient::check_shard(ShardId shard_id, CheckNamespaceReply& totals) {
   CheckNamespaceRequest request;
   do {
-    RIDGE_CO_ASSIGN(CheckNamespaceReply page, co_await caller_.get_connection().call_shard(shard_id, request));
+    RIDGE_CO_ASSIGN(CheckNamespaceReply page,
+                    co_await caller_.get_connection().call_shard(shard_id, request));
     totals.inode_count += page.inode_count;
     totals.entry_count += page.entry_count;
     totals.violations.insert(totals.violations.end(), page.violations.begin(), page.violations.end());

@@ -73,7 +73,7 @@ class NamespaceClient {
 
   // Takes, converts or releases a lock. A conflict is kWouldBlock unless `should_wait`; cancel the task to
   // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
-  // close.
+  // close. After the session expired with a lock on the file, it returns kIo (lock_fences.h).
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
   // False if releasing the owner's locks would send nothing.
   bool may_hold_lock(InodeId inode_id, LockKind kind, uint64_t owner_id) const {

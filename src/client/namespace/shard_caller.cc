@@ -65,10 +65,13 @@ void ShardCaller::add_open_reference(InodeId inode_id) {
 void ShardCaller::remove_open_reference(InodeId inode_id) {
   const auto count = open_reference_counts_.find(inode_id);
   RIDGE_ASSERT(count != open_reference_counts_.end(), "inode {} is not open", inode_id);
-  if (--count->second == 0) open_reference_counts_.erase(count);
+  if (--count->second > 0) return;
+  open_reference_counts_.erase(count);
+  lock_fences_.remove_fence(inode_id);
 }
 
-// A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the thread.
+// A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the
+// thread.
 Task<> ShardCaller::send_keep_alives() {
   TaskGroup calls;
   while (true) {
@@ -80,8 +83,8 @@ Task<> ShardCaller::send_keep_alives() {
       const auto first_open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
       for (const Address& address : get_replica_addresses(map, shard_id)) {
         std::vector<InodeId>& open_ids = open_ids_by_address[{address.host, address.port}];
-        for (auto open = first_open; open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id;
-             ++open) {
+        for (auto open = first_open;
+             open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
           open_ids.push_back(open->first);
         }
       }
@@ -95,7 +98,8 @@ Task<> ShardCaller::send_keep_alives() {
 // A failure needs no handling: the session outlasts many intervals.
 Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
   std::ignore = co_await connection_.get_rpc_client().call(
-      address, kSessionRoute, request, {.timeout = 2 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
+      address, kSessionRoute, request,
+      {.timeout = 2 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
 }
 
 Task<> ShardCaller::close() {

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "client/namespace/lock_fences.h"
 #include "cluster/connection.h"
 #include "protocol/session_messages.h"
 #include "runtime/task_group.h"
@@ -19,6 +20,7 @@ class ShardCaller {
 
   SessionId get_session_id() const { return session_id_; }
   ClusterConnection& get_connection() { return connection_; }
+  LockFences& get_lock_fences() { return lock_fences_; }
 
   // Fills `request.header`, except for its credentials, and calls the shard. After cancellation, kTimeout,
   // kUnreachable or kSessionExpired the request may or may not have taken effect.
@@ -27,13 +29,19 @@ class ShardCaller {
     co_return co_await send_mutation(shard_id, request);
   }
 
-  // The same for a request that the caller keeps.
+  // The same for a request that the caller keeps. If `is_fenced`, a request that names an inode of the shard
+  // fails once this client has lost a lock on that inode.
   template <RpcRequest Request>
-  Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request) {
+  Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
+                                                      bool is_fenced = true) {
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
+    if constexpr (requires { request.inode_id; }) {
+      const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
+      request.header.required_incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
+    }
     auto reply = co_await connection_.call_shard(shard_id, request);
     if (reply.has_error_code(ErrorCode::kSessionExpired)) co_await update_minimum_issue_time(shard_id);
     co_return reply;
@@ -89,6 +97,7 @@ class ShardCaller {
   SessionId session_id_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
+  LockFences lock_fences_;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "meta/namespace/file_locks.h"
 
 #include "meta/records.h"
+#include "meta/session_table.h"
 
 namespace ridge {
 namespace {
@@ -18,7 +19,8 @@ std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id) {
 }
 
 Status validate_lock(const FileLock& lock) {
-  if (lock.kind <= LockKind::kFlock && lock.mode <= LockMode::kExclusive && lock.begin_offset < lock.end_offset) {
+  if (lock.kind <= LockKind::kFlock && lock.mode <= LockMode::kExclusive &&
+      lock.begin_offset < lock.end_offset) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "invalid lock of kind {} and mode {} on the range [{}, {})",
@@ -38,16 +40,18 @@ Status check_lock_access(const Caller& caller, const Inode& inode, const FileLoc
 
 FileLocks::FileLocks(Shard& shard) : shard_(shard) {
   const BackgroundTransaction transaction(shard_.get_leadership());
-  scan_prefix(*transaction, make_key(KeyPrefix::kFileLock), [&](std::string_view key, std::string_view value) {
-    const auto inode_id = take_key_component<InodeId>(key);
-    for (const HeldLock& held : decode_record<LockRecord>(value).locks) holders_.emplace(held.session_id, inode_id);
-    change_conditions_[inode_id] = std::make_shared<Condition>();
-  });
+  scan_prefix(*transaction, make_key(KeyPrefix::kFileLock),
+              [&](std::string_view key, std::string_view value) {
+                const auto inode_id = take_key_component<InodeId>(key);
+                for (const HeldLock& held : decode_record<LockRecord>(value).locks)
+                  holders_.emplace(held.session_id, inode_id);
+                change_conditions_[inode_id] = std::make_shared<Condition>();
+              });
   shard_.add_session_end_hook(std::bind_front(&FileLocks::end_session, this));
 }
 
-void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
-                              std::vector<HeldLock> new_locks) {
+void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
+                              const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks) {
   if (new_locks == old_locks) return;
   for (const HeldLock& held : old_locks) holders_.erase({held.session_id, inode_id});
   for (const HeldLock& held : new_locks) holders_.emplace(held.session_id, inode_id);
@@ -62,7 +66,7 @@ void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id, const 
   }
 }
 
-Result<EmptyReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
+Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
   RIDGE_TRY(validate_lock(request.lock));
   if (request.lock.mode != LockMode::kUnlocked) {
     RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
@@ -80,27 +84,31 @@ Result<EmptyReply> FileLocks::set_lock(RequestContext& context, const SetLockReq
     apply_lock(new_locks, change);
   }
   if (new_locks.size() > kMaxFileLockCount) {
-    return make_error(ErrorCode::kTooLarge, "inode {} has the most locked ranges allowed, {}", request.inode_id,
-                      kMaxFileLockCount);
+    return make_error(ErrorCode::kTooLarge, "inode {} has the most locked ranges allowed, {}",
+                      request.inode_id, kMaxFileLockCount);
   }
   replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
-  if (!conflict) return EmptyReply{};
-  return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner", request.inode_id,
-                    conflict->process_id);
+  if (!conflict) {
+    return SetLockReply{.incarnation = shard_.get_sessions().find_active(context.session_id)->incarnation,
+                        .holds_locks = holders_.contains({context.session_id, request.inode_id})};
+  }
+  return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
+                    request.inode_id, conflict->process_id);
 }
 
-Task<Result<EmptyReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
+Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
   // Releasing a lock needs no permission.
   const InodeId subject_id = request.lock.mode == LockMode::kUnlocked ? InodeId{} : request.inode_id;
-  co_return co_await shard_.run_mutation<EmptyReply>(
-      identity, request.header, subject_id, [&](RequestContext& context) { return set_lock(context, request); });
+  co_return co_await shard_.run_mutation<SetLockReply>(
+      identity, request.header, subject_id,
+      [&](RequestContext& context) { return set_lock(context, request); });
 }
 
 Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity, TestLockRequest request) {
   RIDGE_CO_TRY(validate_lock(request.lock));
   const auto test_lock = [&](Transaction& transaction) {
-    return TestLockReply{
-        find_lock_conflict(load_locks(transaction, request.inode_id), {request.header.session_id, request.lock})};
+    return TestLockReply{find_lock_conflict(load_locks(transaction, request.inode_id),
+                                            {request.header.session_id, request.lock})};
   };
   const TimePoint deadline = get_time() + kMaxLockWait;
   while (request.should_wait && test_lock(*BackgroundTransaction(shard_.get_leadership())).conflict) {

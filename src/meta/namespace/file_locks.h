@@ -20,14 +20,14 @@ class FileLocks {
  public:
   explicit FileLocks(Shard& shard);
 
-  Task<Result<EmptyReply>> handle_set_lock(const Identity& identity, SetLockRequest request);
+  Task<Result<SetLockReply>> handle_set_lock(const Identity& identity, SetLockRequest request);
   Task<Result<TestLockReply>> handle_test_lock(const Identity& identity, TestLockRequest request);
 
   // The inode is being erased.
   void erase_locks(Transaction& transaction, InodeId inode_id);
 
  private:
-  Result<EmptyReply> set_lock(RequestContext& context, const SetLockRequest& request);
+  Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
   void end_session(Transaction& transaction, SessionId session_id);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -41,6 +42,36 @@ class CApi : public testing::Test {
   std::string directory;
   std::string path;
 };
+
+// Needs a cluster of less than 300 MiB, which it fills.
+TEST(FullCluster, SyncCloseAndPutReportNoSpace) {
+  ridge_client* client = nullptr;
+  ASSERT_EQ(ridge_connect(nullptr, &client), 0);
+  const std::string data(size_t{1} << 20, 'x');
+  int file_count = 0;
+  // Returns the first failure of `save`, which gets files with a buffered write.
+  const auto save_until_failure = [&](auto save) {
+    int status = 0;
+    while (status == 0 && file_count < 300) {
+      ridge_file* file = nullptr;
+      const std::string path = "/" + std::to_string(file_count++);
+      if (ridge_open(client, path.c_str(), O_WRONLY | O_CREAT, 0644, &file) != 0) break;
+      EXPECT_EQ(ridge_write(file, data.data(), data.size(), 0), 0);
+      status = save(file);
+    }
+    return status;
+  };
+  EXPECT_EQ(save_until_failure(ridge_close), -ENOSPC);
+  EXPECT_EQ(save_until_failure([](ridge_file* file) {
+              const int status = ridge_sync(file);
+              EXPECT_EQ(ridge_close(file), status);
+              return status;
+            }),
+            -ENOSPC);
+  const std::string large_data(size_t{300} << 20, 'x');
+  EXPECT_EQ(ridge_put(client, "/put", large_data.data(), large_data.size()), -ENOSPC);
+  ridge_disconnect(client);
+}
 
 TEST_F(CApi, ReportsErrorsWithMessages) {
   ridge_client* raw_client = nullptr;

@@ -1,12 +1,21 @@
 """Runs the GoogleTest program of c_api_test.cc, which needs a cluster."""
 
 import subprocess
+from collections.abc import Callable
 
 from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster
 
 
-def test_c_api(shared_cluster: Cluster, store_directory: str) -> None:
-    result = subprocess.run([BUILD_DIRECTORY / "tests/bin/c_api_test"], capture_output=True, text=True,
-                            env={**shared_cluster.environment, "RIDGE_TEST_DIRECTORY": store_directory},
+def run_test_program(cluster: Cluster, directory: str, test_filter: str) -> None:
+    result = subprocess.run([BUILD_DIRECTORY / "tests/bin/c_api_test", test_filter], capture_output=True,
+                            text=True, env={**cluster.environment, "RIDGE_TEST_DIRECTORY": directory},
                             timeout=COMMAND_TIMEOUT_S)
-    assert result.returncode == 0 and "[  PASSED  ]" in result.stdout, result.stdout + result.stderr
+    assert result.returncode == 0 and "[       OK ]" in result.stdout, result.stdout + result.stderr
+
+
+def test_c_api(shared_cluster: Cluster, store_directory: str) -> None:
+    run_test_program(shared_cluster, store_directory, "--gtest_filter=-FullCluster.*")
+
+
+def test_c_api_reports_a_full_cluster(start_cluster: Callable[..., Cluster]) -> None:
+    run_test_program(start_cluster("--capacity", "128M", storage_count=2), "/", "--gtest_filter=FullCluster.*")

@@ -1,6 +1,8 @@
 """Fixtures of the mount tests."""
 
+import subprocess
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,3 +14,11 @@ def directories(shared_mounts: tuple[Path, Path]) -> tuple[Path, Path]:
     name = uuid.uuid4().hex
     (shared_mounts[0] / name).mkdir()
     return shared_mounts[0] / name, shared_mounts[1] / name
+
+
+@pytest.fixture
+def mount_point(tmp_path: Path) -> Iterator[Path]:
+    path = tmp_path / "mount"
+    path.mkdir()
+    yield path
+    subprocess.run(["fusermount3", "-u", "-z", path], capture_output=True)

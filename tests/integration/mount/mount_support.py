@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, Argument
+from harness import COMMAND_TIMEOUT_S, Argument, Cluster, wait_until
 
 PYTHON = "/usr/bin/python3"
 FALLOC_FL_KEEP_SIZE = 0x01
@@ -39,6 +39,18 @@ def run_program(*arguments: Argument, **options: Any) -> bytes:
     result = subprocess.run(words, capture_output=True, timeout=COMMAND_TIMEOUT_S, **options)
     assert result.returncode == 0, f"{words} failed: {result.stderr[-4000:]!r} {result.stdout[-2000:]!r}"
     return result.stdout
+
+
+def is_mounted(path: Path) -> bool:
+    """Sends no request to the mount."""
+    return f" {path} " in Path("/proc/self/mountinfo").read_text(errors="replace")
+
+
+def mount_in_foreground(cluster: Cluster, mount_point: Path, *options: Argument) -> subprocess.Popen[bytes]:
+    process = cluster.spawn("mount", "--foreground", *options, mount_point)
+    wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
+    assert process.poll() is None
+    return process
 
 
 @contextlib.contextmanager

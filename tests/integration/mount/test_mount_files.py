@@ -37,22 +37,6 @@ def test_open_descriptor_sees_each_saved_change(directories: Directories) -> Non
             assert os.fstat(reader).st_size == os.lseek(reader, 0, os.SEEK_END) == size
 
 
-def test_kernel_copies_see_each_saved_change_after_a_stat(directories: Directories, tmp_path: Path) -> None:
-    (directories[0] / "file").touch()
-    with (open_descriptor(directories[1] / "file", os.O_RDONLY) as reader,
-          open_descriptor(directories[1] / "copy", os.O_RDWR | os.O_CREAT) as copy,
-          open_descriptor(tmp_path / "sent", os.O_RDWR | os.O_CREAT) as sent):
-        for contents in (b"first", b"later", b"the longest"):
-            (directories[0] / "file").write_bytes(contents)
-            # The kernel limits both calls to the size that it saw last, without asking the mount.
-            assert os.fstat(reader).st_size == len(contents)
-            assert os.copy_file_range(reader, copy, MIB, 0, 0) == len(contents)
-            assert os.pread(copy, MIB, 0) == contents
-            os.lseek(sent, 0, os.SEEK_SET)
-            assert os.sendfile(sent, reader, 0, MIB) == len(contents)
-            assert os.pread(sent, MIB, 0) == contents
-
-
 def test_writer_reads_its_buffered_bytes(directories: Directories) -> None:
     path = directories[0] / "file"
     with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:

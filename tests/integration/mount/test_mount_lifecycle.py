@@ -8,35 +8,16 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
-from mount_support import expect_error, open_descriptor, run_program, start_python
+from mount_support import (expect_error, is_mounted, mount_in_foreground, open_descriptor, run_program,
+                           start_python)
 
 StartCluster = Callable[..., Cluster]
-
-
-def is_mounted(path: Path) -> bool:
-    """Sends no request to the mount."""
-    return f" {path} " in Path("/proc/self/mountinfo").read_text(errors="replace")
-
-
-def mount_in_foreground(cluster: Cluster, mount_point: Path) -> subprocess.Popen[bytes]:
-    process = cluster.spawn("mount", "--foreground", mount_point)
-    wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
-    assert process.poll() is None
-    return process
-
-
-@pytest.fixture
-def mount_point(tmp_path: Path) -> Iterator[Path]:
-    path = tmp_path / "mount"
-    path.mkdir()
-    yield path
-    subprocess.run(["fusermount3", "-u", "-z", path], capture_output=True)
 
 
 def test_unmount_ends_the_process(shared_cluster: Cluster, mount_point: Path) -> None:

@@ -154,6 +154,16 @@ SIMULATION_TEST_F(Sessions, LockSurvivesFailoverAndEndsWithItsSession) {
   EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 2 * kSessionTimeout));
 }
 
+SIMULATION_TEST_F(Sessions, FailoverDoesNotFenceALockHolder) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock));
+  co_await fail_over(kShard);
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_OK(co_await names->set_attributes(kRoot, file_id, {.size = 1}));
+  EXPECT_OK(co_await names->set_lock(kRoot, file_id, {.owner_id = kExclusiveLock.owner_id}));
+}
+
 SIMULATION_TEST_F(Sessions, ReleaseWakesAWaiterButNotACancelledOne) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");

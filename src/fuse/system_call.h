@@ -1,0 +1,25 @@
+#pragma once
+
+// FUSE does not say which system call caused a request. These functions read it from /proc, and need the
+// thread to be waiting for the request's reply.
+
+#include <sys/types.h>
+
+#include "protocol/namespace_types.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+// True if the thread fills the page cache for sendfile(2), splice(2) or read-ahead advice. False for a page
+// fault, and if the mount may not inspect the thread.
+Task<bool> is_filling_cache_without_mapping(pid_t thread_id);
+
+// Returns the length argument of the thread's copy_file_range(2). Zero if the mount may not inspect the
+// thread.
+Task<uint64_t> get_requested_copy_size(pid_t thread_id);
+
+// Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
+// looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.
+Task<AccessMask> get_special_file_access(pid_t thread_id);
+
+}  // namespace ridge

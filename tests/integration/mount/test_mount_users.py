@@ -1,0 +1,158 @@
+"""Users other than root: their own mounts, and their access to special files."""
+
+import contextlib
+import errno
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+from harness import COMMAND_TIMEOUT_S, RIDGE, Cluster
+from mount_support import PYTHON, check_libc_result, libc, requires_root, run_program, start_python
+
+pytestmark = requires_root
+
+CLONE_NEWNS = 0x00020000
+CLONE_NEWNET = 0x40000000
+USER_ID = 65534  # fusermount3 needs a user that has a name.
+USER_OPTIONS: dict[str, Any] = {"user": USER_ID, "group": USER_ID, "extra_groups": []}
+
+SPECIAL_FILE_SCRIPT = """
+import os, socket
+def get_error_number(function):
+    try:
+        function()
+    except OSError as error:
+        return error.errno
+    return 0
+print(*map(get_error_number, [
+    lambda: os.stat("fifo"),
+    lambda: os.open("fifo", os.O_RDONLY | os.O_NONBLOCK),
+    lambda: os.open("fifo", os.O_RDWR),
+    lambda: os.open(f"/proc/self/fd/{os.open('fifo', os.O_PATH)}", os.O_RDWR),
+    lambda: socket.socket(socket.AF_UNIX).connect("socket"),
+]))
+"""
+
+
+@pytest.mark.parametrize("options", ["defaults", "default_permissions"])
+def test_mode_of_a_fifo_or_socket_is_checked(shared_cluster: Cluster, store_directory: str,
+                                             options: str) -> None:
+    directory = shared_cluster.mount("-o", options) / store_directory[1:]
+    os.mkfifo(directory / "fifo")
+    denied = errno.EACCES
+    with socket.socket(socket.AF_UNIX) as server, contextlib.chdir(directory):
+        server.bind("socket")  # The absolute path may exceed the limit of 107 bytes.
+        server.listen()
+        for mode, expected in ((0o600, [0, denied, denied, denied, denied]),
+                               (0o644, [0, 0, denied, denied, denied]), (0o666, [0, 0, 0, 0, 0])):
+            for name in ("fifo", "socket"):
+                os.chmod(name, mode)
+            output = run_program(PYTHON, "-c", SPECIAL_FILE_SCRIPT, **USER_OPTIONS)
+            assert list(map(int, output.split())) == expected, oct(mode)
+
+
+def test_mode_of_a_device_is_checked(shared_cluster: Cluster, store_directory: str) -> None:
+    directory = shared_cluster.mount("-o", "dev") / store_directory[1:]
+    os.mknod(directory / "null", os.stat("/dev/null").st_mode, os.stat("/dev/null").st_rdev)
+    for mode, is_permitted in ((0o600, False), (0o644, True)):
+        (directory / "null").chmod(mode)
+        result = subprocess.run(["cat", "null"], cwd=directory, capture_output=True, **USER_OPTIONS)
+        assert (result.returncode == 0) == is_permitted, result.stderr
+
+
+@contextlib.contextmanager
+def mount_as_user(directory: Path) -> Iterator[tuple[Cluster, Path]]:
+    """Moves the calling thread into new mount and network namespaces, and starts a cluster in them."""
+    check_libc_result(libc.unshare(CLONE_NEWNS | CLONE_NEWNET))
+    run_program("mount", "--make-rslave", "/")
+    run_program("ip", "link", "set", "lo", "up")
+    run_program("mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", directory / "private")
+    device, program, key, mount_point = (directory / "private" / name for name in ("fuse", "ridge", "key", "m"))
+    # Debian's mode, in this namespace only.
+    os.mknod(device, os.stat("/dev/fuse").st_mode, os.stat("/dev/fuse").st_rdev)
+    device.chmod(0o666)
+    run_program("mount", "--bind", device, "/dev/fuse")
+    shutil.copy(RIDGE, program)
+    mount_point.mkdir()
+    with contextlib.closing(Cluster(directory / "cluster")) as cluster:
+        cluster.run_local("up", "--storage", 2, "--meta", 1, "--meta-threads", 1, "--shards", 4)
+        cluster.run("key", "create", "--config", cluster.directory / "node.toml", "--role", "user", "--uid",
+                    USER_ID, "--gid", USER_ID, key)
+        for path in (key, mount_point):
+            os.chown(path, USER_ID, USER_ID)
+        run_program(program, "mount", "--config", key, mount_point, **USER_OPTIONS)
+        try:
+            yield cluster, mount_point
+        finally:
+            run_program("fusermount3", "-u", "-z", mount_point, **USER_OPTIONS)
+
+
+def run_with_user_mount(test: Callable[[Cluster, Path, Path], None]) -> None:
+    """Calls `test` with a cluster, a mount of USER_ID and a mount of root."""
+
+    def run_test(directory: Path) -> None:
+        with mount_as_user(directory) as (cluster, user_mount):
+            root_mount = cluster.mount()
+            root_mount.chmod(0o777)
+            test(cluster, user_mount, root_mount)
+
+    # pytest's temporary directory is private.
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(1) as pool:
+        Path(name).chmod(0o755)
+        Path(name, "private").mkdir()
+        pool.submit(run_test, Path(name)).result()
+
+
+def test_user_mounts_with_their_own_key() -> None:
+    def check_mount(cluster: Cluster, user_mount: Path, root_mount: Path) -> None:
+        script = 'cd "$0" && mkdir d && echo text > d/f && flock d/f mv d/f d/g && cp /bin/cat . && ./cat d/g'
+        assert run_program("sh", "-c", script, user_mount, **USER_OPTIONS) == b"text\n"
+        assert (root_mount / "d/g").stat().st_uid == USER_ID
+        assert cluster.read_file("/d/g") == b"text\n"
+
+    run_with_user_mount(check_mount)
+
+
+PARTITION_SCRIPT = f"""
+import os, sys
+os.setgid({USER_ID})
+os.setuid({USER_ID})
+reader = os.open(sys.argv[1] + "/read", os.O_RDONLY)
+writer = os.open(sys.argv[1] + "/appended", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+print(os.pread(reader, 100, 0).decode())
+input()
+os.write(writer, b"record")
+print(os.pread(reader, 100, 0).decode())
+os.close(writer)
+print(*sorted(os.listdir(sys.argv[1])))
+"""
+
+
+def test_mount_continues_after_a_network_partition() -> None:
+    def check_mount(_: Cluster, user_mount: Path, root_mount: Path) -> None:
+        # A rule can match local addresses only if it precedes the local table.
+        run_program("ip", "rule", "add", "priority", 2, "table", "local")
+        run_program("ip", "rule", "delete", "priority", 0)
+        rule = ("priority", 1, "uidrange", f"{USER_ID}-{USER_ID}", "unreachable")
+        (root_mount / "read").write_text("old")
+        with start_python(PARTITION_SCRIPT, user_mount) as process:
+            assert process.stdout.readline() == "old\n"
+            run_program("ip", "rule", "add", *rule)
+            (root_mount / "read").write_text("newer")
+            (root_mount / "read").rename(root_mount / "renamed")
+            print(file=process.stdin, flush=True)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(10)  # Longer than the mount keeps a silent connection.
+            run_program("ip", "rule", "delete", *rule)
+            assert process.stdout.read() == "newer\nappended renamed\n"
+            assert process.wait(COMMAND_TIMEOUT_S) == 0
+        assert (root_mount / "appended").read_bytes() == b"record"
+
+    run_with_user_mount(check_mount)

@@ -1,0 +1,72 @@
+#include "unit/client/client_fixture.h"
+
+namespace ridge {
+namespace {
+
+constexpr FileLock kFirstByteLock{.mode = LockMode::kExclusive, .end_offset = 1};
+constexpr FileLock kFirstByteRelease{.end_offset = 1};
+constexpr FileLock kSecondByteLock{.mode = LockMode::kExclusive, .begin_offset = 1, .end_offset = 2};
+constexpr FileLock kSecondByteRelease{.begin_offset = 1, .end_offset = 2};
+
+class LockFencing : public ClientFixture {
+ public:
+  // Opens a file with the contents "initial" on `client`, and takes kFirstByteLock.
+  Task<Result<OpenFile>> open_locked_file() {
+    RIDGE_CO_TRY(co_await start());
+    RIDGE_CO_TRY(co_await client->put_file(root_user, in_root("a"), to_chain("initial")));
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
+    RIDGE_CO_TRY(co_await set_lock(file, kFirstByteLock));
+    co_return file;
+  }
+
+  Task<Status> set_lock(const OpenFile& file, FileLock lock) {
+    return client->get_namespace().set_lock(root_user, file.get_inode_id(), lock);
+  }
+
+  // Ends the session of `client` on the shard as expiry does, without telling `client`.
+  Task<Status> end_session(const OpenFile& file) {
+    const CloseSessionRequest request{{.session_id = client->get_shard_caller().get_session_id()}};
+    RIDGE_CO_TRY(co_await client->get_connection().call_shard(get_shard_id(file.get_inode_id()), request));
+    co_return {};
+  }
+};
+
+SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLastHandleIsClosed) {
+  {
+    CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+    CO_ASSERT_OK(co_await file.write(0, to_chain("buffered")));
+    CO_ASSERT_OK(co_await end_session(file));
+    EXPECT_ERROR(co_await set_lock(file, kSecondByteLock), ErrorCode::kIo);
+    EXPECT_ERROR(co_await file.sync(), ErrorCode::kIo);
+    EXPECT_ERROR(co_await set_lock(file, {}), ErrorCode::kIo);
+    EXPECT_ERROR(co_await file.write(0, to_chain("later")), ErrorCode::kIo);
+    EXPECT_ERROR(co_await file.truncate(0), ErrorCode::kIo);
+    EXPECT_ERROR(co_await file.punch_hole({0, 3}), ErrorCode::kIo);
+    EXPECT_ERROR(co_await client->open_file(root_user, file.get_inode_id(), O_RDWR | O_TRUNC),
+                 ErrorCode::kIo);
+    EXPECT_ERROR(co_await file.close(), ErrorCode::kIo);
+  }
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "initial"));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
+  EXPECT_OK(co_await set_lock(file, kFirstByteLock));
+  EXPECT_OK(co_await file.truncate(1));
+}
+
+SIMULATION_TEST_F(LockFencing, OutlastsTheReleaseOfOneOfTwoRanges) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await set_lock(file, kSecondByteLock));
+  CO_ASSERT_OK(co_await set_lock(file, kSecondByteRelease));
+  CO_ASSERT_OK(co_await end_session(file));
+  EXPECT_ERROR(co_await file.truncate(0), ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, EndsWithTheLastLock) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await set_lock(file, kFirstByteRelease));
+  CO_ASSERT_OK(co_await end_session(file));
+  EXPECT_OK(co_await file.write(0, to_chain("new")));
+  EXPECT_OK(co_await file.close());
+}
+
+}  // namespace
+}  // namespace ridge
