@@ -82,7 +82,8 @@ uint64_t count_written_bytes(const FileSet& files) {
 }
 
 // The vector versions keep the generator a small part of the measured CPU time.
-#ifdef __x86_64__
+// The loader calls their resolver before ThreadSanitizer has started, which would crash.
+#if defined(__x86_64__) && !__has_feature(thread_sanitizer)
 [[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]]
 #endif
 static void fill_random_words(uint64_t state, uint64_t* words, size_t word_count) {

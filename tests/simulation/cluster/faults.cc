@@ -203,8 +203,8 @@ Task<> FaultInjector::delay_messages(std::string /*host_name*/, Duration duratio
   get_simulator().get_network().set_latency(scenario_.network_latency);
 }
 
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static): list_faults() holds member pointers.
 Task<> FaultInjector::duplicate_messages(std::string /*host_name*/, Duration duration) {
+  has_duplicated_messages_ = true;
   increment_counter("fault: duplicate-messages");
   get_simulator().get_network().set_duplication_probability(0.3);
   co_await sleep_for(duration);

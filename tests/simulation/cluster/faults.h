@@ -22,6 +22,7 @@ class FaultInjector {
   size_t get_damaged_domain_count() const { return damaged_domain_names_.size(); }
   // True if a target may have damage that only a scrub finds.
   bool needs_scrub() const { return needs_scrub_; }
+  bool has_duplicated_messages() const { return has_duplicated_messages_; }
 
  private:
   enum class HostKind : uint8_t { kAny, kMeta, kStorage };
@@ -92,6 +93,7 @@ class FaultInjector {
   bool is_replacing_meta_node_ = false;
   bool has_paused_resync_ = false;
   bool needs_scrub_ = false;
+  bool has_duplicated_messages_ = false;
 };
 
 }  // namespace ridge

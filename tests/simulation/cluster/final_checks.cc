@@ -192,8 +192,20 @@ class FinalChecker {
     }
   }
 
+  Task<Status> restart_storage_servers() {
+    for (const std::string& name : run_.cluster.get_storage_names()) {
+      run_.cluster.get_host(name).kill();
+      run_.cluster.start_node(name);
+    }
+    return run_.cluster.wait_until_ready(kConvergenceTimeout,
+                                         run_.cluster.get_storage_options("storage-0").targets.size());
+  }
+
   Task<> check_space_returns() {
     increment_counter("check: space returns");
+    // A duplicate of a resync request can store a live blob id on a second target. Only a full pass of the
+    // collector finds that copy, which a target makes every few hours and when it starts.
+    bool needs_full_pass = run_.faults.has_duplicated_messages();
     for (const auto& [path, fault_tolerance] : fault_tolerances_) {
       CO_ASSERT_ASSIGN(const Link link, co_await client_.resolve_link({}, path));
       CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
@@ -205,6 +217,8 @@ class FinalChecker {
       uint64_t blob_count = 0;
       for (const TargetReport& target : targets) blob_count += target.status.blob_count;
       if (blob_count == 0 && status.counts == FileCounts()) co_return;
+      if (status.counts == FileCounts() && std::exchange(needs_full_pass, false))
+        CO_ASSERT_OK(co_await restart_storage_servers());
       CO_ASSERT_LT(get_time(), deadline)
           << "leak: " << status.counts.file_count << " files remain, with " << status.counts.blob_count
           << " blobs, and the disks hold " << blob_count;
