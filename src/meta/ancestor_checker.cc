@@ -26,13 +26,23 @@ Task<Status> AncestorChecker::check_reachability(const Caller& caller, InodeId i
     }
   }
   if (parent_ids.empty()) {
-    // It is a partitioned directory of another shard, or a prepared mkdir is about to create it, or it is gone.
+    // It is a partitioned directory of another shard, or a prepared mkdir is about to create it, or it is
+    // gone.
     const Result<Attributes> attributes = co_await get_directory(inode_id, true);
     RIDGE_CO_TRY(attributes);
-    if (attributes->type != FileType::kDirectory) {
-      co_return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", inode_id);
+    if (attributes->type == FileType::kDirectory) {
+      parent_ids.push_back(attributes->parent_id);
+    } else {
+      // The target of a hard link, on another shard.
+      RIDGE_CO_ASSIGN(const GetLinksReply reply,
+                      co_await shard_.get_connection().call_shard(get_shard_id(inode_id),
+                                                                  GetLinksRequest{.inode_id = inode_id}));
+      for (const Link& link : reply.links) parent_ids.push_back(link.directory_id);
+      if (parent_ids.empty() && attributes->user_id != caller.credentials.user_id) {
+        co_return make_error(ErrorCode::kPermissionDenied, "inode {} has no name and another owner",
+                             inode_id);
+      }
     }
-    parent_ids.push_back(attributes->parent_id);
   }
   Status status;
   for (const bool may_use_cache : {true, false}) {
@@ -53,7 +63,8 @@ Task<Status> AncestorChecker::check_path(const Caller& caller, InodeId directory
     if (directory_id == kRootInode) co_return {};
     directory_id = directory.parent_id;
   }
-  co_return make_error(ErrorCode::kBusy, "directory inode {} was moved during a permission check", directory_id);
+  co_return make_error(ErrorCode::kBusy, "directory inode {} was moved during a permission check",
+                       directory_id);
 }
 
 Task<Result<Attributes>> AncestorChecker::get_directory(InodeId directory_id, bool may_use_cache) {
@@ -62,8 +73,9 @@ Task<Result<Attributes>> AncestorChecker::get_directory(InodeId directory_id, bo
       may_use_cache && cached != directories_.end() && start_time < cached->second.expiry_time) {
     co_return cached->second.attributes;
   }
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await shard_.get_connection().call_shard(
-                                              get_shard_id(directory_id), GetInodeRequest{.inode_id = directory_id}));
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await shard_.get_connection().call_shard(get_shard_id(directory_id),
+                                                              GetInodeRequest{.inode_id = directory_id}));
   if (directories_.size() >= kMaxCachedDirectoryCount) directories_.clear();
   directories_[directory_id] = {reply.attributes, start_time + kCacheLifetime};
   co_return reply.attributes;
