@@ -32,3 +32,23 @@ The checker was twice too lenient, and reading the accepted errors showed it:
 | After `rm` of a lost file, `lost list` showed an entry with an empty path for up to 15 s, and `resync wait` exited with 3 | An unlinked file exists for 9 s after its last close, or until the session of a killed client expires | As designed. The audit waits for the list to empty |
 
 No run returned a stale or wrong byte, lost a protected file or made a wrong mirror decision.
+
+## Runs
+
+The single host was a 32-core virtual machine with a load average of 100 to 600 from other work. Runs with 1,000
+processes were confined to 8 cores.
+
+| Commit | Set-up | Requests | Result |
+| --- | --- | --- | --- |
+| 413204e | 1,000 processes, 200 s | 158,052 | Passed; 20 early errors once the checker looked for them (the first two findings) |
+| 413204e | 25 machines (5 metadata, 16 storage, 4 with 64 clients), 10 minutes | 224,621 | 199 violations: 7 early errors, and 192 from the partition of the third finding |
+| 001de27 | 21 machines (12 storage), 7 minutes, without that partition | 173,763 | Passed |
+| f60d7f7 | 1,000 processes; stopped after 19 minutes, without an audit, to free the cores | 584,432 | 63 early errors (it predates the fixes), and 3 reports caused by the interruption |
+| 001de27, 3b8a6ce | 10 storage servers and hot keys, four seeds, 200 to 400 s each | 335,006 | Passed |
+
+Both runs on separate machines had: power loss of single nodes, and twice of all servers (once with slow disks); partitions of two
+metadata nodes with a storage server and with clients; a one-way partition; disks limited to 20 operations a second; packet loss; clocks
+wrong by an hour; and a storage server and a metadata node destroyed under load. Two more servers were destroyed between the audits.
+As a control, the second history was checked again without its storage faults: the checker then reported 86 violations.
+
+The short run failed once through a bug of its own: the round that kills all nodes discarded its metadata fault, so one kind was never injected.
