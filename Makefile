@@ -21,6 +21,7 @@ configure:
 demo: all
 	scripts/demo $(BUILD_DIRECTORY)/ridge
 
+test: export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 test: configure
 	@scripts/install-packages test
 	$(BUILD)
