@@ -23,6 +23,7 @@ struct CheckpointOptions {
   // What one client has in progress.
   uint32_t max_operation_count = 256;
   uint64_t max_byte_count = 2 * kMiB;
+  uint32_t analyst_reads_per_second = 500;  // Of all hosts together.
 
   // A new local cluster, in a new subdirectory of `directory`. Counts of zero follow the scale.
   std::string directory = ".";
@@ -36,6 +37,7 @@ struct CheckpointOptions {
   std::string config_path;
   uint32_t host_index = 0;
   uint32_t host_count = 1;
+  bool keeps_files = false;  // Leaves the run's files in the existing cluster.
 };
 
 // Runs the benchmark, removes its data, and adds the figures of docs/performance.md to `result`. A wrong

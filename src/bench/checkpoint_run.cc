@@ -69,7 +69,8 @@ Status CheckpointRun::run() {
   RIDGE_TRY(run_earlier_bursts());
   RIDGE_TRY(run_timed_burst());
   RIDGE_TRY(verify_files());
-  if (cluster_ == nullptr) RIDGE_TRY(remove_files());
+  if (cluster_ == nullptr && !options_.keeps_files) RIDGE_TRY(remove_files());
+  RIDGE_TRY(runtime_.run(hosts_->leave_group()));
   result_["wrong_read_count"] = wrong_read_count_;
   return {};
 }
@@ -78,11 +79,13 @@ Command CheckpointRun::make_command(Action action, const FileSet& files) const {
   return {.action = action,
           .files = files,
           .max_operation_count = options_.max_operation_count,
-          .max_byte_count = options_.max_byte_count};
+          .max_byte_count = options_.max_byte_count,
+          .mean_read_interval = Duration(1s) * options_.host_count / options_.analyst_reads_per_second};
 }
 
-Result<Report> CheckpointRun::finish_command(ClientPool& pool) {
+Result<Report> CheckpointRun::finish_command(ClientPool& pool, std::optional<TimePoint> start_time) {
   RIDGE_ASSIGN(Report host_report, pool.collect_reports());
+  if (start_time) host_report.elapsed_time = get_steady_time() - *start_time;
   RIDGE_ASSIGN(Report report, runtime_.run(hosts_->exchange_reports(std::move(host_report))));
   wrong_read_count_ += report.wrong_read_count;
   if (report.error_count == report.wrong_read_count) return report;
@@ -208,8 +211,8 @@ Status CheckpointRun::run_timed_burst() {
   const TimePoint start_time = get_steady_time();
   RIDGE_TRY(writers_.send_command(make_command(Action::kWrite, burst), burst.is_rewritten ? 1 : 0));
   RIDGE_TRY(inject_fault());
-  RIDGE_ASSIGN(Report writes, finish_command(writers_));
-  const Duration time_to_durable = get_steady_time() - start_time;
+  RIDGE_ASSIGN(Report writes, finish_command(writers_, start_time));
+  const Duration time_to_durable = writes.elapsed_time;
   // The node may hold the only copy of some files.
   RIDGE_TRY(end_fault());
   RIDGE_TRY(wait_until_protected());

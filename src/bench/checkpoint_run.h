@@ -33,7 +33,8 @@ class CheckpointRun {
 
   Command make_command(Action action, const FileSet& files) const;
   // Waits for the clients of all hosts. Any failure other than a wrong read is an error.
-  Result<Report> finish_command(ClientPool& pool);
+  // With `start_time`, the report's `elapsed_time` counts from it, and excludes the exchange between hosts.
+  Result<Report> finish_command(ClientPool& pool, std::optional<TimePoint> start_time = {});
   Result<Report> run_command(Action action, const FileSet& files, uint32_t owner_shift = 0);
   Result<Report> stop_analyst();
   Status wait_until_protected();

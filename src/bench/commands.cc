@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cerrno>
 
 namespace ridge {
 
 void merge_report(Report& total, const Report& report) {
   total.wrong_read_count += report.wrong_read_count;
+  total.elapsed_time = std::max(total.elapsed_time, report.elapsed_time);
   total.error_count += report.error_count;
   if (total.first_error.empty()) total.first_error = report.first_error;
   total.latencies_us.insert(total.latencies_us.end(), report.latencies_us.begin(), report.latencies_us.end());

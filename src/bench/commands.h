@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/units.h"
 #include "bench/workload.h"
 
 namespace ridge {
@@ -28,6 +29,7 @@ struct Command {
   // Bounds on the operations in progress.
   uint32_t max_operation_count = 0;
   uint64_t max_byte_count = 0;
+  Duration mean_read_interval{};  // Of kReadContinuously.
 };
 
 struct Report {
@@ -35,6 +37,7 @@ struct Report {
   uint64_t error_count = 0;
   std::string first_error;
   std::vector<uint32_t> latencies_us;
+  Duration elapsed_time{};  // Until the last client of the slowest host had finished.
 };
 
 void merge_report(Report& total, const Report& report);

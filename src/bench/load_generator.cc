@@ -11,7 +11,6 @@
 namespace ridge {
 namespace {
 
-constexpr double kAnalystReadsPerSecond = 500;
 constexpr double kZipfExponent = 0.99;
 constexpr uint32_t kDirectoryMode = 0755;
 
@@ -47,8 +46,7 @@ Task<Report> LoadGenerator::run_command(const Command& command, Event& stop_even
 }
 
 Task<Status> LoadGenerator::execute(const Command& command, Event& stop_event) {
-  if (command.action == Action::kReadContinuously)
-    co_return co_await read_continuously(command.files, stop_event);
+  if (command.action == Action::kReadContinuously) co_return co_await read_continuously(command, stop_event);
   RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(command.files, command.owner_index)));
   if (command.action == Action::kPrepare) co_return {};
   if (command.files.shared_file_size > 0 && command.action != Action::kDelete) {
@@ -104,14 +102,15 @@ Task<Status> LoadGenerator::process_own_records(const Command& command) {
   co_return {};
 }
 
-Task<Status> LoadGenerator::read_continuously(const FileSet& files, Event& stop_event) {
+Task<Status> LoadGenerator::read_continuously(const Command& command, Event& stop_event) {
+  const FileSet& files = command.files;
   for (uint32_t index = 0; index < files.client_count; ++index) {
     RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(files, index)));
   }
   std::vector<double> weights(get_file_count(files));
   for (size_t rank = 0; rank < weights.size(); ++rank) weights[rank] = std::pow(rank + 1, -kZipfExponent);
   std::discrete_distribution<uint64_t> popularity(weights.begin(), weights.end());
-  std::exponential_distribution<double> interval_s(kAnalystReadsPerSecond);
+  std::exponential_distribution<double> interval_s(1 / to_seconds(command.mean_read_interval));
   auto& random = get_runtime().get_random();
   TaskGroup reads;
   // Latency counts from the scheduled time, so a delay of this process is not hidden.

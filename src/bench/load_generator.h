@@ -22,7 +22,7 @@ class LoadGenerator {
   Task<Status> prepare_directory(const std::string& path);
   Task<> process_own_files(const Command& command);
   Task<Status> process_own_records(const Command& command);
-  Task<Status> read_continuously(const FileSet& files, Event& stop_event);
+  Task<Status> read_continuously(const Command& command, Event& stop_event);
 
   Link get_link(const FileSet& files, uint64_t file_index) const;
   Task<Status> write_file(const FileSet& files, uint64_t file_index);

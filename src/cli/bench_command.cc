@@ -46,6 +46,8 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
   if (options.fault != Fault::kNone && !options.config_path.empty()) {
     return report_usage_error("--fault applies only to a cluster that the benchmark starts; omit --config");
   }
+  if (options.keeps_files && options.config_path.empty())
+    return report_usage_error("--keep-files needs --config");
   if (options.workload.record_size == 0 || options.max_byte_count == 0) {
     return report_usage_error("--record-size and --window must be positive");
   }
@@ -121,6 +123,11 @@ void add_bench_command(CommandLine& command_line) {
                     "Takes one node out until the burst is durable");
   add_parsed_option(command, "--fault-delay", options.fault_delay, parse_duration,
                     "From the start of the burst");
+  command
+      .add_option("--analyst-rate", options.analyst_reads_per_second,
+                  "Reads a second of the analysts on all hosts (default: 500)")
+      ->check(CLI::Range(1, 100'000));
+  command.add_flag("--keep-files", options.keeps_files, "Leave the files in the cluster of --config");
   command.add_option("--hosts", options.host_count, "Hosts that run this command together")
       ->check(CLI::Range(1, 1000));
   command.add_option("--host-index", options.host_index, "Of this host, from 0");

@@ -1,0 +1,33 @@
+"""`ridge bench checkpoint` from several coordinators on an existing cluster."""
+
+import json
+import subprocess
+from collections.abc import Callable
+
+from harness import COMMAND_TIMEOUT_S, Cluster, JsonObject
+
+HOST_COUNT = 3
+
+
+def run_coordinators(cluster: Cluster, *options: str) -> list[JsonObject]:
+    arguments = ["bench", "checkpoint", "--config", str(cluster.config_path), "--workload", "small"]
+    arguments += ["--scale", "0.001", "--seed", "7", "--analyst-rate", "30", "--hosts", str(HOST_COUNT)]
+    processes = [
+        cluster.spawn(*arguments, *options, "--host-index", index, stdout=subprocess.PIPE)
+        for index in range(HOST_COUNT)
+    ]
+    outputs = [process.communicate(timeout=COMMAND_TIMEOUT_S)[0] for process in processes]
+    assert [process.returncode for process in processes] == [0] * HOST_COUNT
+    return [json.loads(output) for output in outputs]
+
+
+def test_hosts_agree_and_remove_their_files(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=4)
+    results = run_coordinators(cluster)
+    assert {(result["file_count"], result["wrong_read_count"]) for result in results} == {(500, 0)}
+    assert len({result["time_to_durable_s"] for result in results}) == 1
+    assert cluster.run("ls", "ridge:/").stdout == b""
+
+    # The seed can be used again.
+    run_coordinators(cluster, "--keep-files")
+    assert cluster.run("ls", "ridge:/").stdout.split() == [b"bench-7"]
