@@ -11,7 +11,7 @@
 namespace ridge {
 namespace {
 
-// Smaller units store less parity for a small file, and cost more requests. See journal/004-unit-size.md.
+// Smaller units store less parity for a small file, and cost more requests. See journal/004-baseline.md.
 constexpr uint64_t kMinUnitSize = 8 * kKiB;
 
 }  // namespace
