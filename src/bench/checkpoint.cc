@@ -2,13 +2,13 @@
 
 #include "bench/checkpoint.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <cmath>
 #include <filesystem>
 
 #include "bench/checkpoint_run.h"
+#include "bench/cluster_directory.h"
 #include "bench/disk_probe.h"
 #include "config/quantities.h"
 
@@ -56,15 +56,8 @@ Status check_free_space(const CheckpointOptions& options, const WorkloadPlan& pl
 Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan, const Policy& policy,
                             nlohmann::ordered_json& result) {
   RIDGE_TRY(validate_policy(policy, options.storage_count));
-  std::error_code error;
-  const bool is_new_directory = std::filesystem::create_directories(options.directory, error);
-  if (error) return make_system_error(error.value(), options.directory);
-  std::string cluster_directory = options.directory + "/ridge-bench-XXXXXX";
-  if (::mkdtemp(cluster_directory.data()) == nullptr) return make_system_error(errno, options.directory);
-  const absl::Cleanup remove_data = [&] {
-    std::filesystem::remove_all(cluster_directory, error);
-    if (is_new_directory) std::filesystem::remove(options.directory, error);
-  };
+  RIDGE_ASSIGN(const auto directory, ClusterDirectory::create(options.directory));
+  const std::string& cluster_directory = directory->get_path();
   RIDGE_TRY(check_free_space(options, plan, policy));
 
   FileSet timed_burst = plan.bursts.back();
@@ -80,11 +73,6 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
       LocalCluster::start(cluster_directory, {.storage_count = options.storage_count,
                                               .meta_count = options.meta_count,
                                               .resync_share_percent = options.resync_share_percent}));
-  const absl::Cleanup kill_cluster = [&] {
-    std::vector<std::string> names;
-    for (const LocalNode& node : cluster.get_nodes()) names.push_back(node.name);
-    std::ignore = cluster.kill_nodes(names);
-  };
   options.config_path = cluster.get_config_path();
   RIDGE_TRY(CheckpointRun(options, plan, policy, &cluster, result).run());
   result["disk_limit_s"] = to_seconds(disk_limit);
