@@ -104,7 +104,8 @@ def test_policy_is_inherited_and_checked(shared_cluster: Cluster, store_director
     assert b"-N 1 --ec 8+2 --sync delayed" in shared_cluster.run("policy", "get", store).stdout
     shared_cluster.run("policy", "set", store, "-N", 2, "--ec", "2+1", "--sync", "immediate")
     for options in (["--ec", "16+2"], ["-N", "20"]):
-        assert shared_cluster.run_json("policy", "set", store, *options, exit_code=3)[0]["result"] == "refused"
+        results = shared_cluster.run_json("policy", "set", store, *options, exit_code=3)
+        assert results[0]["result"] == "refused"
     shared_cluster.run("mkdir", f"{store}/inner")
     shared_cluster.write_file(f"{store_directory}/inner/file", make_bytes(MIB))
     layout = shared_cluster.get_layout(f"{store_directory}/inner/file")

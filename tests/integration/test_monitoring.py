@@ -107,6 +107,19 @@ def test_layout_of_any_name(shared_cluster: Cluster, store_directory: str) -> No
         assert fetch_page(address, f"/api/layout?{query}")[0] == 404
 
 
+def test_layout_below_a_private_directory_is_hidden(
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path
+) -> None:
+    (tmp_path / "private").mkdir(mode=0o700)
+    (tmp_path / "private/file").write_text("secret")
+    shared_cluster.run("cp", "-r", tmp_path / "private", f"ridge:{store_directory}")
+    address = get_http_address(shared_cluster, "meta-1")
+    for name in ("file", "missing"):
+        status, text = fetch_page(address, f"/api/layout?path={store_directory}/private/{name}")
+        assert status != 200
+        assert "permission" in text.lower()
+
+
 def test_server_is_read_only_and_bounded(shared_cluster: Cluster) -> None:
     address = get_http_address(shared_cluster, "meta-2")
     assert fetch_page(address, "/", method="POST")[0] == 405

@@ -57,7 +57,9 @@ Task<Status> ClusterMonitor::refresh_overview() {
 
 Task<HttpResponse> ClusterMonitor::describe_file(std::string path) {
   if (path.starts_with(kStorePrefix)) path.erase(0, kStorePrefix.size());
-  const Result<InodeReply> inode = co_await resolve_path(names_, {}, path);
+  // The caller is not authenticated, so it sees only what `stat` shows to every user.
+  constexpr uint32_t kNobodyId = 65534;
+  const Result<InodeReply> inode = co_await resolve_path(names_, {kNobodyId, kNobodyId}, path);
   if (!inode) co_return make_error_response(inode.error());
   if (inode->attributes.type != FileType::kRegular)
     co_return make_error_response({ErrorCode::kInvalidArgument, "not a regular file"});

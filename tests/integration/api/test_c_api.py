@@ -18,4 +18,5 @@ def test_c_api(shared_cluster: Cluster, store_directory: str) -> None:
 
 
 def test_c_api_reports_a_full_cluster(start_cluster: Callable[..., Cluster]) -> None:
-    run_test_program(start_cluster("--capacity", "128M", storage_count=2), "/", "--gtest_filter=FullCluster.*")
+    cluster = start_cluster("--capacity", "128M", storage_count=2)
+    run_test_program(cluster, "/", "--gtest_filter=FullCluster.*")
