@@ -37,7 +37,7 @@ struct Inode {
   uint64_t device_number = 0;
   uint32_t xattr_total_size = 0;
   uint32_t xattr_list_size = 0;
-  bool is_linkable = false;  // It was created without a name, and has not had one yet.
+  bool is_linkable = false;       // It was created without a name, and has not had one yet.
   InodeId former_directory_id{};  // Where a file without a name was created or last had one.
 };
 

@@ -39,7 +39,8 @@ Result<Inode> InodeTable::load_file(Transaction& transaction, InodeId inode_id) 
 Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId directory_id) {
   if (Inode* directory = find_cached_directory(transaction, directory_id)) return directory;
   RIDGE_ASSIGN(Inode inode, read_inode(transaction, directory_id));
-  if (!inode.directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory_id);
+  if (!inode.directory)
+    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory_id);
   return &(directories_[directory_id] = {std::move(inode), ++version_}).inode;
 }
 
@@ -57,7 +58,8 @@ void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
   if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
 }
 
-std::vector<Inode> InodeTable::scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit) {
+std::vector<Inode> InodeTable::scan(Transaction& transaction, InodeId first_id, InodeId end_id,
+                                    size_t limit) {
   std::vector<Inode> inodes;
   if (limit == 0) return inodes;
   transaction.scan(make_inode_key(first_id), make_inode_key(end_id),

@@ -32,8 +32,8 @@ class InodeTable {
   // Call it after changing a record from load_directory(), in a transaction that writes some key.
   void mark_directory_changed(InodeId directory_id) { changed_directory_ids_.insert(directory_id); }
 
-  // A read of a cached directory must depend on its key until the version that it was cached at is known to be
-  // committed. Otherwise it could reveal an uncommitted chmod or mkdir. Counts and times are exempt.
+  // A read of a cached directory must depend on its key until the version that it was cached at is known to
+  // be committed. Otherwise it could reveal an uncommitted chmod or mkdir. Counts and times are exempt.
   uint64_t get_version() const { return version_; }
   void mark_committed(uint64_t version) { committed_version_ = std::max(committed_version_, version); }
 

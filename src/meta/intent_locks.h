@@ -16,8 +16,8 @@ namespace ridge {
 // The inodes and directory entries that a prepared cross-shard transaction is going to change. Namespace
 // requests neither read nor change them until it is decided, which makes the transaction look atomic.
 //
-// A failed check returns kBusy and leaves a wait request: Shard then runs the request's body again once a lock
-// has been released. Code that must not wait takes the request back.
+// A failed check returns kBusy and leaves a wait request: Shard then runs the request's body again once a
+// lock has been released. Code that must not wait takes the request back.
 class IntentLocks {
  public:
   Status check_inode(InodeId inode_id);

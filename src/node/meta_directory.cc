@@ -97,7 +97,8 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
 
 }  // namespace
 
-Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format, StoreOpener open_store, GroupFormatter create_groups) {
+Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format,
+                                   StoreOpener open_store, GroupFormatter create_groups) {
   RIDGE_CO_ASSIGN(format, complete_format(std::move(format)));
   const ClusterMap map = make_initial_map(format, options.node.cluster_secret.cluster_id);
   const auto node = std::ranges::find(map.meta_nodes, options.node.name, &MetaNodeInfo::name);

@@ -29,7 +29,8 @@ struct MetaDirectory {
 };
 
 // See format_meta_node().
-Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format, StoreOpener open_store, GroupFormatter create_groups = format_groups);
+Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat format,
+                                   StoreOpener open_store, GroupFormatter create_groups = format_groups);
 
 // Locks the directory and checks that it belongs to this cluster. If it is missing or empty, the node first
 // registers with the running cluster for a new id.

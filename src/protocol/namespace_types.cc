@@ -10,7 +10,8 @@ namespace ridge {
 namespace {
 
 // Indexed by FileType.
-constexpr std::array<uint32_t, 7> kTypeBits = {S_IFREG, S_IFDIR, S_IFLNK, S_IFIFO, S_IFSOCK, S_IFCHR, S_IFBLK};
+constexpr std::array<uint32_t, 7> kTypeBits = {S_IFREG,  S_IFDIR, S_IFLNK, S_IFIFO,
+                                               S_IFSOCK, S_IFCHR, S_IFBLK};
 
 }  // namespace
 
@@ -26,8 +27,8 @@ std::optional<FileType> get_file_type(uint32_t stat_mode) {
 
 Status validate_name(std::string_view name) {
   if (name.size() > kMaxNameLength) {
-    return make_error(ErrorCode::kNameTooLong, "a name of {} bytes is longer than the limit of {}", name.size(),
-                      kMaxNameLength);
+    return make_error(ErrorCode::kNameTooLong, "a name of {} bytes is longer than the limit of {}",
+                      name.size(), kMaxNameLength);
   }
   if (name.empty() || name == "." || name == ".." || name.find('/') != std::string_view::npos ||
       name.find('\0') != std::string_view::npos) {

@@ -21,7 +21,7 @@ inline constexpr size_t kMaxFollowedSymlinkCount = 40;
 inline constexpr size_t kMaxXattrValueSize = 64 * kKiB;
 inline constexpr size_t kMaxXattrTotalSize = 1 * kMiB;  // Names and values of one inode.
 inline constexpr size_t kMaxXattrListSize = 64 * kKiB;  // Names of one inode, each with a terminator.
-inline constexpr size_t kMaxFileLockCount = 4096;      // Locked ranges of one file.
+inline constexpr size_t kMaxFileLockCount = 4096;       // Locked ranges of one file.
 inline constexpr uint32_t kMaxDirectoryPageSize = 4096;
 
 enum class FileType : uint8_t {

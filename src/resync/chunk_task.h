@@ -9,7 +9,8 @@ namespace ridge {
 // Carries out the plan for one chunk: reads the snapshot, and stores new copies, parity and replacements.
 class ChunkTask : private BlobIdSource {
  public:
-  ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, BlobWriter& blob_writer, const ResyncChunkRequest& request);
+  ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, BlobWriter& blob_writer,
+            const ResyncChunkRequest& request);
 
   // The reply has every part of the plan that succeeded.
   Task<ResyncChunkReply> run();

@@ -13,7 +13,8 @@ constexpr uint64_t kMemoryBudgetBytes = 32 * kMiB;
 Status validate_request(const ResyncChunkRequest& request) {
   const Chunk& chunk = request.chunk;
   if (std::ranges::count(chunk.copies, chunk.generation, &ChunkCopy::generation) == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "chunk {} has no copy of generation {}", chunk.index, chunk.generation);
+    return make_error(ErrorCode::kInvalidArgument, "chunk {} has no copy of generation {}", chunk.index,
+                      chunk.generation);
   }
   Status status;
   visit_layers(chunk, [&](const Layer& layer) {
@@ -23,7 +24,8 @@ Status validate_request(const ResyncChunkRequest& request) {
     RIDGE_TRY(validate_geometry(plan.geometry));
     const ChunkCopy* copy = find_copy(chunk, plan.mirror_id);
     if (!plan.needs_data && (copy == nullptr || copy->layers.size() != 1 || !plan.geometry.has_parity())) {
-      return make_error(ErrorCode::kInvalidArgument, "mirror {} has no single layer to compute parity for", plan.mirror_id);
+      return make_error(ErrorCode::kInvalidArgument, "mirror {} has no single layer to compute parity for",
+                        plan.mirror_id);
     }
   }
   return status;
@@ -36,11 +38,14 @@ ResyncWorker::ResyncWorker(ClusterConnection& connection, RpcService& node_servi
   node_service.add_handler(this, &ResyncWorker::resync_chunk);
 }
 
-Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*caller*/, ResyncChunkRequest request) {
+Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*caller*/,
+                                                          ResyncChunkRequest request) {
   RIDGE_CO_TRY(validate_request(request));
-  if (auto result = resync_without_data(request.chunk, request.plan)) co_return ResyncChunkReply{std::move(*result)};
+  if (auto result = resync_without_data(request.chunk, request.plan))
+    co_return ResyncChunkReply{std::move(*result)};
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
-  const auto permit = co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));
+  const auto permit =
+      co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));
   co_return co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
 }
 

@@ -60,7 +60,8 @@ class SimulatedDisk::OpenFile final : public DiskFile {
     co_await disk_.wait_for_half_latency(path_);
     RIDGE_CO_TRY(check_space(offset + data.size()));
     const Status status = disk_.draw_error(path_, &DiskConditions::write_error_probability);
-    if (status || disk_.scheduler_.draw_boolean(0.5)) inode_->write(offset, Bytes::take_string(data.to_string()));
+    if (status || disk_.scheduler_.draw_boolean(0.5))
+      inode_->write(offset, Bytes::take_string(data.to_string()));
     disk_.write_condition_.notify_all();
     co_await disk_.wait_for_half_latency(path_);
     co_return status;
@@ -284,7 +285,8 @@ Task<> SimulatedDisk::wait_for_half_latency(const std::string& path) {
 
 Status SimulatedDisk::draw_error(const std::string& path, double DiskConditions::* probability) {
   const double error_probability = find_conditions(path).second.*probability;
-  if (error_probability > 0 && scheduler_.draw_boolean(error_probability)) return make_system_error(EIO, path);
+  if (error_probability > 0 && scheduler_.draw_boolean(error_probability))
+    return make_system_error(EIO, path);
   return {};
 }
 

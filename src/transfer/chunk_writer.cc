@@ -12,7 +12,8 @@ constexpr Duration kRetryPeriod = 60s;
 std::vector<MirrorId> list_written_mirrors(const FileLayout& layout, bool is_immediate) {
   std::vector<MirrorId> mirror_ids{get_primary_mirror(layout).id};
   for (const Mirror& mirror : layout.mirrors) {
-    if (is_immediate && mirror.kind == MirrorKind::kData && !mirror.is_nosync && mirror.id != mirror_ids.front()) {
+    if (is_immediate && mirror.kind == MirrorKind::kData && !mirror.is_nosync &&
+        mirror.id != mirror_ids.front()) {
       mirror_ids.push_back(mirror.id);
     }
   }
@@ -21,12 +22,14 @@ std::vector<MirrorId> list_written_mirrors(const FileLayout& layout, bool is_imm
 
 }  // namespace
 
-Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data, BlobIdSource& blob_ids) {
+Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data,
+                                                  BlobIdSource& blob_ids) {
   const bool is_immediate = layout.sync_mode == SyncMode::kImmediate && chunk_data.is_whole_chunk;
   const std::vector<MirrorId> mirror_ids = list_written_mirrors(layout, is_immediate);
-  const StoreOptions options{.redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, chunk_data.data.size()),
-                             .allows_weak_placement = true,
-                             .retry_period = kRetryPeriod};
+  const StoreOptions options{
+      .redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, chunk_data.data.size()),
+      .allows_weak_placement = true,
+      .retry_period = kRetryPeriod};
   ChunkWrite write{.index = chunk_data.index, .extra_layers = std::vector<Layer>(mirror_ids.size() - 1)};
   ChunkPlacement placement;
   std::vector<Task<Status>> stores;
@@ -38,11 +41,13 @@ Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, Chun
     if (is_immediate && geometry.has_parity()) {
       add_parity_shape(layer, find_parity_mirror(layout, mirror_id)->id, geometry.parity_unit_count);
     }
-    stores.push_back(blob_writer_.store_units(encode_layer(mirror_id, layer, chunk_data.data), placement, blob_ids, options));
+    stores.push_back(blob_writer_.store_units(encode_layer(mirror_id, layer, chunk_data.data), placement,
+                                              blob_ids, options));
   }
   for (const Status& status : co_await when_all(std::move(stores))) {
     if (status.has_error_code(ErrorCode::kRefused)) {
-      co_return make_error(ErrorCode::kUnreachable, "no storage server is up and writable; see 'ridge server list'");
+      co_return make_error(ErrorCode::kUnreachable,
+                           "no storage server is up and writable; see 'ridge server list'");
     }
     RIDGE_CO_TRY(status);
   }

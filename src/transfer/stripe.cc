@@ -14,7 +14,8 @@ std::vector<PendingUnit> encode_layer(MirrorId mirror_id, Layer& layer, const By
   units.reserve(get_stripe_width(layer));
   const auto add_unit = [&](BlobRef& blob, ByteChain unit_data, uint64_t unit_set_id) {
     blob.checksum = compute_checksum(unit_data);
-    units.push_back({make_unit_slot(mirror_id, layer, units.size()), std::move(unit_data), unit_set_id, &blob});
+    units.push_back(
+        {make_unit_slot(mirror_id, layer, units.size()), std::move(unit_data), unit_set_id, &blob});
   };
   for (BlobRef& blob : layer.units) {
     const ByteRange range = get_unit_range(layer, units.size());

@@ -16,8 +16,8 @@ class PathWalker {
   // Puts the components of `path` before the remaining ones.
   Status push_path(const std::string& path) {
     if (path.size() > kMaxPathLength) {
-      return make_error(ErrorCode::kNameTooLong, "a path of {} bytes is longer than the limit of {}", path.size(),
-                        kMaxPathLength);
+      return make_error(ErrorCode::kNameTooLong, "a path of {} bytes is longer than the limit of {}",
+                        path.size(), kMaxPathLength);
     }
     if (path.starts_with('/')) directory_id_ = kRootInode;
     if (path.ends_with('/') && remaining_names_.empty()) requires_directory_ = true;
@@ -28,13 +28,14 @@ class PathWalker {
 
   Status follow_symlink(const InodeReply& symlink) {
     if (++followed_symlink_count_ > kMaxFollowedSymlinkCount) {
-      return make_error(ErrorCode::kSymlinkLoop, "more than {} levels of symbolic links", kMaxFollowedSymlinkCount);
+      return make_error(ErrorCode::kSymlinkLoop, "more than {} levels of symbolic links",
+                        kMaxFollowedSymlinkCount);
     }
     return push_path(symlink.symlink_target);
   }
 
-  // Enters all components but the last, and returns that one. It is empty if the path ends at a directory that
-  // has been entered: the root, "." or "..".
+  // Enters all components but the last, and returns that one. It is empty if the path ends at a directory
+  // that has been entered: the root, "." or "..".
   Task<Result<Link>> walk_to_last_name() {
     while (!remaining_names_.empty()) {
       std::string name = std::move(remaining_names_.back());
@@ -86,7 +87,8 @@ Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials crede
   while (true) {
     RIDGE_CO_ASSIGN(const Link link, co_await walker.walk_to_last_name());
     if (link.name.empty()) co_return co_await client.get_inode(credentials, link.directory_id, open);
-    RIDGE_CO_ASSIGN(InodeReply reply, co_await client.lookup(credentials, link.directory_id, link.name, open));
+    RIDGE_CO_ASSIGN(InodeReply reply,
+                    co_await client.lookup(credentials, link.directory_id, link.name, open));
     const FileType type = reply.attributes.type;
     if (type == FileType::kSymlink && (symlink_mode == SymlinkMode::kFollow || walker.requires_directory())) {
       RIDGE_CO_TRY(walker.follow_symlink(reply));
@@ -132,7 +134,8 @@ Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials c
       const uint32_t intermediate_bits = &name == &names.back() ? 0 : 0300;
       reply = co_await client.make_directory(credentials, directory_id, name, mode | intermediate_bits);
     }
-    if (reply ? reply->attributes.type != FileType::kDirectory : reply.has_error_code(ErrorCode::kAlreadyExists)) {
+    if (reply ? reply->attributes.type != FileType::kDirectory
+              : reply.has_error_code(ErrorCode::kAlreadyExists)) {
       reply = co_await resolve_path(client, credentials, prefix + "/");
     }
     RIDGE_CO_TRY(reply);

@@ -3,7 +3,8 @@
 namespace ridge {
 namespace {
 
-// Beyond this many, a subdirectory is listed by the task that found it. Each task holds one page at each level.
+// Beyond this many, a subdirectory is listed by the task that found it. Each task holds one page at each
+// level.
 constexpr size_t kMaxDirectoryTaskCount = 64;
 constexpr size_t kMaxConcurrentRemovalCount = 4096;
 
@@ -19,8 +20,8 @@ class TreeWalker {
     const std::string prefix = path.empty() || path.ends_with('/') ? path : path + "/";
     TaskGroup children;
     for (DirectoryCursor cursor = 0; cursor < kEndCursor;) {
-      Result<DirectoryPage> page =
-          co_await client_.read_directory(credentials_, directory_id, cursor, visitor_.should_include_attributes);
+      Result<DirectoryPage> page = co_await client_.read_directory(credentials_, directory_id, cursor,
+                                                                   visitor_.should_include_attributes);
       if (!page) {
         visitor_.report_error(path, page.error());
         break;
@@ -63,7 +64,8 @@ struct TreeRemover {
   }
 
   Task<> remove_directory(const TreeEntry& child) const {
-    report_result(child.path, co_await client.remove_directory(credentials, child.directory_id, child.entry.name));
+    report_result(child.path,
+                  co_await client.remove_directory(credentials, child.directory_id, child.entry.name));
   }
 
   NamespaceClient& client;
@@ -87,7 +89,8 @@ Task<> remove_tree(NamespaceClient& client, Credentials credentials, Link link, 
     co_return;
   }
   const TreeRemover remover{client, credentials, report_result};
-  const TreeEntry root_entry{path, link.directory_id, {link.name, root->attributes.inode_id, root->attributes.type}};
+  const TreeEntry root_entry{
+      path, link.directory_id, {link.name, root->attributes.inode_id, root->attributes.type}};
   if (root->attributes.type != FileType::kDirectory) co_return co_await remover.remove_leaf(root_entry);
   co_await walk_tree(client, credentials, root->attributes.inode_id, path,
                      {.visit_entry = std::bind_front(&TreeRemover::remove_leaf, &remover),

@@ -15,8 +15,8 @@ struct Namespace;
 struct Plan {
   Caller caller;
   absl::btree_map<ShardId, ShardChanges> changes;
-  // The request's own name, which is on this shard, as the planner saw it. Only `link` and `expected_id` count.
-  // Even an error is returned only if the name has not changed since.
+  // The request's own name, which is on this shard, as the planner saw it. Only `link` and `expected_id`
+  // count. Even an error is returned only if the name has not changed since.
   std::optional<EntryChange> observed_entry;
   std::optional<TransactionId> directory_move_lock_id;
 };
@@ -24,8 +24,9 @@ struct Plan {
 // Runs operations that may span shards, by two-phase commit with presumed abort.
 //
 // The other shards prepare first. This shard then checks and applies its own changes, and stores the decision
-// and the client's result, in one transaction. So it holds no locks and writes nothing before the decision, and
-// a transaction of an earlier term that has no decision is aborted. Without other shards it is one transaction.
+// and the client's result, in one transaction. So it holds no locks and writes nothing before the decision,
+// and a transaction of an earlier term that has no decision is aborted. Without other shards it is one
+// transaction.
 class Coordinator {
  public:
   // Fills the plan. kConflict starts another attempt, and any other error is the operation's result.
@@ -45,8 +46,9 @@ class Coordinator {
   // Resumes the delivery of the decisions of earlier terms.
   explicit Coordinator(Namespace& space);
 
-  // Like Shard::run_encoded_mutation(). `decide` runs in the deciding transaction, after the checks and before
-  // this shard's changes are applied. It may write, or refuse with an error; kConflict starts another attempt.
+  // Like Shard::run_encoded_mutation(). `decide` runs in the deciding transaction, after the checks and
+  // before this shard's changes are applied. It may write, or refuse with an error; kConflict starts another
+  // attempt.
   Task<Result<std::string>> run(const Identity& identity, const RequestHeader& header, InodeId subject_id,
                                 Planner planner, RequestBody<std::string> decide);
   // For a planner. No other directory changes its parent until the attempt ends.
@@ -78,8 +80,9 @@ class Coordinator {
 
 // Adapts Coordinator::run() to a body that returns its reply as a struct.
 template <typename Reply>
-Task<Result<Reply>> run_planned(Coordinator& coordinator, const Identity& identity, const RequestHeader& header,
-                                InodeId subject_id, Coordinator::Planner planner, RequestBody<Reply> decide) {
+Task<Result<Reply>> run_planned(Coordinator& coordinator, const Identity& identity,
+                                const RequestHeader& header, InodeId subject_id, Coordinator::Planner planner,
+                                RequestBody<Reply> decide) {
   const auto encode_reply = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_ASSIGN(const Reply reply, decide(context));
     return encode(reply);

@@ -6,8 +6,6 @@
 namespace ridge {
 namespace {
 
-
-
 bool is_run_exhausted(InodeId next_id) { return to_integer(next_id) % kInodeRunLength == 0; }
 
 InodeId take_id(InodeId& next_id) { return std::exchange(next_id, InodeId{to_integer(next_id) + 1}); }
@@ -26,7 +24,8 @@ Inode make_root_directory(const Policy& policy) {
 
 }  // namespace
 
-InodeAllocator::InodeAllocator(Shard& shard) : shard_(shard), directory_count_(get_runtime().get_random()() >> 1) {
+InodeAllocator::InodeAllocator(Shard& shard)
+    : shard_(shard), directory_count_(get_runtime().get_random()() >> 1) {
   const BackgroundTransaction transaction(shard_.get_leadership());
   const std::string key = make_key(KeyPrefix::kShardHeader);
   std::optional<ShardHeader> header = load_record<ShardHeader>(*transaction, key);
@@ -38,15 +37,16 @@ InodeAllocator::InodeAllocator(Shard& shard) : shard_(shard), directory_count_(g
     }
   }
   RIDGE_ASSERT(header->format_version == ShardHeader::kFormatVersion,
-               "shard {} has format version {}, and this program reads version {}; upgrade it", shard_.get_id(),
-               header->format_version, ShardHeader::kFormatVersion);
+               "shard {} has format version {}, and this program reads version {}; upgrade it",
+               shard_.get_id(), header->format_version, ShardHeader::kFormatVersion);
   next_run_sequence_ = header->next_run_sequence;
 }
 
 InodeId InodeAllocator::allocate_run(Transaction& transaction) {
   const InodeId first_id = make_inode_id(shard_.get_id(), next_run_sequence_);
   next_run_sequence_ += kInodeRunLength;
-  transaction.put(make_key(KeyPrefix::kShardHeader), encode(ShardHeader{.next_run_sequence = next_run_sequence_}));
+  transaction.put(make_key(KeyPrefix::kShardHeader),
+                  encode(ShardHeader{.next_run_sequence = next_run_sequence_}));
   return first_id;
 }
 
@@ -69,9 +69,9 @@ Task<Result<InodeId>> InodeAllocator::allocate_directory_id() {
 
 Task<Result<AllocateInodeRunReply>> InodeAllocator::handle_allocate_run(const Identity& identity,
                                                                         AllocateInodeRunRequest /*request*/) {
-  co_return co_await shard_.run_read<AllocateInodeRunReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
-    return AllocateInodeRunReply{allocate_run(context.transaction)};
-  });
+  co_return co_await shard_.run_read<AllocateInodeRunReply>(
+      identity, {}, InodeId{},
+      [&](RequestContext& context) { return AllocateInodeRunReply{allocate_run(context.transaction)}; });
 }
 
 }  // namespace ridge

@@ -8,7 +8,8 @@ namespace {
 // Linux's fs.protected_hardlinks rule: a link must not pin a file that its creator could not change.
 Status check_link_target(const Caller& caller, const Attributes& target) {
   if (target.type == FileType::kDirectory) {
-    return make_error(ErrorCode::kNotPermitted, "directory inode {} cannot have a hard link", target.inode_id);
+    return make_error(ErrorCode::kNotPermitted, "directory inode {} cannot have a hard link",
+                      target.inode_id);
   }
   if (is_privileged(caller) || caller.credentials.user_id == target.user_id ||
       (target.type == FileType::kRegular && check_access(caller, target, kReadAccess | kWriteAccess))) {

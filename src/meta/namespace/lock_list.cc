@@ -16,7 +16,8 @@ std::optional<FileLock> find_lock_conflict(const std::vector<HeldLock>& locks, c
   if (request.lock.mode == LockMode::kUnlocked) return std::nullopt;
   for (const HeldLock& held : locks) {
     if (held.lock.kind == request.lock.kind && !has_same_owner(held, request) &&
-        held.lock.begin_offset < request.lock.end_offset && request.lock.begin_offset < held.lock.end_offset &&
+        held.lock.begin_offset < request.lock.end_offset &&
+        request.lock.begin_offset < held.lock.end_offset &&
         (held.lock.mode == LockMode::kExclusive || request.lock.mode == LockMode::kExclusive)) {
       return held.lock;
     }

@@ -19,7 +19,8 @@ struct HeldLock {
 // Returns a lock of another owner that prevents `request`.
 std::optional<FileLock> find_lock_conflict(const std::vector<HeldLock>& locks, const HeldLock& request);
 
-// Sets the owner's range to the mode of `request`, which has no conflict. Splits and merges the owner's ranges.
+// Sets the owner's range to the mode of `request`, which has no conflict. Splits and merges the owner's
+// ranges.
 void apply_lock(std::vector<HeldLock>& locks, HeldLock request);
 
 }  // namespace ridge

@@ -7,8 +7,10 @@
 namespace ridge {
 
 Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest request);
-Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity, GetInodeRequest request);
-Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity, GetLinksRequest request);
+Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity,
+                                          GetInodeRequest request);
+Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,
+                                             GetLinksRequest request);
 Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity& identity,
                                                SetAttributesRequest request);
 Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request);
@@ -17,10 +19,12 @@ Task<Result<InodeReply>> handle_link(Namespace& space, const Identity& identity,
 Task<Result<EmptyReply>> handle_rename(Namespace& space, const Identity& identity, RenameRequest request);
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& space, const Identity& identity,
                                                   ReadDirectoryRequest request);
-Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity, GetXattrRequest request);
+Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity,
+                                             GetXattrRequest request);
 Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& space, const Identity& identity,
                                                  ListXattrsRequest request);
-Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity, SetXattrRequest request);
+Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity,
+                                          SetXattrRequest request);
 Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& space, const Identity& identity,
                                                          CheckNamespaceRequest request);
 

@@ -10,8 +10,8 @@ namespace ridge {
 
 struct Namespace;
 
-// The participant's side of two-phase commit. It never decides by itself: a transaction that stays prepared is
-// resolved by asking its coordinator.
+// The participant's side of two-phase commit. It never decides by itself: a transaction that stays prepared
+// is resolved by asking its coordinator.
 class Participant {
  public:
   // Restores the locks of the transactions that earlier terms prepared.

@@ -8,11 +8,11 @@
 
 namespace ridge {
 
-// Partitions this shard's directories over all shards once they are large, and passes the modification times of
-// the partitions that it holds to their directories' own shards.
+// Partitions this shard's directories over all shards once they are large, and passes the modification times
+// of the partitions that it holds to their directories' own shards.
 //
-// Partitioning is one cross-shard transaction that moves the entries, while the directory is locked. The inodes
-// stay where they are.
+// Partitioning is one cross-shard transaction that moves the entries, while the directory is locked. The
+// inodes stay where they are.
 class Partitioner {
  public:
   explicit Partitioner(Namespace& space);

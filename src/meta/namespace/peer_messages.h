@@ -89,8 +89,8 @@ struct PrepareReply {
   uint64_t token = 0;
 };
 
-// Checks the changes, and durably locks what they touch. Fails with kConflict, without waiting, if something is
-// locked or is not as expected. A retry returns the same token.
+// Checks the changes, and durably locks what they touch. Fails with kConflict, without waiting, if something
+// is locked or is not as expected. A retry returns the same token.
 struct PrepareRequest {
   static constexpr MethodId kMethod = 450;
   static constexpr Role kMinimumRole = Role::kServer;

@@ -22,7 +22,8 @@ Result<InspectEntryReply> inspect_local_entry(Namespace& space, const Caller& ca
   return inspection ? inspection : refuse_to_wait(space.shard, inspection.error());
 }
 
-Task<Result<InspectEntryReply>> inspect_routed_entry(Namespace& space, const Caller& caller, const Link& link) {
+Task<Result<InspectEntryReply>> inspect_routed_entry(Namespace& space, const Caller& caller,
+                                                     const Link& link) {
   const ShardId shard_id = space.router.get_shard(link.directory_id, link.name);
   if (shard_id != space.shard.get_id()) {
     co_return co_await space.shard.get_connection().call_shard(shard_id, InspectEntryRequest{caller, link});
@@ -50,15 +51,17 @@ Task<Result<InspectEntryReply>> inspect_entry(Namespace& space, const Caller& ca
 Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& space, const Identity& identity,
                                                      InspectEntryRequest request) {
   RIDGE_CO_TRY(co_await space.shard.check_reachability(request.caller, request.link.directory_id));
-  co_return co_await space.shard.run_read<InspectEntryReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
-    return read_entry(space, context.transaction, request.caller, request.link);
-  });
+  co_return co_await space.shard.run_read<InspectEntryReply>(
+      identity, {}, InodeId{}, [&](RequestContext& context) {
+        return read_entry(space, context.transaction, request.caller, request.link);
+      });
 }
 
 Task<Result<Attributes>> inspect_inode(Namespace& space, InodeId inode_id) {
   if (get_shard_id(inode_id) != space.shard.get_id()) {
-    RIDGE_CO_ASSIGN(const InodeReply reply, co_await space.shard.get_connection().call_shard(
-                                                get_shard_id(inode_id), GetInodeRequest{.inode_id = inode_id}));
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await space.shard.get_connection().call_shard(get_shard_id(inode_id),
+                                                                     GetInodeRequest{.inode_id = inode_id}));
     co_return reply.attributes;
   }
   const BackgroundTransaction transaction(space.shard.get_leadership());
@@ -74,13 +77,14 @@ ShardId get_entry_shard(const Namespace& space, const Link& link, const InspectE
   return get_partition_shard(link.directory_id, index, space.shard_count);
 }
 
-void plan_entry_change(const Namespace& space, Plan& plan, const Link& link, const InspectEntryReply& inspection,
-                       EntryRecord new_entry) {
+void plan_entry_change(const Namespace& space, Plan& plan, const Link& link,
+                       const InspectEntryReply& inspection, EntryRecord new_entry) {
   plan.changes[get_entry_shard(space, link, inspection)].entry_changes.push_back(
       {link, inspection.entry.inode_id, new_entry});
 }
 
-Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link, const InspectEntryReply& inspection) {
+Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link,
+                            const InspectEntryReply& inspection) {
   const InodeId inode_id = inspection.entry.inode_id;
   if (!inspection.entry.exists()) co_return {};
   if (!inspection.entry.is_directory()) {

@@ -19,9 +19,10 @@ Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& space, const Ide
 ShardId get_entry_shard(const Namespace& space, const Link& link, const InspectEntryReply& inspection);
 
 // Makes the name refer to `new_entry`, which may not exist. The inodes on both sides need their own changes.
-void plan_entry_change(const Namespace& space, Plan& plan, const Link& link, const InspectEntryReply& inspection,
-                       EntryRecord new_entry);
+void plan_entry_change(const Namespace& space, Plan& plan, const Link& link,
+                       const InspectEntryReply& inspection, EntryRecord new_entry);
 // Takes the name from the inode that has it, if any. A directory must be empty, and is removed.
-Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link, const InspectEntryReply& inspection);
+Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link,
+                            const InspectEntryReply& inspection);
 
 }  // namespace ridge

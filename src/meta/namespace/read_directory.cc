@@ -15,12 +15,15 @@ void add_local_attributes(Shard& shard, Transaction& transaction, DirectoryPage&
   shard.get_intent_locks().take_wait_request();
 }
 
-Result<DirectoryPage> read_page(Namespace& space, RequestContext& context, const ReadDirectoryRequest& request) {
-  if (request.cursor >= kEndCursor || request.entry_limit == 0 || request.entry_limit > kMaxDirectoryPageSize) {
-    return make_error(ErrorCode::kInvalidArgument, "cursor {} or entry_limit {} is out of range", request.cursor,
-                      request.entry_limit);
+Result<DirectoryPage> read_page(Namespace& space, RequestContext& context,
+                                const ReadDirectoryRequest& request) {
+  if (request.cursor >= kEndCursor || request.entry_limit == 0 ||
+      request.entry_limit > kMaxDirectoryPageSize) {
+    return make_error(ErrorCode::kInvalidArgument, "cursor {} or entry_limit {} is out of range",
+                      request.cursor, request.entry_limit);
   }
-  RIDGE_ASSIGN(const Inode* directory, load_partition(space.shard, context.transaction, request.directory_id));
+  RIDGE_ASSIGN(const Inode* directory,
+               load_partition(space.shard, context.transaction, request.directory_id));
   RIDGE_ASSIGN(const PositionRange range, get_partition_range(space, *directory, request.cursor));
   RIDGE_TRY(check_access(context.caller, *directory,
                          kReadAccess | (request.should_include_attributes ? kExecuteAccess : 0)));

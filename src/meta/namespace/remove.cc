@@ -22,7 +22,8 @@ Task<Status> plan_remove(Namespace& space, Plan& plan, const RemoveRequest& requ
 Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest request) {
   co_return co_await run_planned<EmptyReply>(
       space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_remove(space, plan, request); }, [](RequestContext&) { return EmptyReply{}; });
+      [&](Plan& plan) { return plan_remove(space, plan, request); },
+      [](RequestContext&) { return EmptyReply{}; });
 }
 
 }  // namespace ridge

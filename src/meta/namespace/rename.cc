@@ -19,7 +19,8 @@ Task<Status> check_no_cycle(Namespace& space, InodeId moved_id, InodeId new_pare
                            ancestor_id);
     }
     const Result<Attributes> ancestor = co_await inspect_inode(space, ancestor_id);
-    if (ancestor.has_error_code(ErrorCode::kStaleHandle)) co_return Error{ErrorCode::kConflict, ancestor.error().message};
+    if (ancestor.has_error_code(ErrorCode::kStaleHandle))
+      co_return Error{ErrorCode::kConflict, ancestor.error().message};
     RIDGE_CO_TRY(ancestor);
     ancestor_id = ancestor->parent_id;
   }
@@ -31,13 +32,16 @@ Task<Status> plan_rename(Namespace& space, Plan& plan, const RenameRequest& requ
   const Link destination_link{request.new_directory_id, request.new_name};
   RIDGE_CO_ASSIGN(const InspectEntryReply source, inspect_own_entry(space, plan, source_link));
   if (!source.entry.exists()) co_return make_not_found_error(source_link.name);
-  const bool moves_directory = source.entry.is_directory() && request.directory_id != request.new_directory_id;
+  const bool moves_directory =
+      source.entry.is_directory() && request.directory_id != request.new_directory_id;
   if (moves_directory) RIDGE_CO_TRY(co_await space.coordinator.lock_directory_moves(plan));
-  RIDGE_CO_ASSIGN(const InspectEntryReply destination, co_await inspect_entry(space, plan.caller, destination_link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply destination,
+                  co_await inspect_entry(space, plan.caller, destination_link));
   if (destination.entry.exists() && request.mode != RenameMode::kReplace) {
     co_return make_exists_error(destination_link.name);
   }
-  if (moves_directory) RIDGE_CO_TRY(co_await check_no_cycle(space, source.entry.inode_id, request.new_directory_id));
+  if (moves_directory)
+    RIDGE_CO_TRY(co_await check_no_cycle(space, source.entry.inode_id, request.new_directory_id));
   if (destination.entry.inode_id == source.entry.inode_id) co_return {};
   RIDGE_CO_TRY(check_access(plan.caller, source.directory, kWriteAccess));
   RIDGE_CO_TRY(check_access(plan.caller, destination.directory, kWriteAccess));
@@ -57,7 +61,8 @@ Task<Status> plan_rename(Namespace& space, Plan& plan, const RenameRequest& requ
 Task<Result<EmptyReply>> handle_rename(Namespace& space, const Identity& identity, RenameRequest request) {
   co_return co_await run_planned<EmptyReply>(
       space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_rename(space, plan, request); }, [](RequestContext&) { return EmptyReply{}; });
+      [&](Plan& plan) { return plan_rename(space, plan, request); },
+      [](RequestContext&) { return EmptyReply{}; });
 }
 
 }  // namespace ridge

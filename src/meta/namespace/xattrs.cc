@@ -9,7 +9,8 @@ std::string make_xattr_key(InodeId inode_id, std::string_view name = {}) {
 }
 
 Error make_no_attribute_error(InodeId inode_id, std::string_view name) {
-  return make_error(ErrorCode::kNoAttribute, "inode {} has no extended attribute {}", inode_id, quote_name(name));
+  return make_error(ErrorCode::kNoAttribute, "inode {} has no extended attribute {}", inode_id,
+                    quote_name(name));
 }
 
 bool is_visible(const Caller& caller, std::string_view name) {
@@ -17,10 +18,11 @@ bool is_visible(const Caller& caller, std::string_view name) {
 }
 
 // The rules of xattr(7). `access` is kReadAccess or kWriteAccess.
-Status check_xattr_access(const Caller& caller, const Inode& inode, std::string_view name, AccessMask access) {
+Status check_xattr_access(const Caller& caller, const Inode& inode, std::string_view name,
+                          AccessMask access) {
   if (name.size() > kMaxNameLength || name.find('\0') != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "an extended attribute's name has at most {} bytes and no NUL",
-                      kMaxNameLength);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an extended attribute's name has at most {} bytes and no NUL", kMaxNameLength);
   }
   const bool is_user_name = name.starts_with("user.");
   if (!is_user_name && !name.starts_with("trusted.") && !name.starts_with("security.")) {
@@ -51,7 +53,8 @@ std::vector<std::string> list_names(Transaction& transaction, const Inode& inode
 
 Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXattrRequest& request) {
   if (get_shard_id(request.inode_id) != shard.get_id()) {
-    return make_error(ErrorCode::kInvalidArgument, "inode {} is not on shard {}", request.inode_id, shard.get_id());
+    return make_error(ErrorCode::kInvalidArgument, "inode {} is not on shard {}", request.inode_id,
+                      shard.get_id());
   }
   RIDGE_ASSIGN(Inode inode, load_unlocked_inode(shard, context.transaction, request.inode_id));
   RIDGE_TRY(check_xattr_access(context.caller, inode, request.name, kWriteAccess));
@@ -65,11 +68,13 @@ Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXat
     return make_no_attribute_error(inode.id, request.name);
   }
   const size_t name_size = request.name.size() + 1;
-  const size_t list_size = inode.xattr_list_size + (request.value ? name_size : 0) - (old_value ? name_size : 0);
+  const size_t list_size =
+      inode.xattr_list_size + (request.value ? name_size : 0) - (old_value ? name_size : 0);
   const size_t total_size = inode.xattr_total_size + (request.value ? name_size + request.value->size() : 0) -
                             (old_value ? name_size + old_value->size() : 0);
   if (request.value && request.value->size() > kMaxXattrValueSize) {
-    return make_error(ErrorCode::kTooLarge, "an extended attribute of {} bytes is larger than the limit of {}",
+    return make_error(ErrorCode::kTooLarge,
+                      "an extended attribute of {} bytes is larger than the limit of {}",
                       request.value->size(), kMaxXattrValueSize);
   }
   if (list_size > kMaxXattrListSize || total_size > kMaxXattrTotalSize) {
@@ -92,10 +97,12 @@ Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXat
 }  // namespace
 
 void erase_xattrs(Transaction& transaction, const Inode& inode) {
-  for (const std::string& name : list_names(transaction, inode)) transaction.erase(make_xattr_key(inode.id, name));
+  for (const std::string& name : list_names(transaction, inode))
+    transaction.erase(make_xattr_key(inode.id, name));
 }
 
-Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity, GetXattrRequest request) {
+Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity,
+                                             GetXattrRequest request) {
   const auto get_xattr = [&](RequestContext& context) -> Result<GetXattrReply> {
     RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, request.inode_id));
     RIDGE_TRY(check_xattr_access(context.caller, inode, request.name, kReadAccess));
@@ -104,7 +111,8 @@ Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& i
     if (!value) return make_no_attribute_error(inode.id, request.name);
     return GetXattrReply{std::move(*value)};
   };
-  co_return co_await space.shard.run_read<GetXattrReply>(identity, request.header, request.inode_id, get_xattr);
+  co_return co_await space.shard.run_read<GetXattrReply>(identity, request.header, request.inode_id,
+                                                         get_xattr);
 }
 
 Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& space, const Identity& identity,
@@ -115,10 +123,12 @@ Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& space, const Identit
     std::erase_if(reply.names, [&](const std::string& name) { return !is_visible(context.caller, name); });
     return reply;
   };
-  co_return co_await space.shard.run_read<ListXattrsReply>(identity, request.header, request.inode_id, list_xattrs);
+  co_return co_await space.shard.run_read<ListXattrsReply>(identity, request.header, request.inode_id,
+                                                           list_xattrs);
 }
 
-Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity, SetXattrRequest request) {
+Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity,
+                                          SetXattrRequest request) {
   co_return co_await space.shard.run_mutation<EmptyReply>(
       identity, request.header, request.inode_id,
       [&](RequestContext& context) { return set_xattr(space.shard, context, request); });

@@ -27,7 +27,8 @@ Result<std::vector<AppendModel::RecordId>> AppendModel::parse_records(std::strin
     RecordId id = UINT64_MAX;
     std::from_chars(record.data(), record.data() + record.size(), id);
     if (id >= appends_.size() || record != make_record(id))
-      return make_error(ErrorCode::kCorrupt, "corrupt read: no append produced the bytes at offset {}", offset);
+      return make_error(ErrorCode::kCorrupt, "corrupt read: no append produced the bytes at offset {}",
+                        offset);
     ids.push_back(id);
   }
   return ids;
@@ -39,7 +40,8 @@ Status AppendModel::check_read(uint64_t start_time, std::string_view contents) {
   uint64_t latest_start_time = 0;
   for (size_t index = 0; index < ids.size(); ++index) {
     const RecordId id = ids[index];
-    if (is_present[id]) return make_error(ErrorCode::kCorrupt, "duplicate effect: record {} appears twice", id);
+    if (is_present[id])
+      return make_error(ErrorCode::kCorrupt, "duplicate effect: record {} appears twice", id);
     is_present[id] = true;
     if (index == longest_sequence_.size()) longest_sequence_.push_back(id);
     if (longest_sequence_[index] != id || appends_[id].end_time < latest_start_time)

@@ -71,7 +71,8 @@ Status FileModel::check_read(uint64_t start_time, const std::optional<Snapshot>&
     RIDGE_TRY(check_generation(snapshot->inode_id, snapshot->generation, values, snapshot->data.size()));
   }
   RIDGE_TRY(check_register(kExistenceRegister, snapshot.has_value(), values, start_time));
-  for (uint32_t cell = 0; cell < kCellCount; ++cell) RIDGE_TRY(check_register(cell, values[cell], values, start_time));
+  for (uint32_t cell = 0; cell < kCellCount; ++cell)
+    RIDGE_TRY(check_register(cell, values[cell], values, start_time));
   // Later reads must not go back behind this one.
   ++time_;
   for (uint32_t cell = 0; cell < kCellCount; ++cell) {
@@ -95,8 +96,8 @@ Result<FileModel::WriteId> FileModel::identify_cell(const ByteChain& bytes, uint
     std::memcpy(&id, flat_bytes.data(), sizeof(id));
     if (id > 0 && id < writes_.size() && flat_bytes.view() == make_cell_data(id, cell).view()) return id;
   }
-  return make_error(ErrorCode::kCorrupt, "corrupt read: cell {} of {} holds bytes that no write produced", cell,
-                    path_);
+  return make_error(ErrorCode::kCorrupt, "corrupt read: cell {} of {} holds bytes that no write produced",
+                    cell, path_);
 }
 
 Result<FileModel::CellValues> FileModel::identify_cells(const ByteChain& data) const {
@@ -107,7 +108,8 @@ Result<FileModel::CellValues> FileModel::identify_cells(const ByteChain& data) c
     RIDGE_ASSIGN(values[cell_count], identify_cell(slice_range(data, range), cell_count));
     const uint64_t hole_end = std::min(range.end + kCheckedHoleSize, get_cell_range(cell_count + 1).begin);
     if (!is_all_zeros(slice_range(data, {range.end, hole_end}).to_string()))
-      return make_error(ErrorCode::kCorrupt, "corrupt read: the hole after cell {} of {} has data", cell_count, path_);
+      return make_error(ErrorCode::kCorrupt, "corrupt read: the hole after cell {} of {} has data",
+                        cell_count, path_);
   }
   const auto explains_size = [&](const Write& write) {
     const Change& change = write.change;
@@ -119,12 +121,15 @@ Result<FileModel::CellValues> FileModel::identify_cells(const ByteChain& data) c
   return values;
 }
 
-Status FileModel::check_generation(InodeId inode_id, uint64_t generation, const CellValues& values, uint64_t size) {
-  const auto& [known_values, known_size] = generations_.try_emplace({inode_id, generation}, values, size).first->second;
+Status FileModel::check_generation(InodeId inode_id, uint64_t generation, const CellValues& values,
+                                   uint64_t size) {
+  const auto& [known_values, known_size] =
+      generations_.try_emplace({inode_id, generation}, values, size).first->second;
   if (known_values == values && known_size == size) return {};
   return make_error(ErrorCode::kCorrupt,
-                    "two versions: generation {} of {} has writes [{}] and size {}, but had [{}] and {}", generation,
-                    path_, fmt::join(values, " "), size, fmt::join(known_values, " "), known_size);
+                    "two versions: generation {} of {} has writes [{}] and size {}, but had [{}] and {}",
+                    generation, path_, fmt::join(values, " "), size, fmt::join(known_values, " "),
+                    known_size);
 }
 
 Status FileModel::check_register(uint32_t index, WriteId value, const CellValues& observed_values,
@@ -139,13 +144,16 @@ Status FileModel::check_register(uint32_t index, WriteId value, const CellValues
     if (is_cell && (index < change.first_cell || index >= change.end_cell)) continue;
     if (end_times[index] < start_time || (change.is_atomic && std::ranges::count(observed_values, id) > 0))
       required_id = id;
-    const WriteId written_value = !is_cell ? WriteId{!change.is_removal} : index < change.data_end_cell ? id : 0;
+    const WriteId written_value = !is_cell                       ? WriteId{!change.is_removal}
+                                  : index < change.data_end_cell ? id
+                                                                 : 0;
     if (written_value == value) observed_end_time = std::max(observed_end_time.value_or(0), end_times[index]);
   }
   if (observed_end_time >= writes_[required_id].start_time) return {};
   const std::string state = is_cell ? fmt::format("has write {} in cell {}", value, index)
                                     : std::string(value == 0 ? "is missing" : "exists");
-  return make_error(ErrorCode::kCorrupt, "stale read: {} {}, which write {} had changed", path_, state, required_id);
+  return make_error(ErrorCode::kCorrupt, "stale read: {} {}, which write {} had changed", path_, state,
+                    required_id);
 }
 
 }  // namespace ridge

@@ -71,12 +71,14 @@ class MirrorWorkload final : public Workload {
   Task<Status> run_command(Client& client, SharedFile& file, const Operation& operation) {
     FileAdmin admin(client.get_shard_caller(), {});
     MirrorCommand command{client, admin, file, file.model.begin_read()};
-    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name, {.access = kReadAccess}));
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name,
+                                                           {.access = kReadAccess}));
     command.inode_id = reply.attributes.inode_id;
     command.layout = reply.layout.value();
     command.mirror = draw_element(command.layout.mirrors);
-    spdlog::debug("{} of {} (inode {}) starts, with mirror {}", operation.name, file.model.get_path(), command.inode_id,
-                  command.mirror.id);
+    spdlog::debug("{} of {} (inode {}) starts, with mirror {}", operation.name, file.model.get_path(),
+                  command.inode_id, command.mirror.id);
     if (operation.keeps_mirrors) co_return co_await (this->*operation.run)(command);
     file.claim.reset();
     ++file.started_mirror_change_count;
@@ -88,10 +90,13 @@ class MirrorWorkload final : public Workload {
 
   static Task<Result<ChangeMirrorsReply>> change_mirrors(MirrorCommand& command, MirrorChange change) {
     change.mirror_id = command.mirror.id;
-    RIDGE_CO_ASSIGN(ChangeMirrorsReply reply, co_await command.admin.change_mirrors(command.inode_id, change));
+    RIDGE_CO_ASSIGN(ChangeMirrorsReply reply,
+                    co_await command.admin.change_mirrors(command.inode_id, change));
     const FileLayout& layout = reply.previous_layout;
-    EXPECT_GE(layout.layout_version, command.layout.layout_version) << "stale read: the layout of a mirror command";
-    if (change.action == MirrorAction::kDelete || change.action == MirrorAction::kSplit || change.flags.is_nosync == true) {
+    EXPECT_GE(layout.layout_version, command.layout.layout_version)
+        << "stale read: the layout of a mirror command";
+    if (change.action == MirrorAction::kDelete || change.action == MirrorAction::kSplit ||
+        change.flags.is_nosync == true) {
       EXPECT_TRUE(has_other_copy(layout, change.mirror_id))
           << "last copy: mirror " << to_integer(change.mirror_id) << " of " << command.file.model.get_path();
     }
@@ -99,8 +104,10 @@ class MirrorWorkload final : public Workload {
   }
 
   Task<Status> extend_file(MirrorCommand& command) {
-    const MirrorAction action = draw_value({MirrorAction::kAddDataMirrors, MirrorAction::kExtendToTotal, MirrorAction::kAddParity});
-    const Geometry geometry = action == MirrorAction::kAddParity ? Geometry{2, draw_integer(1, 2)} : draw_policy(scenario_).geometry;
+    const MirrorAction action =
+        draw_value({MirrorAction::kAddDataMirrors, MirrorAction::kExtendToTotal, MirrorAction::kAddParity});
+    const Geometry geometry = action == MirrorAction::kAddParity ? Geometry{2, draw_integer(1, 2)}
+                                                                 : draw_policy(scenario_).geometry;
     const uint32_t count = action == MirrorAction::kExtendToTotal ? draw_integer(2, 3) : 1;
     RIDGE_CO_TRY(co_await change_mirrors(command, {.action = action, .count = count, .geometry = geometry}));
     co_return {};
@@ -139,18 +146,22 @@ class MirrorWorkload final : public Workload {
   Task<Status> verify_mirrors(MirrorCommand& command) {
     RIDGE_CO_ASSIGN(const VerifyReport report, co_await command.admin.verify_mirrors(command.inode_id));
     for (const VerifyFinding& finding : report.findings)
-      EXPECT_THAT(finding.reason, testing::Not(testing::ContainsRegex("differ from|is not the parity"))) << "two versions";
+      EXPECT_THAT(finding.reason, testing::Not(testing::ContainsRegex("differ from|is not the parity")))
+          << "two versions";
     co_return {};
   }
   // NOLINTEND(readability-convert-member-functions-to-static)
 
   Task<Status> split_mirror(MirrorCommand& command) {
-    const Link link{draw_value({split_directory_id_, command.file.link.directory_id}), fmt::format("split-{}", split_count_++)};
-    RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply, co_await change_mirrors(command, {.action = MirrorAction::kSplit, .new_link = link}));
+    const Link link{draw_value({split_directory_id_, command.file.link.directory_id}),
+                    fmt::format("split-{}", split_count_++)};
+    RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
+                    co_await change_mirrors(command, {.action = MirrorAction::kSplit, .new_link = link}));
     const Generation generation = find_mirror(reply.previous_layout, command.mirror.id)->generation;
     const bool was_current = generation == reply.previous_layout.data_generation;
     if (!was_current) increment_counter("check: split of a stale mirror");
-    const SplitFile split{&command.file, link, command.inode_id, generation, was_current ? command.start_time : 0};
+    const SplitFile split{&command.file, link, command.inode_id, generation,
+                          was_current ? command.start_time : 0};
     split_files_.push_back(split);
     RIDGE_CO_TRY(co_await read_split_file(command.client, split));
     co_return co_await restore_redundancy(command);
@@ -163,7 +174,8 @@ class MirrorWorkload final : public Workload {
 
   // Without it, the removals would soon leave nothing to remove.
   static Task<Status> restore_redundancy(MirrorCommand& command) {
-    if (draw_boolean(0.7)) RIDGE_CO_TRY(co_await change_mirrors(command, {.action = MirrorAction::kExtendToTotal, .count = 2}));
+    if (draw_boolean(0.7))
+      RIDGE_CO_TRY(co_await change_mirrors(command, {.action = MirrorAction::kExtendToTotal, .count = 2}));
     co_return {};
   }
 

@@ -34,7 +34,8 @@ class RenameWorkload final : public Workload {
  public:
   Task<Status> create_files(Client& client) override {
     for (uint32_t index = 0; index < kFixedDirectoryCount; ++index) {
-      RIDGE_CO_ASSIGN(directory_ids_.emplace_back(), co_await create_directory(client, fmt::format("rename-{}", index)));
+      RIDGE_CO_ASSIGN(directory_ids_.emplace_back(),
+                      co_await create_directory(client, fmt::format("rename-{}", index)));
     }
     for (MovingEntry& entry : entries_) {
       const Link link{directory_ids_.front(), make_name()};
@@ -100,7 +101,8 @@ class RenameWorkload final : public Workload {
     co_return true;
   }
 
-  // Resolves the renames whose outcome is unknown. The entry only moves to higher indexes, so the scan finds it.
+  // Resolves the renames whose outcome is unknown. The entry only moves to higher indexes, so the scan finds
+  // it.
   static Task<Status> find_entry(NamespaceClient& client, MovingEntry& entry) {
     const size_t first_index = entry.latest_index - (entry.latest_index > 0 ? 1 : 0);
     for (size_t index = first_index; index < entry.renames.size(); ++index) {
@@ -113,7 +115,8 @@ class RenameWorkload final : public Workload {
 
   Task<Status> rename_entry(NamespaceClient& client, MovingEntry& entry) {
     const size_t index = entry.renames.size();
-    Rename& rename = entry.renames.emplace_back(Link{draw_element(directory_ids_), make_name()}, entry.latest_index);
+    Rename& rename =
+        entry.renames.emplace_back(Link{draw_element(directory_ids_), make_name()}, entry.latest_index);
     const Link& source = entry.renames[rename.source_index].link;
     spdlog::debug("rename of {} in {} to {} in {} starts", source.name, source.directory_id, rename.link.name,
                   rename.link.directory_id);

@@ -20,8 +20,10 @@ Task<std::unique_ptr<TestClient>> NamespaceFixture::connect_client(Identity iden
 
 Task<InodeId> NamespaceFixture::create_file(InodeId directory_id, std::string name, uint32_t mode,
                                             Credentials credentials) {
-  const Result<InodeReply> reply = co_await names->create(
-      {.header = {std::move(credentials)}, .directory_id = directory_id, .name = std::move(name), .mode = mode});
+  const Result<InodeReply> reply = co_await names->create({.header = {std::move(credentials)},
+                                                           .directory_id = directory_id,
+                                                           .name = std::move(name),
+                                                           .mode = mode});
   EXPECT_OK(reply);
   co_return reply ? reply->attributes.inode_id : InodeId{};
 }
@@ -54,10 +56,12 @@ Task<Attributes> NamespaceFixture::read_attributes(InodeId inode_id) {
   co_return Attributes{};
 }
 
-Task<std::map<std::string, InodeId>> NamespaceFixture::list_directory(InodeId directory_id, uint32_t page_size) {
+Task<std::map<std::string, InodeId>> NamespaceFixture::list_directory(InodeId directory_id,
+                                                                      uint32_t page_size) {
   std::map<std::string, InodeId> entries;
   for (DirectoryCursor cursor = 0; cursor != kEndCursor;) {
-    const Result<DirectoryPage> page = co_await names->read_directory(kRoot, directory_id, cursor, true, page_size);
+    const Result<DirectoryPage> page =
+        co_await names->read_directory(kRoot, directory_id, cursor, true, page_size);
     EXPECT_OK(page);
     if (!page) break;
     for (const DirectoryEntry& entry : page->entries) {

@@ -30,7 +30,8 @@ size_t count_ranges(const LockModel& model) {
   size_t range_count = 0;
   for (const auto& modes : model) {
     for (uint64_t offset = 0; offset < kByteCount; ++offset) {
-      if (modes[offset] != LockMode::kUnlocked && (offset == 0 || modes[offset - 1] != modes[offset])) ++range_count;
+      if (modes[offset] != LockMode::kUnlocked && (offset == 0 || modes[offset - 1] != modes[offset]))
+        ++range_count;
     }
   }
   return range_count;

@@ -16,7 +16,17 @@ namespace ridge {
 using ModelName = std::pair<InodeId, std::string>;
 
 struct Operation {
-  enum class Kind : uint8_t { kLookup, kCreate, kReplace, kMakeDirectory, kUnlink, kRemoveDirectory, kLink, kRename, kRenameNoReplace };
+  enum class Kind : uint8_t {
+    kLookup,
+    kCreate,
+    kReplace,
+    kMakeDirectory,
+    kUnlink,
+    kRemoveDirectory,
+    kLink,
+    kRename,
+    kRenameNoReplace
+  };
 
   Kind kind = Kind::kLookup;
   ModelName name;

@@ -12,11 +12,13 @@ using Operations = NamespaceFixture;
 SIMULATION_TEST_F(Operations, NamesAreAnyBytes) {
   CO_ASSERT_OK(co_await start());
   std::map<std::string, InodeId> expected;
-  for (const std::string& name : {std::string("a b\n\xff\xfe"), std::string("..."), std::string(255, '\xff')}) {
+  for (const std::string& name :
+       {std::string("a b\n\xff\xfe"), std::string("..."), std::string(255, '\xff')}) {
     expected[name] = co_await create_file(kRootInode, name);
   }
   EXPECT_EQ(co_await list_directory(kRootInode, 1), expected);
-  for (const std::string& name : {std::string(), std::string("."), std::string("a/b"), std::string("a\0b", 3)}) {
+  for (const std::string& name :
+       {std::string(), std::string("."), std::string("a/b"), std::string("a\0b", 3)}) {
     const CreateRequest request{.directory_id = kRootInode, .name = name};
     EXPECT_ERROR(co_await client->caller.call_mutation(ShardId{1}, request), ErrorCode::kInvalidArgument);
   }
@@ -85,8 +87,9 @@ SIMULATION_TEST_F(Operations, DirectoriesAreSpreadEvenlyAndInheritThePolicy) {
   for (uint32_t index = 0; index < 3 * kTestShardCount; ++index) {
     const InodeId directory_id = co_await create_directory(kRootInode, std::to_string(index));
     ++directory_counts[get_shard_id(directory_id)];
-    CO_ASSERT_ASSIGN(const InodeReply file, co_await names->get_inode(kRoot, co_await create_file(directory_id, "file"),
-                                                                      {.access = kReadAccess}));
+    CO_ASSERT_ASSIGN(const InodeReply file,
+                     co_await names->get_inode(kRoot, co_await create_file(directory_id, "file"),
+                                               {.access = kReadAccess}));
     EXPECT_EQ(get_shard_id(file.attributes.inode_id), get_shard_id(directory_id));
     EXPECT_EQ(file.layout->sync_mode, SyncMode::kImmediate);
     EXPECT_EQ(file.layout->mirrors.size(), 1);
@@ -107,8 +110,9 @@ SIMULATION_TEST_F(Operations, ChangesUpdateTheTimes) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");
   const WallTime explicit_time(-5s);
-  CO_ASSERT_ASSIGN(const InodeReply before,
-                   co_await names->set_attributes(kRoot, file_id, {.modification_time = TimeChange{explicit_time}}));
+  CO_ASSERT_ASSIGN(
+      const InodeReply before,
+      co_await names->set_attributes(kRoot, file_id, {.modification_time = TimeChange{explicit_time}}));
   const Attributes root_before = co_await read_attributes(kRootInode);
   co_await sleep_for(1s);
   CO_ASSERT_OK(co_await names->rename(kRoot, {kRootInode, "file"}, {kRootInode, "renamed"}));
@@ -123,7 +127,8 @@ SIMULATION_TEST_F(Operations, HardLinksAreLimited) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "0");
   for (size_t index = 1; index < kMaxLinkCount; ++index) {
-    CO_ASSERT_ASSIGN(const InodeReply reply, co_await names->link(kRoot, file_id, kRootInode, std::to_string(index)));
+    CO_ASSERT_ASSIGN(const InodeReply reply,
+                     co_await names->link(kRoot, file_id, kRootInode, std::to_string(index)));
     CO_ASSERT_EQ(reply.attributes.link_count, index + 1);
   }
   EXPECT_ERROR(co_await names->link(kRoot, file_id, kRootInode, "excess"), ErrorCode::kTooManyLinks);
@@ -134,9 +139,11 @@ SIMULATION_TEST_F(Operations, ExtendedAttributesHaveConditionsAndLimits) {
   CO_ASSERT_OK(co_await start());
   const InodeId id = co_await create_file(kRootInode, "file");
   EXPECT_ERROR(co_await names->get_xattr(kRoot, id, "user.a"), ErrorCode::kNoAttribute);
-  EXPECT_ERROR(co_await names->set_xattr(kRoot, id, "user.a", "x", XattrCondition::kReplace), ErrorCode::kNoAttribute);
+  EXPECT_ERROR(co_await names->set_xattr(kRoot, id, "user.a", "x", XattrCondition::kReplace),
+               ErrorCode::kNoAttribute);
   CO_ASSERT_OK(co_await names->set_xattr(kRoot, id, "user.a", "", XattrCondition::kCreate));
-  EXPECT_ERROR(co_await names->set_xattr(kRoot, id, "user.a", "x", XattrCondition::kCreate), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(co_await names->set_xattr(kRoot, id, "user.a", "x", XattrCondition::kCreate),
+               ErrorCode::kAlreadyExists);
   EXPECT_ERROR(co_await names->set_xattr(kRoot, id, "system.posix_acl_access", "x"), ErrorCode::kUnsupported);
   CO_ASSERT_OK(co_await names->set_xattr(kRoot, id, "trusted.b", "secret"));
   CO_ASSERT_ASSIGN(const std::string value, co_await names->get_xattr(kRoot, id, "user.a"));
@@ -167,7 +174,8 @@ SIMULATION_TEST_F(Operations, PathsFollowSymbolicLinksAndDots) {
     CO_ASSERT_ASSIGN(const InodeReply reply, co_await resolve_path(*names, kRoot, path));
     EXPECT_EQ(reply.attributes.inode_id, file_id) << path;
   }
-  CO_ASSERT_ASSIGN(InodeReply reply, co_await resolve_path(*names, kRoot, "/relative", SymlinkMode::kNoFollow));
+  CO_ASSERT_ASSIGN(InodeReply reply,
+                   co_await resolve_path(*names, kRoot, "/relative", SymlinkMode::kNoFollow));
   EXPECT_EQ(reply.symlink_target, "a/b");
   CO_ASSERT_ASSIGN(reply, co_await resolve_path(*names, kRoot, "/relative/", SymlinkMode::kNoFollow));
   EXPECT_EQ(reply.attributes.inode_id, inner.inode_id);
@@ -175,10 +183,12 @@ SIMULATION_TEST_F(Operations, PathsFollowSymbolicLinksAndDots) {
   EXPECT_ERROR(co_await resolve_path(*names, kRoot, "/absolute/"), ErrorCode::kNotDirectory);
   EXPECT_ERROR(co_await resolve_path(*names, kRoot, "/absolute/.."), ErrorCode::kNotDirectory);
   EXPECT_ERROR(co_await resolve_path(*names, kRoot, "/dangling"), ErrorCode::kNotFound);
-  CO_ASSERT_ASSIGN(const Link link, co_await resolve_parent(*names, kRoot, "/dangling", SymlinkMode::kFollow));
+  CO_ASSERT_ASSIGN(const Link link,
+                   co_await resolve_parent(*names, kRoot, "/dangling", SymlinkMode::kFollow));
   EXPECT_EQ(link, (Link{inner.parent_id, "new"}));
   EXPECT_ERROR(co_await resolve_parent(*names, kRoot, "/a/.."), ErrorCode::kInvalidArgument);
-  CO_ASSERT_ASSIGN(const Attributes created, co_await make_directories(*names, kRoot, "/relative/../c", 0755));
+  CO_ASSERT_ASSIGN(const Attributes created,
+                   co_await make_directories(*names, kRoot, "/relative/../c", 0755));
   EXPECT_EQ(created.parent_id, inner.parent_id);
   EXPECT_ERROR(co_await make_directories(*names, kRoot, "/absolute", 0755), ErrorCode::kNotDirectory);
 }
@@ -198,10 +208,11 @@ SIMULATION_TEST_F(Operations, RemovesATreeThatIsWiderAndDeeperThanTheTaskBound) 
   CO_ASSERT_OK(co_await names->make_symlink(kRoot, top_id, "symlink", "/"));
   expected_paths.insert("/top/symlink");
   std::multiset<std::string> removed_paths;
-  co_await remove_tree(*names, kRoot, {kRootInode, "top"}, "/top", [&](const std::string& path, const Status& status) {
-    EXPECT_OK(status);
-    removed_paths.insert(path);
-  });
+  co_await remove_tree(*names, kRoot, {kRootInode, "top"}, "/top",
+                       [&](const std::string& path, const Status& status) {
+                         EXPECT_OK(status);
+                         removed_paths.insert(path);
+                       });
   EXPECT_EQ(removed_paths, expected_paths);
   CO_ASSERT_ASSIGN(const CheckNamespaceReply report, co_await names->check_namespace());
   EXPECT_EQ(report.inode_count, 1);

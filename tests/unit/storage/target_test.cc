@@ -43,7 +43,7 @@ SIMULATION_TEST_F(TargetService, TargetsOfOneServerServeTheirOwnBlobsAcrossACras
 SIMULATION_TEST_F(TargetService, MountKeyCannotUseReservesOrDelete) {
   CO_ASSERT_OK(co_await cluster.start());
   CO_ASSERT_ASSIGN(const auto client, co_await ClusterConnection::connect(
-                                        cluster.get_connection_options({.role = Role::kMount})));
+                                          cluster.get_connection_options({.role = Role::kMount})));
   const TestBlob blob{1, 100};
   EXPECT_OK(co_await client->call_target(kTargetId, blob.make_put()));
   for (const IoClass io_class : {IoClass::kResync, IoClass::kScrub}) {
@@ -54,7 +54,8 @@ SIMULATION_TEST_F(TargetService, MountKeyCannotUseReservesOrDelete) {
   }
   EXPECT_ERROR(co_await client->call_target(kTargetId, DeleteBlobsRequest{{blob.get_id()}}),
                ErrorCode::kPermissionDenied);
-  EXPECT_ERROR(co_await client->call_target(kTargetId, blob.make_put(IoClass{9})), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(co_await client->call_target(kTargetId, blob.make_put(IoClass{9})),
+               ErrorCode::kInvalidArgument);
   for (const ShardId shard_id : {kRootShard, ShardId{5}}) {
     EXPECT_ERROR(co_await client->call_target(kTargetId, TestBlob(1, 100, shard_id).make_put()),
                  ErrorCode::kInvalidArgument);
