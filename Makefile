@@ -8,7 +8,7 @@ TEST_ARGUMENTS ?=
 SEED_COUNT ?= 10000
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 
-.PHONY: all configure demo test simulate lint format clean
+.PHONY: all configure demo package test simulate lint format clean
 
 all: configure
 	$(BUILD) --target ridge ridge_shared ridge_python
@@ -21,9 +21,15 @@ configure:
 demo: all
 	scripts/demo $(BUILD_DIRECTORY)/ridge
 
+package: all
+	@scripts/install-packages package
+	$(BUILD) --target ridge_manual
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
+
 test: export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 test: configure
 	@scripts/install-packages test
+	@scripts/install-packages package
 	$(BUILD)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error $(TEST_ARGUMENTS)
 

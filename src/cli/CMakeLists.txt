@@ -22,6 +22,7 @@ target_include_directories(ridge_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(ridge main.cc)
 target_link_libraries(ridge PRIVATE ridge_cli)
+install(TARGETS ridge RUNTIME)
 # The sanitizers replace the allocator.
 if(NOT RIDGE_SANITIZER)
   target_link_libraries(ridge_cli PUBLIC PkgConfig::jemalloc)

@@ -1,4 +1,4 @@
-// Commands on metadata nodes and their replicas.
+// Commands on metadata nodes and their replicas, and wait-to-stop.
 
 #include <fmt/format.h>
 
@@ -6,6 +6,7 @@
 #include "cli/file_command.h"
 #include "cli/progress.h"
 #include "cli/table.h"
+#include "cli/wait_report.h"
 #include "cluster/health.h"
 #include "config/client_config.h"
 #include "root/format.h"
@@ -15,6 +16,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kHealthPollInterval = 100ms;
+// The smallest group that keeps a majority without one of its members.
+constexpr size_t kMinRestartableReplicaCount = 3;
 
 struct OverrideArguments {
   std::string node_name;
@@ -69,6 +72,42 @@ Task<Result<ExitCode>> run_metadata_remove(std::shared_ptr<std::string> name, Cl
                   co_await connection.call_shard(kRootShard, RemoveMetaNodeRequest{*name}));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
   co_return co_await run_metadata_wait(context);
+}
+
+Status check_majority_remains(const ClusterMap& map, const MetaNodeInfo& node) {
+  for (const ShardInfo& shard : map.shards) {
+    if (shard.replicas.size() >= kMinRestartableReplicaCount ||
+        std::ranges::count(shard.replicas, node.id) == 0)
+      continue;
+    return make_error(
+        ErrorCode::kRefused,
+        "metadata shard {} has {} replicas, so it is unavailable while {} is stopped; a rolling "
+        "restart needs {}",
+        shard.id, shard.replicas.size(), node.name, kMinRestartableReplicaCount);
+  }
+  return {};
+}
+
+// Repair waits for the other servers, and resync for the files whose only fresh copy is on one server.
+Task<Result<WaitResult>> wait_for_redundancy(ClusterConnection& connection, WaitOptions options) {
+  RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_for_repair(connection, options));
+  if (result.outcome != WaitOutcome::kProtected) co_return result;
+  co_return co_await wait_for_resync(connection, std::move(options));
+}
+
+Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<std::string> name, ClusterContext context) {
+  ClusterConnection& connection = context.session.get_connection();
+  const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  const auto meta_node = std::ranges::find(map->meta_nodes, *name, &MetaNodeInfo::name);
+  if (meta_node != map->meta_nodes.end()) {
+    RIDGE_CO_TRY(check_majority_remains(*map, *meta_node));
+    co_return co_await run_metadata_wait(context);
+  }
+  if (!check_server_name(*map, *name)) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'", *name);
+  }
+  co_return co_await run_cluster_wait(wait_for_redundancy, context);
 }
 
 Task<Result<std::vector<ReplicaReport>>> query_node(RpcClient& client, Address address) {
@@ -192,6 +231,10 @@ void add_metadata_commands(CommandLine& command_line) {
       "metadata replicas", "Show each replica, and the nodes that it waits for; needs no leader",
       [](const GlobalOptions& global) { return RealRuntime().run(print_replicas(global)); });
   add_override_command(command_line);
+  add_waiting_command(command_line, "wait-to-stop", "Wait until a node can be stopped without an outage",
+                      std::bind_front(run_wait_to_stop, name))
+      .add_option("NODE", *name, "Metadata node or storage server")
+      ->required();
 }
 
 }  // namespace ridge

@@ -1,0 +1,65 @@
+"""Opens the data directories that each release wrote with write-archive."""
+
+import contextlib
+import json
+import random
+import re
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import Cluster, parse_json_lines
+from stored_files import describe_tree
+
+
+@pytest.fixture(params=["0.1.0"])
+def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    directory = tmp_path / "cluster"
+    directory.mkdir()
+    archive = Path(__file__).with_name(f"{request.param}.tar.xz")
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory], check=True)
+    # Concurrent runs need different loopback addresses.
+    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    for path in directory.glob("*.toml"):
+        path.write_text(re.sub(r"127(\.\d+){3}", host, path.read_text()))
+    with contextlib.closing(Cluster(directory)) as opened_cluster:
+        opened_cluster.run_local("up")
+        opened_cluster.run("repair", "wait", "--timeout", "2m")
+        yield opened_cluster
+    shutil.rmtree(directory)
+
+
+def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
+    manifest = json.loads((cluster.directory / "manifest.json").read_text())
+    mount_point = cluster.mount()
+    assert describe_tree(mount_point) == manifest
+    layouts = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
+    states = {mirror["state"] for layout in layouts for mirror in layout["mirrors"]}
+    assert states == {"in-sync", "stale", "no-sync"}
+    for layout in layouts:
+        actual_mirrors = cluster.get_layout(layout["path"])["mirrors"]
+        for expected, actual in zip(layout["mirrors"], actual_mirrors, strict=True):
+            assert expected.items() <= actual.items()
+    for name, size in (("frozen", 5000), ("overwritten", 150000)):
+        contents = cluster.run("mirror", "read", "--mirror-id", 2, "--allow-stale", f"ridge:/mirrored/{name}")
+        assert contents.stdout == (f"{name}\n".encode() * size)[:size]
+    assert "mirror set" in [record["action"] for record in cluster.run_json("audit")]
+    cluster.run("backup", "verify", cluster.directory / "backup")
+
+    cluster.run("resync", "resume")
+    cluster.wait_for_resync()
+    cluster.run("mirror", "verify", "-r", "ridge:/")
+    cluster.run("fsck")
+    cluster.run_local("kill", "storage-0")
+    assert describe_tree(mount_point) == manifest
+
+
+def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
+    server = cluster.get_layout("/parity/overwritten")["mirrors"][0]["servers"][0]
+    cluster.run_local("kill", server)
+    cluster.run("server", "fail", server)
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
+    cluster.run("lost", "restore", "ridge:/parity/overwritten")
+    assert cluster.read_file("/parity/overwritten") == b"overwritten\n" * 12500

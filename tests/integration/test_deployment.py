@@ -1,0 +1,64 @@
+"""The rolling restart of docs/deployment.md, and the errors of a node that cannot start."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import Cluster, run_ridge
+
+
+def test_rolling_restart_keeps_files_available(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=3, meta_count=3)
+    names = list(cluster.list_nodes())
+    for index, name in enumerate(names):
+        cluster.run("wait-to-stop", name, "--timeout", "2m")
+        cluster.run_local("kill", name)
+        cluster.write_file(f"/{name}", name.encode())
+        for written_name in names[:index + 1]:
+            assert cluster.read_file(f"/{written_name}") == written_name.encode()
+        cluster.run_local("start", name)
+
+
+@pytest.mark.parametrize("role", ["meta", "storage"])
+def test_wait_to_stop_waits_for_stopped_peer(start_cluster: Callable[..., Cluster], role: str) -> None:
+    cluster = start_cluster(storage_count=3, meta_count=3)
+    cluster.run_local("kill", f"{role}-1")
+    assert b"timeout" in cluster.run("wait-to-stop", f"{role}-0", "--timeout", "1s", exit_code=1).stderr
+    cluster.run_local("start", f"{role}-1")
+    cluster.run("wait-to-stop", f"{role}-0", "--timeout", "2m")
+
+
+def test_wait_to_stop_protects_only_copies(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=2)
+    assert b"unavailable while meta-0" in cluster.run("wait-to-stop", "meta-0", exit_code=1).stderr
+    assert b"no node is named" in cluster.run("wait-to-stop", "storage-9", exit_code=1).stderr
+    cluster.run("resync", "pause")
+    cluster.write_file("/file", b"contents")
+    assert b"timeout" in cluster.run("wait-to-stop", "storage-0", "--timeout", "1s", exit_code=1).stderr
+
+
+def test_start_errors_name_their_cause(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.directory
+    address = cluster.list_nodes()["meta-0"]["address"]
+    free_address = f"{address.split(':')[0]}:19500"
+    meta = ["meta", "--name", "meta-0", "--data", directory / "meta-0"]
+    storage = ["storage", "--name", "storage-0", "--target", directory / "storage-0/target-0"]
+
+    def check_error(node: list, config_directory: Path, expected: bytes) -> None:
+        options = ["--address", free_address, "--config", config_directory / "node.toml"]
+        assert expected in run_ridge(*node, *options, exit_code=1).stderr
+
+    for node in (meta, storage):
+        check_error(node, directory, b"in use by another process")
+    cluster.run_local("down")
+    run_ridge("init", tmp_path, "--meta", address, "--domains", 1)
+    for node in (meta, storage):
+        check_error(node, tmp_path, b"belongs to cluster")
+    with (tmp_path / "node.toml").open("a") as file:
+        file.write("tragets = []\n")
+    check_error(storage, tmp_path, b"tragets")
+    identity_path = directory / "meta-0/node"
+    version_field = b"metadata node\x10"
+    identity_path.write_bytes(identity_path.read_bytes().replace(version_field + b"\1", version_field + b"c"))
+    check_error(meta, directory, b"has format version 99")

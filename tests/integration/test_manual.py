@@ -1,0 +1,53 @@
+"""Runs the commands of the manual, and checks its links."""
+
+import contextlib
+import os
+import re
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster
+
+PAGES = sorted([*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md")])
+
+
+def run_page(name: str, directory: Path, environment: dict[str, str]) -> None:
+    blocks = re.findall(r"```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs" / name).read_text(), re.DOTALL)
+    assert blocks
+    subprocess.run(["bash", "-euxo", "pipefail", "-c", "".join(blocks)], cwd=directory, check=True,
+                   env={**environment, "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}"},
+                   timeout=COMMAND_TIMEOUT_S)
+
+
+def list_anchors(page: Path) -> list[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def test_quick_start(tmp_path: Path) -> None:
+    with contextlib.closing(Cluster(tmp_path / "cluster")) as cluster:
+        try:
+            run_page("quick-start.md", tmp_path, cluster.environment)
+        finally:
+            subprocess.run(["fusermount3", "-uqz", tmp_path / "mount"], capture_output=True)
+
+
+def test_runbook(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=5)
+    cluster.write_file("/file", b"contents")
+    cluster.wait_for_resync()
+    run_page("runbook.md", tmp_path, cluster.environment)
+    assert cluster.read_file("/file") == b"contents"
+
+
+def test_relative_links_resolve() -> None:
+    links = [(page, *link) for page in PAGES
+             for link in re.findall(r"\]\(([^)#:\s]*)(?:#([^)]+))?\)", page.read_text())]
+    assert links
+    broken_links = []
+    for page, path, anchor in links:
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in list_anchors(target)):
+            broken_links.append(f"{page.name}: {path}#{anchor}")
+    assert broken_links == []
