@@ -143,7 +143,7 @@ Status LayoutEditor::check_remaining_copy(MirrorId mirror_id,
 Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
                                           std::span<const MirrorId> unconfirmed_mirror_ids) const {
   RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
-  const Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
+  Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
   if (status || mirror->kind == MirrorKind::kData) return status;
   return make_error(ErrorCode::kRefused,
                     "parity mirror {} may be needed to read the file, because the blobs of no in-sync data "

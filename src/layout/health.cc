@@ -69,6 +69,7 @@ uint32_t count_fatal_losses(std::span<const Extent* const> sources, const Cluste
     total_loss_count += loss_count;
   }
   std::vector<uint32_t> stripe_counts;
+  stripe_counts.reserve(stripe_count_by_domain.size());
   for (const auto& [domain_id, count] : stripe_count_by_domain) stripe_counts.push_back(count);
   return static_cast<uint32_t>(holder_ids.size()) +
          std::max(max_loss_count, count_largest_summands(std::move(stripe_counts), total_loss_count));
@@ -81,6 +82,7 @@ void visit_source_extents(const Chunk& chunk, Visitor visitor) {
   for (const SourceGroup& group : group_by_sources(chunk, {{0, kChunkSize}})) {
     std::vector<std::vector<Extent>> extent_lists;
     std::vector<const Extent*> sources;
+    sources.reserve(group.copies.size());
     for (const ChunkCopy* copy : group.copies) {
       sources.push_back(extent_lists.emplace_back(resolve_extents(*copy, group.ranges)).data());
     }

@@ -35,6 +35,7 @@ Error describe_read_failure(const Error& error, const Chunk& chunk, ByteRange ra
 Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, MirrorId mirror_id,
                                                      const Layer& layer, std::vector<MirrorFault>& faults) {
   std::vector<Task<Result<Bytes>>> reads;
+  reads.reserve(get_stripe_width(layer));
   for (size_t index = 0; index < get_stripe_width(layer); ++index)
     reads.push_back(reader.read_whole_unit(layer, index));
   const std::vector<Result<Bytes>> units = co_await when_all(std::move(reads));
