@@ -10,6 +10,7 @@ Seed numbers change with the code, so they are not given.
 | 1 of 10,000 | Resync stayed paused. The log is consistent with a timed-out copy of the pause request that arrived after the resume. Pause, drain and fail are idempotent, but are not ordered against the requests that undo them. | Open. It needs a copy that is delayed past the operator's next command, and `ridge status` shows the state. The fix is a map epoch as a condition in these requests. The run resets the operator's connections before it undoes its commands. |
 | 1 of 6,000 | With four metadata nodes, a disk from before the node joined a group has no replica of it. With a restart of another member the group then waits for an operator. | By design: it is the case of an empty disk and a restart. The faults treat it as such. |
 | 1 of 10,000 | One blob outlived all files. A duplicate of a resync request ran again and stored a live blob id on another target, which no deletion names. | Left as it is: shards never send that request twice, and the target's full pass collects the copy within 6 hours. Runs with duplicates restart the servers, which starts that pass, before they require empty disks. |
+| 3 of 20,000 | Faults of the run itself. Its last restart did not expect a superblock with bit rot, and the checks could start while messages that a fault had delayed were in flight. | Fixed in the run. |
 
 ## Sanitizers and fuzzers
 

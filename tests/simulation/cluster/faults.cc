@@ -198,9 +198,12 @@ Task<> FaultInjector::reset_connections(std::string host_name, Duration duration
 
 Task<> FaultInjector::delay_messages(std::string /*host_name*/, Duration duration) {
   increment_counter("fault: delay-messages");
-  get_simulator().get_network().set_latency({20us, draw_value<Duration>({50ms, 500ms, 3s})});
+  const auto max_latency = draw_value<Duration>({50ms, 500ms, 3s});
+  get_simulator().get_network().set_latency({20us, max_latency});
   co_await sleep_for(duration);
   get_simulator().get_network().set_latency(scenario_.network_latency);
+  // The fault lasts until the messages that it delayed have arrived.
+  co_await sleep_for(max_latency);
 }
 
 Task<> FaultInjector::duplicate_messages(std::string /*host_name*/, Duration duration) {

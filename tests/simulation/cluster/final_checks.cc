@@ -197,8 +197,7 @@ class FinalChecker {
       run_.cluster.get_host(name).kill();
       run_.cluster.start_node(name);
     }
-    return run_.cluster.wait_until_ready(kConvergenceTimeout,
-                                         run_.cluster.get_storage_options("storage-0").targets.size());
+    return run_.faults.recover_cluster();
   }
 
   Task<> check_space_returns() {

@@ -8,7 +8,7 @@ namespace ridge {
 struct FinishedRun {
   SimulatedCluster& cluster;
   Client& client;
-  const FaultInjector& faults;
+  FaultInjector& faults;
   FileWorkload& files;
   std::vector<Workload*> workloads;
 };
