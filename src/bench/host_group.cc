@@ -37,6 +37,7 @@ Task<Status> HostGroup::leave_group() {
   NamespaceClient& names = client_.get_namespace();
   for (uint32_t round = 1; round <= round_; ++round) {
     std::vector<Task<Status>> removals;
+    removals.reserve(host_count_);
     for (uint32_t index = 0; index < host_count_; ++index)
       removals.push_back(names.unlink({}, directory_id_, get_report_link(round, index).name));
     for (const Status& status : co_await when_all(std::move(removals))) RIDGE_CO_TRY(status);
@@ -66,6 +67,7 @@ Task<Result<Report>> HostGroup::collect_reports() {
   for (uint32_t index = 0; index < host_count_; ++index)
     RIDGE_CO_TRY(co_await wait_for_file(client_, get_link(index)));
   std::vector<Task<Result<FileContents>>> reads;
+  reads.reserve(host_count_);
   for (uint32_t index = 0; index < host_count_; ++index)
     reads.push_back(client_.get_file({}, get_link(index)));
   Report total;
