@@ -4,9 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "backup/comparison.h"
 #include "backup/create.h"
 #include "backup/restore.h"
 #include "cli/table.h"
+#include "cli/text.h"
 #include "config/client_config.h"
 #include "config/node_config.h"
 #include "config/quantities.h"
@@ -18,6 +20,7 @@ namespace {
 
 struct BackupArguments {
   RestoreOptions restore;  // All commands use its path.
+  std::string newer_backup_path;
   std::string node_name;
   std::string data_directory;
 };
@@ -54,6 +57,19 @@ Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& 
   return print_summary(global, arguments.restore.backup_path, summary);
 }
 
+Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& arguments) {
+  std::string text;
+  const auto add_line = [&](const std::string& path, std::string_view change) {
+    text += global.is_json ? format_json({{"path", path}, {"change", change}})
+                           : escape_for_terminal(fmt::format("{} ridge:{}", change, path));
+    text += '\n';
+  };
+  RIDGE_TRY(RealRuntime().run(
+      compare_backups(arguments.restore.backup_path, arguments.newer_backup_path, add_line)));
+  RIDGE_TRY(print_text(text));
+  return ExitCode::kSuccess;
+}
+
 Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments& arguments) {
   RIDGE_ASSIGN(NodeConfig config,
                load_node_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path));
@@ -66,12 +82,15 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   RIDGE_TRY(format_meta_node(options, plan.format, plan.load_groups));
   RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
   if (global.is_json) return ExitCode::kSuccess;
-  RIDGE_TRY(
-      print_text("\nRestore the same file on each other initial metadata node, and start them all. Every "
-                 "file is then as it\n"
-                 "was at creation_time. 'ridge repair wait' followed by 'ridge lost list' names those whose "
-                 "contents were\n"
-                 "overwritten or deleted since and no longer exist.\n"));
+  RIDGE_TRY(print_text(
+      "\nRestore the same file on each other initial metadata node, and start them all. Every "
+      "file is then as it\n"
+      "was at creation_time. 'ridge repair wait' followed by 'ridge lost list' names those whose "
+      "contents were\n"
+      "overwritten or deleted since and no longer exist. It cannot name files that were created since, which "
+      "are\n"
+      "absent, or changed files whose old blobs still exist, which have their old contents "
+      "again.\n"));
   return ExitCode::kSuccess;
 }
 
@@ -88,6 +107,10 @@ void add_backup_command(CommandLine& command_line) {
   command_line.add_group("backup", "Back up and restore the metadata");
   add_command("backup create", "Write the metadata of the running cluster, as of one instant", run_create);
   add_command("backup verify", "Check a backup's checksums and describe it", run_verify);
+  add_command("backup diff", "List the files that were created, deleted, changed or renamed after a backup",
+              run_diff)
+      .add_option("NEWER_FILE", arguments->newer_backup_path, "A later backup of the same cluster")
+      ->required();
   CLI::App& restore = add_command(
       "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
   restore.get_option("--config")

@@ -49,6 +49,27 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
     cluster.run("fsck")
 
 
+def test_diff_names_the_files_that_a_restore_takes_back(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(storage_count=2)
+    cluster.run("mkdir", "-p", "ridge:/run/a")
+    for name in ("unchanged", "changed", "deleted", "renamed"):
+        cluster.write_file(f"/run/a/{name}", b"old")
+    cluster.run("backup", "create", tmp_path / "older")
+    cluster.write_file("/run/a/changed", b"new")
+    cluster.write_file("/run/a/created", b"new")
+    cluster.run("rm", "ridge:/run/a/deleted")
+    cluster.run("mv", "ridge:/run/a/renamed", "ridge:/run/b")
+    cluster.wait_for_resync()
+    cluster.run("backup", "create", tmp_path / "newer")
+    changes = cluster.run_json("backup", "diff", tmp_path / "older", tmp_path / "newer")
+    assert sorted((change["change"], change["path"]) for change in changes) == [
+        (name, f"/run/a/{name}") for name in ("changed", "created", "deleted", "renamed")
+    ]
+    cluster.run("backup", "diff", tmp_path / "older", cluster.config_path, exit_code=1)
+
+
 def test_bad_input_changes_nothing(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=1)
     backup_path = tmp_path / "metadata.backup"

@@ -222,3 +222,21 @@ def test_space_returns_after_churn_with_crashes(
     assert cluster.get_status()["logical_bytes"] * 2 == required_bytes
     assert download_files(cluster, tmp_path) == expected_contents
     cluster.run("fsck")
+
+
+def test_removed_lost_file_is_cleared_while_it_is_open(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=4)
+    mount_point = cluster.mount()
+    cluster.run("resync", "pause")
+    cluster.write_file("/file", b"contents")
+    with (mount_point / "file").open("rb"):
+        destroy_servers(cluster, *cluster.get_layout("/file")["mirrors"][0]["servers"])
+        cluster.run("resync", "resume")
+        cluster.run("resync", "wait", "--timeout", "2m", exit_code=3)
+        cluster.run("rm", "ridge:/file")
+        assert cluster.run_json("lost", "list") == []
+        status = cluster.get_status()
+        assert [status[f"{state}_file_count"] for state in ("lost", "degraded", "unprotected")] == [0, 0, 0]
+        cluster.wait_for_resync()
+        cluster.run("repair", "wait", "--timeout", "2m")
+        cluster.run("fsck")

@@ -1,4 +1,3 @@
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <dirent.h>
 #include <fcntl.h>
@@ -16,9 +15,10 @@ namespace {
 
 constexpr size_t kThreadCount = 8;
 constexpr size_t kDirectoryPageSize = 256;
-// Up to this many changed files and directories are synced one by one. Past it, one syncfs() is faster,
-// although it also waits for the writes of other programs.
-constexpr size_t kMaxSeparateSyncCount = 256;
+// Changed paths are synced in batches, with concurrent calls that share journal commits. syncfs() is faster
+// on an idle file system, but it also waits for the writes of other programs.
+constexpr size_t kSyncBatchSize = 4096;
+constexpr size_t kSyncThreadCount = 32;
 
 struct ListedNode {
   std::string path;
@@ -78,12 +78,12 @@ Result<std::optional<CopyNode>> finish_target(LocalTarget& target, uint64_t size
   return node;
 }
 
-Status sync_path(const std::string& path, int (*sync_descriptor)(int)) {
+Status sync_path(const std::string& path) {
   const UniqueDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   // A mode without read permission leaves only the call that needs no descriptor.
   if (!descriptor.is_valid() && errno == EACCES) {
     ::sync();
-  } else if (!descriptor.is_valid() || sync_descriptor(descriptor.get()) != 0) {
+  } else if (!descriptor.is_valid() || ::fsync(descriptor.get()) != 0) {
     return make_system_error(errno, "cannot sync " + path);
   }
   return {};
@@ -139,7 +139,7 @@ class LocalEndpoint final : public Endpoint {
       return finish_target(*target, size);
     };
     RIDGE_CO_ASSIGN(const std::optional<CopyNode> node, co_await thread_pool_.run(std::move(finish)));
-    if (node) record_change(*node);
+    if (node) co_await record_change(*node);
     co_return {};
   }
 
@@ -167,17 +167,8 @@ class LocalEndpoint final : public Endpoint {
   }
 
   Task<Status> sync() override {
-    std::vector<Task<Status>> syncs;
-    const auto add_sync = [&](const std::string& path, int (*sync_descriptor)(int)) {
-      syncs.push_back(thread_pool_.run([=] { return sync_path(path, sync_descriptor); }));
-    };
-    if (changed_paths_.size() <= kMaxSeparateSyncCount) {
-      for (const std::string& path : changed_paths_) add_sync(path, ::fsync);
-    } else {
-      for (const auto& [device_id, path] : changed_file_systems_) add_sync(path, ::syncfs);
-    }
-    for (const Status& status : co_await when_all(std::move(syncs))) RIDGE_CO_TRY(status);
-    co_return {};
+    co_await sync_changed_paths();
+    co_return sync_status_;
   }
 
  private:
@@ -207,23 +198,31 @@ class LocalEndpoint final : public Endpoint {
       RIDGE_TRY(change());
       return read_local_node(path);
     }));
-    record_change(node);
+    co_await record_change(node);
     co_return node;
   }
 
-  void record_change(const CopyNode& node) {
-    const bool has_room = changed_paths_.size() <= kMaxSeparateSyncCount;
-    if (!has_room && changed_file_systems_.contains(node.device_id)) return;
+  Task<> sync_changed_paths() {
+    std::vector<Task<Status>> syncs;
+    for (const std::string& path : std::exchange(changed_paths_, {}))
+      syncs.push_back(sync_thread_pool_.run([path] { return sync_path(path); }));
+    for (Status& status : co_await when_all(std::move(syncs))) {
+      if (sync_status_) sync_status_ = std::move(status);
+    }
+  }
+
+  Task<> record_change(const CopyNode& node) {
     const std::string& path = node.location.path;
     const std::string directory = path.substr(0, path.rfind(get_base_name(path))) + ".";
-    changed_file_systems_.try_emplace(node.device_id, directory);
     changed_paths_.insert(directory);
     const FileType type = node.attributes.type;
     if (type == FileType::kRegular || type == FileType::kDirectory) changed_paths_.insert(path);
+    if (changed_paths_.size() >= kSyncBatchSize) co_await sync_changed_paths();
   }
 
   absl::btree_set<std::string> changed_paths_;
-  absl::btree_map<uint64_t, std::string> changed_file_systems_;  // A directory on each, by device id.
+  Status sync_status_;  // The first failure.
+  ThreadPool sync_thread_pool_{kSyncThreadCount};
   ThreadPool thread_pool_{kThreadCount};
 };
 

@@ -122,10 +122,8 @@ Status LocalTarget::write(const FileExtent& extent) {
   }
   // Starts the write-back now, so that it overlaps with the rest of the copy instead of delaying the final
   // sync.
-  if (extent.data.size() >= kMiB) {
-    ::sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset),
-                      static_cast<off_t>(extent.data.size()), SYNC_FILE_RANGE_WRITE);
-  }
+  ::sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset),
+                    static_cast<off_t>(extent.data.size()), SYNC_FILE_RANGE_WRITE);
   return {};
 }
 

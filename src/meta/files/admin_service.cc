@@ -39,6 +39,7 @@ TargetSet list_targets(const ClusterMap& map, TargetState state) {
 OutageCounts assess_outage(const FileChunks& file, const ClusterMap& map) {
   const FileLayout& layout = file.inode.contents.layout;
   OutageCounts counts;
+  if (file.inode.links.empty()) return counts;
   for (const Chunk& chunk : file.chunks) {
     const ChunkHealth health = assess_chunk(layout, chunk, map);
     counts.degraded_file_count |= !health.degraded_mirror_ids.empty() && layout.chunk_counts.degraded == 0;
@@ -235,6 +236,7 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
     for (const FileChunks& file : state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                             target_ids, reply.next_cursor)) {
       reply.end_inode_id = get_chunk_group(file.inode.id, 0).first_inode_id;
+      if (file.inode.links.empty()) continue;
       DamagedFile damage = assess_damage(file, map);
       const size_t count = damage.lost_ranges.size() + damage.unavailable_ranges.size();
       range_count += count;

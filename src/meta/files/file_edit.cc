@@ -24,7 +24,8 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
       transaction_(transaction),
       inode_(inode),
       editor_(inode.contents.layout, *this, state.map_tracker.update_map(transaction)),
-      old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts() : count_file(inode.contents)),
+      old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts()
+                                                        : count_file(inode.contents, !inode.links.empty())),
       old_layout_version_(inode.contents.layout.layout_version),
       old_truncating_session_id_(inode.contents.layout.truncating_session_id) {}
 
@@ -84,7 +85,7 @@ bool FileEdit::finish(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
   const std::optional<QueueEntry> old_entry = contents.queue_entry;
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
-  const FileCounts counts = count_file(contents);
+  const FileCounts counts = count_file(contents, !inode_.links.empty());
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_duration(state_.statistics.exposure, state_.queue.get_age(old_entry->pending_since));
   }

@@ -61,6 +61,13 @@ Status FileStore::truncate_file(Transaction& transaction, Inode& inode, uint64_t
   return implementation_->content_service.truncate_file(transaction, inode, size, truncating_session_id);
 }
 
+void FileStore::count_name_change(const Inode& inode) {
+  const bool has_name = !inode.links.empty();
+  FileCounts change = count_file(inode.contents, has_name);
+  add_file_counts(change, count_file(inode.contents, !has_name), -1);
+  if (change != FileCounts()) implementation_->state->totals.add_counts(inode.id, change);
+}
+
 void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   if (!FileEdit(*implementation_->state, transaction, inode).erase_file()) {
     implementation_->space_reclaimer.add_deleted_file(transaction, inode.id);

@@ -34,6 +34,8 @@ class FileStore {
   // `truncating_session_id` is set for O_TRUNC, and is otherwise zero.
   Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                        SessionId truncating_session_id);
+  // Updates the counters. Call it as soon as the inode has got its first name or lost its last one.
+  void count_name_change(const Inode& inode);
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
 

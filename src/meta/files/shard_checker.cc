@@ -108,11 +108,12 @@ void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step
       !transaction.get(make_key(FileKey::kTruncatedFile, session_id, inode.id))) {
     report_violation("the truncating session of inode {} is not indexed", inode.id);
   }
-  add_file_counts(step.counts, count_file(contents));
+  add_file_counts(step.counts, count_file(contents, !inode.links.empty()));
   ++reply_.checked_file_count;
   for (const Chunk& chunk : chunks) {
     check_chunk_flags(inode, chunk);
     count_chunk(transaction, inode.id, chunk, step);
+    if (inode.links.empty() && contents.layout.chunk_counts.lost > 0) continue;
     for (const SizedBlob& sized : list_blobs(chunk)) step.blobs.push_back(sized.blob);
     step.blob_owners.resize(step.blobs.size(), {inode.id, chunk.index});
   }

@@ -2,20 +2,21 @@
 
 namespace ridge {
 
-FileCounts count_file(const InodeContents& contents) {
+FileCounts count_file(const InodeContents& contents, bool has_name) {
   const FileLayout& layout = contents.layout;
-  const bool is_protected = is_file_protected(layout);
+  const bool is_reported = has_name || layout.chunk_counts.lost == 0;
+  const bool is_protected = !is_reported || is_file_protected(layout);
   const auto is_in = [&](QueueSection section) {
     return contents.queue_entry && contents.queue_entry->section == section;
   };
   const bool needs_repair = layout.chunk_counts.needing_repair > 0 && !is_in(QueueSection::kLost);
   return {.file_count = 1,
           .logical_bytes = layout.size,
-          .stale_file_count = has_stale_mirror(layout),
+          .stale_file_count = is_reported && has_stale_mirror(layout),
           .unprotected_file_count = !is_protected,
           .unprotected_bytes = is_protected ? 0 : layout.size,
-          .degraded_file_count = layout.chunk_counts.degraded > 0,
-          .lost_file_count = layout.chunk_counts.lost > 0,
+          .degraded_file_count = is_reported && layout.chunk_counts.degraded > 0,
+          .lost_file_count = is_reported && layout.chunk_counts.lost > 0,
           .exposed_queue_length = is_in(QueueSection::kExposed),
           .redundant_queue_length = is_in(QueueSection::kRedundant),
           .retrying_file_count = is_in(QueueSection::kRetrying),

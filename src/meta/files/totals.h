@@ -8,8 +8,9 @@
 
 namespace ridge {
 
-// Returns what one file adds to FileCounts, apart from its blobs.
-FileCounts count_file(const InodeContents& contents);
+// Returns what one file adds to FileCounts, apart from its blobs. A lost file without a name only awaits its
+// last close, so it adds nothing to the health counters.
+FileCounts count_file(const InodeContents& contents, bool has_name);
 
 // The counters and sequence numbers of a shard's files. They are written once for each log entry.
 class FileTotals {

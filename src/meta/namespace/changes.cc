@@ -70,6 +70,8 @@ void apply_change(Namespace& space, RequestContext& context, const LinkChange& c
   if (change.removed_link)
     links.erase(std::remove(links.begin(), links.end(), *change.removed_link), links.end());
   if (change.added_link) links.push_back(*change.added_link);
+  if (inode->type == FileType::kRegular && was_unnamed != links.empty())
+    space.files.count_name_change(*inode);
   inode->change_time = context.now;
   if (links.empty()) {
     inode->former_directory_id = change.removed_link->directory_id;

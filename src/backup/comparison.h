@@ -1,0 +1,15 @@
+#pragma once
+
+#include "backup/backup_file.h"
+
+namespace ridge {
+
+// `change` is "created", "deleted", "changed" (the contents) or "renamed". `path` is that in the newer backup
+// for a created file, and otherwise that in the older one.
+using FileChangeVisitor = std::function<void(const std::string& path, std::string_view change)>;
+
+// Visits each inode that differs between two backups of one cluster, under its first name. It does not
+// compare attributes or layouts. It keeps the name of every inode of both backups in memory.
+Task<Status> compare_backups(std::string older_path, std::string newer_path, FileChangeVisitor visitor);
+
+}  // namespace ridge
