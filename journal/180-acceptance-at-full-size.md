@@ -30,4 +30,6 @@ newer metadata exists, `ridge backup diff` does. Otherwise the restore says what
 | 12 servers of 96 MiB filled, with resync paused and with it running | Resync finished in 0.6 s; space returned 7 to 10 s after `rm` |
 | 4 KiB changed in a 5 GiB file at 8+2 | Resync wrote 10 MiB: one chunk and its parity |
 
-Open: `ridge cat` of 2,000 lost files took 106 s to fail them all.
+Splitting 40,000 files under writers took 2.57 s at a load average of 340; it was not profiled.
+
+`ridge cat` of 2,000 lost files took 106 s to fail them all, because a read of a lost chunk waits 3 s for its server.
