@@ -12,6 +12,9 @@ Seed numbers change with the code, so they are not given.
 | 1 of 10,000 | One blob outlived all files. A duplicate of a resync request ran again and stored a live blob id on another target, which no deletion names. | Left as it is: shards never send that request twice, and the target's full pass collects the copy within 6 hours. Runs with duplicates restart the servers, which starts that pass, before they require empty disks. |
 | 3 of 20,000 | Faults of the run itself. Its last restart did not expect a superblock with bit rot, and the checks could start while messages that a fault had delayed were in flight. | Fixed in the run. |
 
+Seeds 1 to 20,000 pass on commit 612aad9. Seeds 1 to 10,000 reach all 26 counted branches; the rarest, a commit
+refused for a closed grant, in 115 seeds. In 358 of them a file is lost and listed, and 41 end with an unplaceable file.
+
 ## Sanitizers and fuzzers
 
 - ASan and UBSan found nothing in 700 seeds, the unit tests, and 84 integration tests of commands, faults and mounts.
