@@ -31,8 +31,9 @@ Time to protected in seconds, on 16, 64 and 128 servers:
 of the other three, and the two builds were not alternated.
 
 The constant stays at 4 MiB for now. Stickiness is what makes batches large and connections few where many servers share one
-fast disk. The only comparison there (`small`, scale 0.1, one pair, on a host with a load average over 200) had 256 KiB at
-706 us of CPU a file against 522 us, and 6.9 s against 5.5 s. That is too noisy to trust, but it points the expected way.
+fast disk. Two alternated pairs there (`small`, scale 0.1, on a host with a load average over 200) had 256 KiB at 706 and
+634 us of CPU a file, against 522 and 496 us. Time to protected was noise: 6.9 and 4.5 s against 5.5 and 4.8 s.
+One pair of `large` had 33 ms of CPU a file against 30 ms, and 3.0 s against 3.3 s.
 Next: repeat it on an idle host at scale 1. If the cost is real, move on after 4 MiB or a fixed time, whichever comes first,
 so that slow disks get short visits; or choose the less loaded of two candidates.
 
