@@ -80,7 +80,8 @@ def test_splice_works_with_the_page_cache(shared_cluster: Cluster, directories: 
 @pytest.mark.parametrize("initial_contents", [
     b"x",
     pytest.param(b"", marks=pytest.mark.xfail(
-        strict=True, reason="at the end of the file as it saw it last, Linux returns 0 and sends no request")),
+        strict=True,
+        reason="at the end of the file as it saw it last, Linux returns 0 and sends no request")),
 ])
 def test_copy_file_range_copies_the_saved_bytes_or_fails(directories: Directories,
                                                          initial_contents: bytes) -> None:

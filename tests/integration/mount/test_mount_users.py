@@ -74,7 +74,8 @@ def mount_as_user(directory: Path) -> Iterator[tuple[Cluster, Path]]:
     run_program("mount", "--make-rslave", "/")
     run_program("ip", "link", "set", "lo", "up")
     run_program("mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", directory / "private")
-    device, program, key, mount_point = (directory / "private" / name for name in ("fuse", "ridge", "key", "m"))
+    names = ("fuse", "ridge", "key", "m")
+    device, program, key, mount_point = (directory / "private" / name for name in names)
     # Debian's mode, in this namespace only.
     os.mknod(device, os.stat("/dev/fuse").st_mode, os.stat("/dev/fuse").st_rdev)
     device.chmod(0o666)
