@@ -60,6 +60,7 @@ class Encoder {
 
   template <typename Message>
   void write_fields(protozero::pbf_writer& writer, const Message& message) {
+    static_assert(std::is_class_v<Message>, "the codec does not support this field type");
     protozero::pbf_tag_type tag = 0;
     boost::pfr::for_each_field(message, [&](const auto& field) { write_field(writer, ++tag, field); });
   }
