@@ -45,10 +45,15 @@ processes were confined to 8 cores.
 | 001de27 | 21 machines (12 storage), 7 minutes, without that partition | 173,763 | Passed |
 | f60d7f7 | 1,000 processes; stopped after 19 minutes, without an audit, to free the cores | 584,432 | 63 early errors (it predates the fixes), and 3 reports caused by the interruption |
 | 001de27, 3b8a6ce | 10 storage servers and hot keys, four seeds, 200 to 400 s each | 335,006 | Passed |
+| 329f49f | 1,000 processes, 30 minutes; 162 faults of nodes and 749 of clients | 927,474 | **Failed** with 5 violations, all timeouts of a first connection; see below. Contents, losses, mirrors, convergence and `fsck` had none |
+
+The five connections began in the first 3 s of that run, before any fault of a node, and failed after 39 to 47 s. The run on f60d7f7 was
+then restarting its 605 nodes on the same 8 cores, with a load average of 500 to 600. Starvation is the likely cause, but that is not
+proven, and the run was not repeated.
 
 Both runs on separate machines had: power loss of single nodes, and twice of all servers (once with slow disks); partitions of two
-metadata nodes with a storage server and with clients; a one-way partition; disks limited to 20 operations a second; packet loss; clocks
-wrong by an hour; and a storage server and a metadata node destroyed under load. Two more servers were destroyed between the audits.
+metadata nodes with a storage server and with clients; a one-way partition; disks limited to 20 operations a second; packet loss; and a storage server and a metadata node destroyed under load. Two more servers were destroyed between the audits.
+In the first, the clocks of three servers also jumped by an hour.
 As a control, the second history was checked again without its storage faults: the checker then reported 86 violations.
 
 The short run failed once through a bug of its own: the round that kills all nodes discarded its metadata fault, so one kind was never injected.
