@@ -22,3 +22,17 @@ refused for a closed grant, in 115 seeds. In 358 of them a file is lost and list
   initialized. The attribute is now off in that build. All reports after that were inside RocksDB and the entropy pool of Abseil, which are not
   instrumented, and are suppressed.
 - The fuzzers found nothing in 657,000 (messages) and 297,000 (stored files) inputs.
+
+## An independent review of the harness changes
+
+A second reader, who had not written them, read the changes that followed failing seeds. None can mask a wrong read.
+None of the remedies is built yet.
+
+| Change | Verdict | Remedy |
+| --- | --- | --- |
+| Mixed stripe widths may stay unplaceable | Hides a defect. The exemption also covers plain mirrors and stale files | Refuse such layouts or move placed mirrors, then remove it |
+| A late pause, drain or fail | Hides a defect | An epoch condition in the request; assert the undo instead of repeating it |
+| A stray blob after a duplicated resync request | Hides a small defect, and any dropped deletion in such runs | Deduplicate by `first_blob_id`; remove the restart |
+| An old disk with four metadata nodes | The test was wrong, but its replacement is weaker | Suppress restarts only when the old disk lacks a current replica |
+| A corrupt superblock | Accepted | Scrub should check superblocks |
+| Messages still in flight | The test was wrong, but the wait lowers the fault density | Wait after the faults, and replay the failing seeds |
