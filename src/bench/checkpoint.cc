@@ -18,6 +18,7 @@ namespace {
 // For metadata, segments in progress and the files that the analysts read.
 constexpr uint64_t kSpareBytesPerServer = 8 * kMiB;
 constexpr uint64_t kSpareBytesPerFile = 2 * kKiB;
+constexpr uint64_t kSpareBytesPerPreloadedFile = 500;
 
 Policy choose_policy(const CheckpointOptions& options, const WorkloadPlan& plan) {
   Policy policy = plan.default_policy;
@@ -40,6 +41,9 @@ Status check_free_space(const CheckpointOptions& options, const WorkloadPlan& pl
     needed_bytes += get_minimum_stored_bytes(policy, count_written_bytes(burst)) +
                     get_file_count(burst) * kSpareBytesPerFile;
   }
+  needed_bytes +=
+      get_file_count(plan.preloaded_files) *
+      (get_minimum_stored_bytes(policy, plan.preloaded_files.fixed_file_size) + kSpareBytesPerPreloadedFile);
   // Replaced blobs stay for a grace period.
   const Workload workload = options.workload.workload;
   needed_bytes +=

@@ -68,6 +68,7 @@ Status CheckpointRun::run() {
   RIDGE_TRY(set_up());
   RIDGE_TRY(run_earlier_bursts());
   RIDGE_TRY(run_timed_burst());
+  RIDGE_TRY(measure_lookups());
   RIDGE_TRY(verify_files());
   if (cluster_ == nullptr && !options_.keeps_files) RIDGE_TRY(remove_files());
   RIDGE_TRY(runtime_.run(hosts_->leave_group()));
@@ -142,6 +143,7 @@ Status CheckpointRun::set_up() {
   RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, 1));
   if (plan_.bursts.size() > kKeptBurstCount)
     RIDGE_TRY(deleters_.start_clients(options_.config_path, first_index, local_count));
+  RIDGE_TRY(preload_files());
   RIDGE_TRY(run_command(Action::kWrite, plan_.analyst_files));
   RIDGE_TRY(wait_until_protected());
 
@@ -152,6 +154,15 @@ Status CheckpointRun::set_up() {
     RIDGE_ASSIGN(Report report, stop_analyst());
     result_["analyst_idle_p99_ms"] = get_quantile_ms(report.latencies_us, 0.99);
   }
+  return {};
+}
+
+Status CheckpointRun::preload_files() {
+  if (get_file_count(plan_.preloaded_files) == 0) return {};
+  const TimePoint start_time = get_steady_time();
+  RIDGE_TRY(run_command(Action::kWrite, plan_.preloaded_files));
+  RIDGE_TRY(wait_until_protected());
+  result_["preload_s"] = to_seconds(get_steady_time() - start_time);
   return {};
 }
 
@@ -267,6 +278,16 @@ Status CheckpointRun::run_timed_burst() {
   return {};
 }
 
+Status CheckpointRun::measure_lookups() {
+  const FileSet& files =
+      get_file_count(plan_.preloaded_files) > 0 ? plan_.preloaded_files : plan_.bursts.back();
+  RIDGE_TRY(analysts_.send_command(make_command(Action::kLookUp, files)));
+  RIDGE_ASSIGN(Report report, finish_command(analysts_));
+  result_["lookup_p50_ms"] = get_quantile_ms(report.latencies_us, 0.5);
+  result_["lookup_p99_ms"] = get_quantile_ms(report.latencies_us, 0.99);
+  return {};
+}
+
 // Also restarts the other storage servers, which empties their caches.
 Result<uint32_t> CheckpointRun::destroy_servers() {
   const auto [k, p] = policy_.geometry;
@@ -300,6 +321,8 @@ Status CheckpointRun::verify_files() {
 
 Status CheckpointRun::remove_files() {
   RIDGE_TRY(run_command(Action::kDelete, plan_.analyst_files));
+  if (get_file_count(plan_.preloaded_files) > 0)
+    RIDGE_TRY(run_command(Action::kDelete, plan_.preloaded_files));
   for (size_t index = deleted_burst_count_; index < plan_.bursts.size(); ++index) {
     RIDGE_TRY(run_command(Action::kDelete, plan_.bursts[index]));
   }

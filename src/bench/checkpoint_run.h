@@ -26,8 +26,10 @@ class CheckpointRun {
 
  private:
   Status set_up();
+  Status preload_files();
   Status run_earlier_bursts();
   Status run_timed_burst();
+  Status measure_lookups();
   Status verify_files();
   Status remove_files();
 

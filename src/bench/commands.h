@@ -18,6 +18,7 @@ enum class Action : uint8_t {
   kWrite,
   kVerify,
   kDelete,
+  kLookUp,            // Looks up a uniform sample of all files of the set, one at a time.
   kReadContinuously,  // Reads any files of the set, open loop, until the next command arrives.
   kStopReading,       // Has no report of its own.
 };

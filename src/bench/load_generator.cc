@@ -12,6 +12,7 @@ namespace ridge {
 namespace {
 
 constexpr double kZipfExponent = 0.99;
+constexpr uint64_t kLookupSampleSize = 2000;
 constexpr uint32_t kDirectoryMode = 0755;
 
 Task<> receive_command(MessageChannel& channel, std::optional<Command>& command, Event& received) {
@@ -47,6 +48,7 @@ Task<Report> LoadGenerator::run_command(const Command& command, Event& stop_even
 
 Task<Status> LoadGenerator::execute(const Command& command, Event& stop_event) {
   if (command.action == Action::kReadContinuously) co_return co_await read_continuously(command, stop_event);
+  if (command.action == Action::kLookUp) co_return co_await look_up_sample(command.files);
   RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(command.files, command.owner_index)));
   if (command.action == Action::kPrepare) co_return {};
   if (command.files.shared_file_size > 0 && command.action != Action::kDelete) {
@@ -62,6 +64,13 @@ Task<Status> LoadGenerator::prepare_directory(const std::string& path) {
                   co_await make_directories(client_.get_namespace(), {}, path, kDirectoryMode));
   client_.add_policy_hint(directory);
   directory_ids_[path] = directory.inode_id;
+  co_return {};
+}
+
+Task<Status> LoadGenerator::prepare_all_directories(const FileSet& files) {
+  for (uint32_t index = 0; index < files.client_count; ++index) {
+    RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(files, index)));
+  }
   co_return {};
 }
 
@@ -102,11 +111,21 @@ Task<Status> LoadGenerator::process_own_records(const Command& command) {
   co_return {};
 }
 
+Task<Status> LoadGenerator::look_up_sample(const FileSet& files) {
+  RIDGE_CO_TRY(co_await prepare_all_directories(files));
+  std::uniform_int_distribution<uint64_t> file_index(0, get_file_count(files) - 1);
+  for (uint64_t count = std::min(kLookupSampleSize, get_file_count(files)); count > 0; --count) {
+    Link link = get_link(files, file_index(get_runtime().get_random()));
+    const TimePoint start_time = get_time();
+    RIDGE_CO_TRY(co_await client_.get_namespace().lookup({}, link.directory_id, std::move(link.name)));
+    record_latency(start_time);
+  }
+  co_return {};
+}
+
 Task<Status> LoadGenerator::read_continuously(const Command& command, Event& stop_event) {
   const FileSet& files = command.files;
-  for (uint32_t index = 0; index < files.client_count; ++index) {
-    RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(files, index)));
-  }
+  RIDGE_CO_TRY(co_await prepare_all_directories(files));
   std::vector<double> weights(get_file_count(files));
   for (size_t rank = 0; rank < weights.size(); ++rank) weights[rank] = std::pow(rank + 1, -kZipfExponent);
   std::discrete_distribution<uint64_t> popularity(weights.begin(), weights.end());
@@ -155,6 +174,10 @@ Task<Status> LoadGenerator::verify_range(const FileSet& files, uint64_t file_ind
 Task<> LoadGenerator::record_operation(Task<Status> operation, TimePoint start_time,
                                        Semaphore::Permit /*permit*/) {
   if (const Status status = co_await operation; !status) co_return record_error(status.error());
+  record_latency(start_time);
+}
+
+void LoadGenerator::record_latency(TimePoint start_time) {
   report_.latencies_us.push_back(static_cast<uint32_t>((get_time() - start_time) / 1us));
 }
 

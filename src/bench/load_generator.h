@@ -20,8 +20,10 @@ class LoadGenerator {
  private:
   Task<Status> execute(const Command& command, Event& stop_event);
   Task<Status> prepare_directory(const std::string& path);
+  Task<Status> prepare_all_directories(const FileSet& files);
   Task<> process_own_files(const Command& command);
   Task<Status> process_own_records(const Command& command);
+  Task<Status> look_up_sample(const FileSet& files);
   Task<Status> read_continuously(const Command& command, Event& stop_event);
 
   Link get_link(const FileSet& files, uint64_t file_index) const;
@@ -29,6 +31,7 @@ class LoadGenerator {
   Task<Status> verify_range(const FileSet& files, uint64_t file_index, ByteRange range);
   // Runs `operation` and adds its latency since `start_time`, or its error, to the report.
   Task<> record_operation(Task<Status> operation, TimePoint start_time, Semaphore::Permit permit = {});
+  void record_latency(TimePoint start_time);
   void record_error(const Error& error);
 
   Client& client_;

@@ -47,12 +47,12 @@ double get_uniform(const FileSet& files, uint64_t file_index, Stream stream) {
 uint64_t get_file_count(const FileSet& files) {
   return files.shared_file_size > 0
              ? 1
-             : files.large_file_count + files.small_file_count + files.empty_file_count;
+             : files.large_file_count + files.small_file_count + files.fixed_size_file_count;
 }
 
 uint64_t get_file_size(const FileSet& files, uint64_t file_index) {
   if (files.shared_file_size > 0) return files.shared_file_size;
-  if (file_index >= files.large_file_count + files.small_file_count) return 0;
+  if (file_index >= files.large_file_count + files.small_file_count) return files.fixed_file_size;
   const double uniform = get_uniform(files, file_index, Stream::kSizeRadius);
   if (file_index < files.large_file_count) return static_cast<uint64_t>(kLargeMeanSize * (0.5 + uniform));
   // Log-normal with sigma 1, by the Box-Muller transform.
@@ -128,7 +128,12 @@ WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& ro
                     .analyst_files = {.path = root_path + "/earlier-run",
                                       .seed = mix_bits(options.seed),
                                       .client_count = options.client_count,
-                                      .small_file_count = std::max<uint64_t>(100, scale_count(10'000))}};
+                                      .small_file_count = std::max<uint64_t>(100, scale_count(10'000))},
+                    .preloaded_files = {.path = root_path + "/preloaded",
+                                        .seed = mix_bits(~options.seed),
+                                        .client_count = options.client_count,
+                                        .fixed_size_file_count = options.preloaded_file_count,
+                                        .fixed_file_size = options.preloaded_file_size}};
   FileSet burst{.client_count = options.client_count, .is_single_directory = options.is_single_directory};
   switch (options.workload) {
     case Workload::kSmall:
@@ -148,7 +153,7 @@ WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& ro
       burst.large_file_count = scale_count(1'000);
       break;
     case Workload::kMetadata:
-      burst.empty_file_count = scale_count(2'000'000);
+      burst.fixed_size_file_count = scale_count(2'000'000);
       break;
   }
   if (burst.large_file_count > 0 || burst.shared_file_size > 0) plan.default_policy = {.geometry = {8, 2}};

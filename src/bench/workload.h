@@ -20,10 +20,11 @@ struct FileSet {
   uint64_t seed = 0;
   uint32_t client_count = 0;
   bool is_single_directory = false;  // Otherwise each client has a subdirectory.
-  // The large files come first, then the small ones, then the empty ones.
+  // The large files come first, then the small ones, then those of `fixed_file_size`.
   uint64_t large_file_count = 0;
   uint64_t small_file_count = 0;
-  uint64_t empty_file_count = 0;
+  uint64_t fixed_size_file_count = 0;
+  uint64_t fixed_file_size = 0;
   // If not zero, the set is instead one file, in which record i belongs to client i % client_count.
   uint64_t shared_file_size = 0;
   uint64_t record_size = 0;
@@ -55,11 +56,14 @@ struct WorkloadOptions {
   uint32_t client_count = 0;
   bool is_single_directory = false;
   uint64_t record_size = 1'000'003;
+  uint64_t preloaded_file_count = 0;
+  uint64_t preloaded_file_size = 64;
 };
 
 struct WorkloadPlan {
   Policy default_policy;
   FileSet analyst_files;
+  FileSet preloaded_files;  // Fill the store before the bursts. The set may be empty.
   std::vector<FileSet> bursts;
 };
 

@@ -115,6 +115,9 @@ void add_bench_command(CommandLine& command_line) {
                    "Put all files of a burst in one directory");
   add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,
                     "Of the `shared` workload");
+  command.add_option("--preload", options.workload.preloaded_file_count, "Files to store before the burst");
+  add_parsed_option(command, "--preload-size", options.workload.preloaded_file_size, parse_size,
+                    "Of each preloaded file (default: 64 bytes)");
   add_choice_option(command, "--fault", options.fault,
                     {{"kill-storage", Fault::kKillStorage},
                      {"pause-storage", Fault::kPauseStorage},
