@@ -24,7 +24,7 @@ struct GroupExport {
 class BackupJob {
  public:
   BackupJob(ClusterConnection& connection, BackupWriter& writer)
-      : connection_(connection), client_(connection.get_rpc_client()), writer_(writer) {}
+      : connection_(connection), writer_(writer) {}
 
   Task<Result<BackupSummary>> run() {
     const TimePoint deadline = get_time() + kCutTimeout;
@@ -44,7 +44,7 @@ class BackupJob {
   Task<Result<typename Request::Reply>> call_leader(const GroupExport& group, Request request) {
     request.shard_id = group.shard_id;
     request.export_id = export_id_;
-    return client_.call(group.leader_address, kReplicaRoute, request);
+    return connection_.call_node(group.leader_address, kReplicaRoute, request);
   }
 
   template <typename Request>
@@ -58,7 +58,7 @@ class BackupJob {
   Task<Result<GroupExport>> find_leader(std::shared_ptr<const ClusterMap> map, ShardId shard_id) {
     for (const MetaNodeId node_id : map->shards[to_integer(shard_id)].replicas) {
       const Address address = get_replica_address(*map, *find_meta_node(*map, node_id), shard_id);
-      const auto reply = co_await client_.call(address, kNodeRoute, FindLeaderRequest{shard_id});
+      const auto reply = co_await connection_.call_node(address, kNodeRoute, FindLeaderRequest{shard_id});
       if (reply && reply->is_leader) co_return GroupExport{shard_id, address};
     }
     co_return make_error(ErrorCode::kUnreachable, "metadata group {} has no leader", shard_id);
@@ -113,7 +113,6 @@ class BackupJob {
   }
 
   ClusterConnection& connection_;
-  RpcClient& client_;
   BackupWriter& writer_;
   uint64_t export_id_ = 0;
   std::deque<GroupExport> exports_;

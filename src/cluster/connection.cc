@@ -4,10 +4,13 @@
 
 #include "cluster/leader_locator.h"
 #include "cluster/map_changes.h"
+#include "cluster/running_clock.h"
 
 namespace ridge {
 namespace {
 
+// About the time after which the followers elect another leader.
+constexpr Duration kLeaderSilenceTimeout = 1200ms;
 constexpr Duration kLongPollDuration = 60s;
 // Longer than for other calls, because an idle process sends pings for nothing else.
 constexpr Duration kLongPollSilenceTimeout = 10s;
@@ -63,20 +66,33 @@ class ClusterConnection::Implementation {
                            shard_id, map_->get_shard_count());
     }
     LeaderLocator& locator = get_locator(shard_id);
-    const TimePoint deadline = get_time() + timeout;
+    const Duration end_time = clock_.get_running_time() + timeout;
+    const auto get_remaining_time = [&] { return end_time - clock_.get_running_time(); };
+    std::optional<Address> silent_leader;
     for (Backoff backoff(1ms, 250ms);; co_await backoff.wait()) {
-      if (!locator.get_leader()) RIDGE_CO_TRY(co_await locator.find_leader(deadline));
+      while (!locator.get_leader()) {
+        const Status status = co_await locator.find_leader(get_time() + get_remaining_time());
+        if (!status && (is_connection_rejected(status.error()) || get_remaining_time() <= 0s))
+          co_return status.error();
+      }
       const Address leader = *locator.get_leader();
-      call_options.timeout = std::max<Duration>(deadline - get_time(), 1s);
+      // A node that was silent and still leads is overloaded, not lost.
+      if (std::exchange(silent_leader, std::nullopt) == leader)
+        call_options.silence_timeout = extend_silence_timeout(call_options.silence_timeout);
+      call_options.timeout = std::max<Duration>(get_remaining_time(), 1s);
       Result<ReceivedMessage> reply =
-          co_await client_.call_encoded(leader, get_route(shard_id), method, request, call_options);
+          co_await router_.call_node(leader, get_route(shard_id), method, request, call_options);
       if (reply) co_return reply;
+      if (reply.has_error_code(ErrorCode::kUnreachable)) {
+        silent_leader = leader;
+        if (locator.get_leader() == leader) forget_leaders_on_node(leader);
+      }
       // After a rejection the search decides whether only this address has become another cluster's.
       if (is_leader_lost(reply.error()) || reply.has_error_code(ErrorCode::kUnauthenticated))
         locator.forget_leader(leader);
       else if (!reply.has_error_code(ErrorCode::kBusy))
         co_return reply;
-      if (get_time() >= deadline) {
+      if (get_remaining_time() <= 0s) {
         co_return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}",
                              shard_id, to_seconds(timeout), reply.error().message);
       }
@@ -115,9 +131,18 @@ class ClusterConnection::Implementation {
     if (index >= locators_.size()) locators_.resize(index + 1);
     if (!locators_[index]) {
       locators_[index] = std::make_unique<LeaderLocator>(
-          client_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id));
+          router_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id));
     }
     return *locators_[index];
+  }
+
+  // Spares the calls to the node's other shards a silence timeout each.
+  void forget_leaders_on_node(const Address& thread_address) {
+    const MetaNodeInfo* node = find_meta_node(*map_, thread_address);
+    for (const std::unique_ptr<LeaderLocator>& locator : locators_) {
+      if (locator && locator->get_leader() && find_meta_node(*map_, *locator->get_leader()) == node)
+        locator->forget_leader(*locator->get_leader());
+    }
   }
 
   std::vector<Address> get_leader_candidates(ShardId shard_id, Duration search_duration) const {
@@ -172,6 +197,8 @@ class ClusterConnection::Implementation {
   ConnectionOptions options_;
   RpcClient client_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<const ClusterMap>();
+  NodeRouter router_{client_, map_, options_.meta_addresses};
+  RunningClock clock_;
   ClusterSettings settings_;
   std::vector<uint64_t> revoked_key_ids_;
   Condition map_changed_;
@@ -220,13 +247,19 @@ Task<> ClusterConnection::wait_for_map_change(uint64_t known_epoch) {
 Task<Result<ReceivedMessage>> ClusterConnection::call_shard_encoded(ShardId shard_id, MethodId method,
                                                                     EncodedMessage request) {
   return implementation_->call_shard(shard_id, method, std::move(request),
-                                     implementation_->options_.shard_timeout, {});
+                                     implementation_->options_.shard_timeout,
+ {.silence_timeout = kLeaderSilenceTimeout});
 }
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_target_encoded(TargetId target_id, MethodId method,
                                                                      EncodedMessage request,
                                                                      CallOptions options) {
   return implementation_->call_target(target_id, method, std::move(request), options);
+}
+
+Task<Result<ReceivedMessage>> ClusterConnection::call_node_encoded(const Address& address, Route route,
+    MethodId method, EncodedMessage request, CallOptions options) {
+  return implementation_->router_.call_node(address, route, method, std::move(request), options);
 }
 
 }  // namespace ridge

@@ -14,7 +14,7 @@ struct ConnectionOptions {
   std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
   Key key;
   TransportOptions transport;
-  // How long connect() waits for the root group.
+  // How long connect() waits for the root group. Neither timeout counts a stall of the calling process.
   Duration connect_timeout = 10s;
   // How long call_shard() waits for a shard's leader.
   Duration shard_timeout = 60s;
@@ -60,6 +60,14 @@ class ClusterConnection {
         call_target_encoded(target_id, Request::kMethod, encode_message(request), options));
   }
 
+  // Sends the request once to a thread of a node, through a relay if only that reaches the node.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_node(const Address& address, Route route, const Request& request,
+                                                  CallOptions options = {}) {
+    return RpcClient::decode_reply<typename Request::Reply>(
+        call_node_encoded(address, route, Request::kMethod, encode_message(request), options));
+  }
+
   RpcClient& get_rpc_client();
 
  private:
@@ -69,6 +77,8 @@ class ClusterConnection {
   Task<Result<ReceivedMessage>> call_shard_encoded(ShardId shard_id, MethodId method, EncodedMessage request);
   Task<Result<ReceivedMessage>> call_target_encoded(TargetId target_id, MethodId method,
                                                     EncodedMessage request, CallOptions options);
+  Task<Result<ReceivedMessage>> call_node_encoded(const Address& address, Route route, MethodId method,
+                                                  EncodedMessage request, CallOptions options);
 
   std::unique_ptr<Implementation> implementation_;
 };

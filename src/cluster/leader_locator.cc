@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxCandidateCount = 64;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
+constexpr Duration kMaxSilenceTimeout = 8s;
 
 }  // namespace
 
@@ -15,8 +16,12 @@ bool is_connection_rejected(const Error& error) {
   return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kProtocol;
 }
 
-LeaderLocator::LeaderLocator(RpcClient& client, ShardId shard_id, CandidateSource get_candidates)
-    : client_(client), shard_id_(shard_id), get_candidates_(std::move(get_candidates)) {}
+Duration extend_silence_timeout(Duration silence_timeout) {
+  return std::max(silence_timeout, std::min(2 * silence_timeout, kMaxSilenceTimeout));
+}
+
+LeaderLocator::LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates)
+    : router_(router), shard_id_(shard_id), get_candidates_(std::move(get_candidates)) {}
 
 void LeaderLocator::forget_leader(const Address& address) {
   if (leader_ == address) leader_.reset();
@@ -51,8 +56,11 @@ void LeaderLocator::add_candidates(std::vector<Address> addresses, TaskGroup& ta
 Task<> LeaderLocator::poll_candidate(Address address, TaskGroup& tasks) {
   // Lets add_candidates() list all candidates before the first result.
   co_await yield_now();
+  CallOptions options;
   for (Backoff backoff(kMinPollInterval, kMaxPollInterval);; co_await backoff.wait()) {
-    Result<FindLeaderReply> reply = co_await client_.call(address, kNodeRoute, FindLeaderRequest{shard_id_});
+    Result<FindLeaderReply> reply = decode_message<FindLeaderReply>(co_await router_.call_node(
+        address, kNodeRoute, FindLeaderRequest::kMethod, encode_message(FindLeaderRequest{shard_id_}), options));
+    if (!reply) options.silence_timeout = extend_silence_timeout(options.silence_timeout);
     candidates_[address] = {true, reply ? std::nullopt : std::optional(reply.error())};
     if (reply && reply->is_leader) {
       leader_ = address;

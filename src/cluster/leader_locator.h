@@ -3,13 +3,17 @@
 #include <functional>
 #include <map>
 
-#include "rpc/client.h"
+#include "cluster/node_router.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
 
 // True for an error that neither a retry nor another replica of the same cluster can cure.
 bool is_connection_rejected(const Error& error);
+
+// Returns the silence timeout for the next attempt at a node that was silent for `silence_timeout`. It grows,
+// because a fixed one would abandon every handshake with a node that is overloaded.
+Duration extend_silence_timeout(Duration silence_timeout);
 
 // Caches the leader of one shard. All calls that need a new leader share one search, which asks each
 // candidate in a loop of its own, so that a silent candidate delays nothing.
@@ -18,7 +22,7 @@ class LeaderLocator {
   // Returns the addresses to ask. It is called repeatedly, with the duration of the search so far.
   using CandidateSource = std::function<std::vector<Address>(Duration)>;
 
-  LeaderLocator(RpcClient& client, ShardId shard_id, CandidateSource get_candidates);
+  LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates);
 
   const std::optional<Address>& get_leader() const { return leader_; }
   // Does nothing if the cached leader is no longer `address`.
@@ -39,7 +43,7 @@ class LeaderLocator {
   std::optional<Error> find_rejection() const;
   Error make_timeout_error() const;
 
-  RpcClient& client_;
+  NodeRouter& router_;
   ShardId shard_id_;
   CandidateSource get_candidates_;
   std::optional<Address> leader_;

@@ -49,6 +49,14 @@ const MetaNodeInfo* find_meta_node(const ClusterMap& map, MetaNodeId id) {
   return index < map.meta_nodes.size() ? &map.meta_nodes[index] : nullptr;
 }
 
+const MetaNodeInfo* find_meta_node(const ClusterMap& map, const Address& thread_address) {
+  const auto node = std::ranges::find_if(map.meta_nodes, [&](const MetaNodeInfo& candidate) {
+    return (!candidate.is_removed || candidate.is_up) && candidate.address.host == thread_address.host &&
+           static_cast<uint32_t>(thread_address.port - candidate.address.port) < map.meta_thread_count;
+  });
+  return node == map.meta_nodes.end() ? nullptr : &*node;
+}
+
 Address get_thread_address(Address node_address, uint32_t thread_index) {
   node_address.port += thread_index;
   return node_address;

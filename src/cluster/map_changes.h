@@ -10,6 +10,8 @@ Result<ClusterMap> apply_map_changes(ClusterMap map, ClusterMap changes);
 
 // Returns null if the map does not have the node.
 const MetaNodeInfo* find_meta_node(const ClusterMap& map, MetaNodeId id);
+// Returns null if no node has a thread at `thread_address`.
+const MetaNodeInfo* find_meta_node(const ClusterMap& map, const Address& thread_address);
 
 // Returns the address of a node's thread from that of its thread 0.
 Address get_thread_address(Address node_address, uint32_t thread_index);

@@ -4,6 +4,7 @@
 
 #include "backup/restore.h"
 #include "cluster/map_changes.h"
+#include "cluster/relay_service.h"
 #include "meta/shard_host.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
@@ -43,6 +44,7 @@ class MetaThread {
     connection_->get_rpc_client().set_local_server(address_, server_);
     revocations_.emplace(server_, *connection_);
     node_service.add_handler(&*revocations_, &RevocationFollower::apply_revocations);
+    add_relay_handlers(node_service, server_, *connection_);
     shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
     connected_.set();
     TaskGroup tasks;

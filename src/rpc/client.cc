@@ -15,18 +15,6 @@ constexpr size_t kMaxConnectionCount = 1024;
 // A connection closes when it has had no new call for one to two of these intervals.
 constexpr Duration kIdleInterval = 60s;
 
-struct LocalOrigin final : RequestOrigin {
-  using RequestOrigin::RequestOrigin;
-
-  void send_reply(uint64_t /*call_id*/, Result<EncodedMessage> result) override {
-    reply.emplace(std::move(result));
-    replied.set();
-  }
-
-  std::optional<Result<EncodedMessage>> reply;
-  Event replied;
-};
-
 ReceivedMessage convert_to_received(EncodedMessage message) {
   return {Bytes::take_string(std::move(message.fields)), message.attachments.flatten()};
 }

@@ -24,6 +24,18 @@ class RequestOrigin {
   Identity identity_;
 };
 
+struct LocalOrigin final : RequestOrigin {
+  using RequestOrigin::RequestOrigin;
+
+  void send_reply(uint64_t /*call_id*/, Result<EncodedMessage> result) override {
+    reply.emplace(std::move(result));
+    replied.set();
+  }
+
+  std::optional<Result<EncodedMessage>> reply;
+  Event replied;
+};
+
 struct IncomingRequest {
   std::shared_ptr<RequestOrigin> origin;
   uint64_t call_id = 0;

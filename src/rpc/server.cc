@@ -43,6 +43,20 @@ class RpcServer::Implementation {
     for (ServerConnection* connection : connections_) connection->close_if_revoked();
   }
 
+  Task<Result<EncodedMessage>> dispatch_request(Identity caller, Route route, MethodId method,
+                                                ReceivedMessage message) {
+    RIDGE_CO_TRY(derive_claimed_secret(cluster_secret_, caller));
+    RIDGE_CO_TRY(check_not_revoked(caller, revoked_key_ids_));
+    Semaphore::Awaiter admission = dispatcher_->get_request_memory(caller.role)
+                                       .acquire(message.fields.size() + message.attachments.size());
+    if (!admission.await_ready())
+      co_return make_error(ErrorCode::kBusy, "the requests in progress are at their memory limit");
+    const auto origin = std::make_shared<LocalOrigin>(std::move(caller));
+    dispatcher_->dispatch({origin, 0, route, method, std::move(message), admission.await_resume()});
+    co_await origin->replied.wait();
+    co_return std::move(*origin->reply);
+  }
+
  private:
   struct PendingHandshake {
     TimePoint start_time;
@@ -141,6 +155,11 @@ Address RpcServer::get_local_address() const { return implementation_->get_local
 const ClusterSecret& RpcServer::get_cluster_secret() const { return implementation_->get_cluster_secret(); }
 
 void RpcServer::revoke_keys(std::span<const uint64_t> key_ids) { implementation_->revoke_keys(key_ids); }
+
+Task<Result<EncodedMessage>> RpcServer::dispatch_request(Identity caller, Route route, MethodId method,
+                                                         ReceivedMessage message) {
+  return implementation_->dispatch_request(std::move(caller), route, method, std::move(message));
+}
 
 const std::shared_ptr<Dispatcher>& RpcServer::get_dispatcher() const {
   return implementation_->get_dispatcher();

@@ -101,7 +101,9 @@ std::optional<Error> SimulatedCluster::take_exit_error(const std::string& node_n
 }
 
 Task<Result<std::string>> SimulatedCluster::find_leader_name(ShardId shard_id) {
-  LeaderLocator locator(connection_->get_rpc_client(), shard_id, [&](Duration /*search_duration*/) {
+  const std::vector<Address> seed_addresses;
+  NodeRouter router(connection_->get_rpc_client(), connection_->get_map(), seed_addresses);
+  LeaderLocator locator(router, shard_id, [&](Duration /*search_duration*/) {
     return get_replica_addresses(*connection_->get_map(), shard_id);
   });
   RIDGE_CO_TRY(co_await locator.find_leader(get_time() + 60s));

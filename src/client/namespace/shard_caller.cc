@@ -97,9 +97,9 @@ Task<> ShardCaller::send_keep_alives() {
 
 // A failure needs no handling: the session outlasts many intervals.
 Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
-  std::ignore = co_await connection_.get_rpc_client().call(
+  std::ignore = co_await connection_.call_node(
       address, kSessionRoute, request,
-      {.timeout = 2 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
+      {.timeout = 3 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
 }
 
 Task<> ShardCaller::close() {

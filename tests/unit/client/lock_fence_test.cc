@@ -60,6 +60,17 @@ SIMULATION_TEST_F(LockFencing, OutlastsTheReleaseOfOneOfTwoRanges) {
   EXPECT_ERROR(co_await file.truncate(0), ErrorCode::kIo);
 }
 
+SIMULATION_TEST_F(LockFencing, IdleClientKeepsItsLockThroughARelay) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(const std::string leader_name,
+                   co_await cluster.find_leader_name(get_shard_id(file.get_inode_id())));
+  simulator.get_network().block(simulator.get_executing_host()->get_name(), leader_name);
+  co_await sleep_for(2min);
+  EXPECT_OK(co_await file.write(0, to_chain("new")));
+  EXPECT_OK(co_await file.close());
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "newtial"));
+}
+
 SIMULATION_TEST_F(LockFencing, EndsWithTheLastLock) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kFirstByteRelease));

@@ -1,5 +1,6 @@
 #include "cluster/map_changes.h"
 #include "cluster_fixture.h"
+#include "protocol/relay_messages.h"
 
 namespace ridge {
 namespace {
@@ -24,6 +25,85 @@ SIMULATION_TEST_F(Connection, FailsOverFromAPausedKilledOrIsolatedLeader) {
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
     co_await sleep_for(20s);
   }
+}
+
+SIMULATION_TEST_F(Connection, ReachesAHalfConnectedLeaderThroughARelay) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 5}));
+  const std::string client_name = simulator.get_executing_host()->get_name();
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(kRootShard));
+  simulator.get_network().block(client_name, leader_name);
+  const auto reply = co_await with_timeout(3s, call_root(StartScrubRequest{}));
+  CO_ASSERT_TRUE(reply);
+  EXPECT_OK(*reply);
+
+  // The leader sees the role of the caller, not that of the relay.
+  CO_ASSERT_ASSIGN(const auto user,
+                   co_await ClusterConnection::connect(cluster->get_connection_options({.user_id = 7})));
+  EXPECT_ERROR(co_await user->call_shard(kRootShard, StartScrubRequest{}), ErrorCode::kPermissionDenied);
+
+  // Each node in turn, the leader last, is the only one that the client reaches.
+  std::vector<std::string> names = cluster->get_meta_names();
+  std::erase(names, leader_name);
+  for (const std::string& name : names) simulator.get_network().block(client_name, name);
+  names.push_back(leader_name);
+  for (const std::string& name : names) {
+    simulator.get_network().unblock(client_name, name);
+    EXPECT_OK(co_await call_root(StartScrubRequest{}));
+    simulator.get_network().block(client_name, name);
+  }
+}
+
+SIMULATION_TEST_F(Connection, RelayCarriesRequestsOnlyToMetadataNodesAndOnlyOnce) {
+  CO_ASSERT_OK(co_await start_cluster());
+  RpcClient& client = cluster->get_connection().get_rpc_client();
+  const Address relay_address = get_map().meta_nodes[0].address;
+  RelayRequest request{.destination = get_map().meta_nodes[1].address,
+                       .route = kNodeRoute,
+                       .method = FindLeaderRequest::kMethod,
+                       .timeout = 1s};
+  EXPECT_OK(co_await client.call(relay_address, kNodeRoute, request));
+  request.method = RelayRequest::kMethod;
+  EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kInvalidArgument);
+  request.method = DelegatedRequest::kMethod;
+  EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kPermissionDenied);
+  request.destination = get_map().targets[0].address;
+  EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kUnreachable);
+}
+
+Task<> connect_to_cluster(ConnectionOptions options, Status* status) {
+  if (const auto connection = co_await ClusterConnection::connect(std::move(options)); !connection)
+    *status = connection.error();
+}
+
+// Lets the host run for `running_duration` after each `paused_duration`.
+Task<> starve_host(SimulatedHost& host, Duration paused_duration, Duration running_duration) {
+  for (;;) {
+    host.pause();
+    co_await sleep_for(paused_duration);
+    host.resume();
+    co_await sleep_for(running_duration);
+  }
+}
+
+SIMULATION_TEST_F(Connection, StarvationOfTheClientIsNotATimeout) {
+  CO_ASSERT_OK(co_await start_cluster());
+  Status status;
+  SimulatedHost& host = simulator.get_host("starved");
+  const auto process =
+      host.start_process(std::bind_front(connect_to_cluster, cluster->get_connection_options(), &status));
+  TaskGroup tasks;
+  tasks.spawn(starve_host(host, 4s, 10us));
+  co_await process->wait_for_exit();
+  EXPECT_OK(status);
+}
+
+SIMULATION_TEST_F(Connection, ReachesNodesWhoseHandshakeOutlastsTheSilenceTimeout) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1}));
+  simulator.get_network().set_latency({700ms, 800ms});
+  ConnectionOptions options = cluster->get_connection_options();
+  options.connect_timeout = 60s;
+  CO_ASSERT_ASSIGN(const auto connection, co_await ClusterConnection::connect(options));
+  EXPECT_OK(co_await connection->call_shard(kRootShard, StartScrubRequest{}));
 }
 
 SIMULATION_TEST_F(Connection, WrongKeyFailsWithoutRetriesEvenIfANodeIsDown) {

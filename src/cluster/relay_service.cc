@@ -1,0 +1,45 @@
+#include "cluster/relay_service.h"
+
+#include <algorithm>
+
+#include "cluster/map_changes.h"
+#include "protocol/relay_messages.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kMaxTimeout = 2min;
+// A call that reaches its silence timeout closes a connection that the relay's own calls share.
+constexpr Duration kMinSilenceTimeout = 1s;
+
+Task<Result<RelayedMessage>> relay_request(ClusterConnection* connection, const Identity& caller,
+                                           RelayRequest request) {
+  if (request.method == RelayRequest::kMethod)
+    co_return make_error(ErrorCode::kInvalidArgument, "a request cannot pass through two relays");
+  if (find_meta_node(*connection->get_map(), request.destination) == nullptr) {
+    co_return make_error(ErrorCode::kUnreachable, "{} is not a metadata node in the relay's map of epoch {}",
+                         format_address(request.destination), connection->get_map()->epoch);
+  }
+  co_return co_await connection->get_rpc_client().call(
+      request.destination, kNodeRoute,
+      DelegatedRequest{caller, request.route, request.method, std::move(request.message)},
+      {.timeout = std::clamp(request.timeout, Duration{}, kMaxTimeout),
+       .silence_timeout = std::clamp(request.silence_timeout, kMinSilenceTimeout, kMaxTimeout)});
+}
+
+Task<Result<RelayedMessage>> run_delegated_request(RpcServer* server, const Identity& /*relay*/,
+                                                   DelegatedRequest request) {
+  RIDGE_CO_ASSIGN(EncodedMessage reply,
+                  co_await server->dispatch_request(std::move(request.caller), request.route, request.method,
+                                                    request.message.unwrap_message()));
+  co_return RelayedMessage::wrap_message(std::move(reply));
+}
+
+}  // namespace
+
+void add_relay_handlers(RpcService& node_service, RpcServer& server, ClusterConnection& connection) {
+  node_service.add_handler<RelayRequest>(std::bind_front(relay_request, &connection));
+  node_service.add_handler<DelegatedRequest>(std::bind_front(run_delegated_request, &server));
+}
+
+}  // namespace ridge
