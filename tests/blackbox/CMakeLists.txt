@@ -1,4 +1,4 @@
-foreach(name checker local_run)
+foreach(name checker local_run interruption)
   add_test(NAME blackbox_${name}
            COMMAND /usr/bin/python3 -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
   set_tests_properties(blackbox_${name} PROPERTIES

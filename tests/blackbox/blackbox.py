@@ -7,6 +7,7 @@ below one directory, and run `check` on that.
 """
 
 import argparse
+import functools
 import json
 import multiprocessing
 import signal
@@ -20,6 +21,7 @@ from client_pool import ClientPool, PoolOptions
 from deployment import Deployment
 from history import Recorder, load_history
 from local_faults import LocalFaultInjector
+from supervisor import run_supervised
 from workload import Workload
 
 _PRINTED_VIOLATION_COUNT = 20
@@ -173,8 +175,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> int:
-    arguments = parse_arguments()
+def run_command(arguments: argparse.Namespace) -> int:
     match arguments.command:
         case "run":
             return run_local_test(arguments)
@@ -196,4 +197,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_supervised(functools.partial(run_command, parse_arguments())))

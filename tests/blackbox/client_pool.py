@@ -41,7 +41,7 @@ class ClientPool:
         self._deployment = deployment
         self._options = options
         self._recorder = Recorder(deployment.output_directory, f"{options.name}-pool")
-        self._mount_directory = Path(tempfile.mkdtemp(prefix="ridge-blackbox-"))
+        self._mount_directory = Path(tempfile.mkdtemp(prefix="mounts-"))
         # Shared memory without a lock, which a killed client could leave held.
         self._is_stopping = multiprocessing.RawValue("b", False)
         self._processes: dict[str, multiprocessing.Process] = {}
