@@ -25,9 +25,10 @@ std::map<Address, std::string> list_server_threads(const ClusterMap& map) {
   return threads;
 }
 
-Task<> confirm_revocations(ClusterConnection& connection, Address address, std::string name, uint64_t map_epoch,
-                           std::set<std::string>& unconfirmed_names) {
-  if (!co_await connection.call_node(address, kNodeRoute, ApplyRevocationsRequest{map_epoch}, {.timeout = 10s}))
+Task<> confirm_revocations(ClusterConnection& connection, Address address, std::string name,
+                           uint64_t map_epoch, std::set<std::string>& unconfirmed_names) {
+  if (!co_await connection.call_node(address, kNodeRoute, ApplyRevocationsRequest{map_epoch},
+                                     {.timeout = 10s}))
     unconfirmed_names.insert(std::move(name));
 }
 
@@ -51,8 +52,7 @@ Task<Result<std::vector<std::string>>> revoke_key(ClusterConnection& connection,
   std::set<std::string> unconfirmed_names;
   TaskGroup calls;
   for (const auto& [address, name] : list_server_threads(*connection.get_map())) {
-    calls.spawn(
-        confirm_revocations(connection, address, name, reply.epoch, unconfirmed_names));
+    calls.spawn(confirm_revocations(connection, address, name, reply.epoch, unconfirmed_names));
     co_await calls.join(kMaxConcurrentCallCount - 1);
   }
   co_await calls.join();

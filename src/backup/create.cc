@@ -23,8 +23,7 @@ struct GroupExport {
 
 class BackupJob {
  public:
-  BackupJob(ClusterConnection& connection, BackupWriter& writer)
-      : connection_(connection), writer_(writer) {}
+  BackupJob(ClusterConnection& connection, BackupWriter& writer) : connection_(connection), writer_(writer) {}
 
   Task<Result<BackupSummary>> run() {
     const TimePoint deadline = get_time() + kCutTimeout;

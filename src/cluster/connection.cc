@@ -248,7 +248,7 @@ Task<Result<ReceivedMessage>> ClusterConnection::call_shard_encoded(ShardId shar
                                                                     EncodedMessage request) {
   return implementation_->call_shard(shard_id, method, std::move(request),
                                      implementation_->options_.shard_timeout,
- {.silence_timeout = kLeaderSilenceTimeout});
+                                     {.silence_timeout = kLeaderSilenceTimeout});
 }
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_target_encoded(TargetId target_id, MethodId method,
@@ -258,7 +258,8 @@ Task<Result<ReceivedMessage>> ClusterConnection::call_target_encoded(TargetId ta
 }
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_node_encoded(const Address& address, Route route,
-    MethodId method, EncodedMessage request, CallOptions options) {
+                                                                   MethodId method, EncodedMessage request,
+                                                                   CallOptions options) {
   return implementation_->router_.call_node(address, route, method, std::move(request), options);
 }
 

@@ -17,7 +17,7 @@ Task<std::vector<GetReplicaStatusReply>> get_replica_statuses(ClusterConnection&
   for (const MetaNodeInfo& node : map->meta_nodes) {
     for (uint32_t index = 0; index < map->meta_thread_count && !node.is_removed; ++index) {
       calls.push_back(connection.call_node(get_thread_address(node.address, index), kNodeRoute,
-                                                       GetReplicaStatusRequest{minimum_map_epoch}));
+                                           GetReplicaStatusRequest{minimum_map_epoch}));
     }
   }
   std::vector<GetReplicaStatusReply> statuses;

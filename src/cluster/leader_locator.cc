@@ -58,8 +58,9 @@ Task<> LeaderLocator::poll_candidate(Address address, TaskGroup& tasks) {
   co_await yield_now();
   CallOptions options;
   for (Backoff backoff(kMinPollInterval, kMaxPollInterval);; co_await backoff.wait()) {
-    Result<FindLeaderReply> reply = decode_message<FindLeaderReply>(co_await router_.call_node(
-        address, kNodeRoute, FindLeaderRequest::kMethod, encode_message(FindLeaderRequest{shard_id_}), options));
+    Result<FindLeaderReply> reply = decode_message<FindLeaderReply>(
+        co_await router_.call_node(address, kNodeRoute, FindLeaderRequest::kMethod,
+                                   encode_message(FindLeaderRequest{shard_id_}), options));
     if (!reply) options.silence_timeout = extend_silence_timeout(options.silence_timeout);
     candidates_[address] = {true, reply ? std::nullopt : std::optional(reply.error())};
     if (reply && reply->is_leader) {

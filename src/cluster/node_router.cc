@@ -31,15 +31,26 @@ Task<Result<ReceivedMessage>> NodeRouter::call_node(Address address, Route route
       relay_address ? call_relay(*relay_address, address, route, method, std::move(request), options)
                     : client_.call_encoded(address, route, method, std::move(request), options);
   Result<ReceivedMessage> reply = co_await call;
-  if (reply.has_error_code(ErrorCode::kUnreachable) &&
-      (map_->epoch == 0 || find_meta_node(*map_, address) != nullptr)) {
-    const auto [node, is_new] = unreachable_nodes_.try_emplace(get_node_address(address));
-    if (is_new)
-      tasks_.spawn(track_node(node->first, address));
-    else if (node->second.relay_address == relay_address)
-      node->second.relay_address.reset();
-  }
+  if (reply.has_error_code(ErrorCode::kUnreachable)) record_failure(address, relay_address);
+  if (reply && !relay_address && !unreachable_nodes_.empty()) record_direct_answer(address);
   co_return reply;
+}
+
+void NodeRouter::record_failure(const Address& address, const std::optional<Address>& relay_address) {
+  if (map_->epoch > 0 && find_meta_node(*map_, address) == nullptr) return;
+  const auto [node, is_new] = unreachable_nodes_.try_emplace(get_node_address(address));
+  if (is_new)
+    tasks_.spawn(track_node(node->first, address));
+  else if (node->second.relay_address == relay_address)
+    node->second.relay_address.reset();
+}
+
+void NodeRouter::record_direct_answer(const Address& address) {
+  const auto node = unreachable_nodes_.find(get_node_address(address));
+  // One thread's answer does not show that the thread which needed a relay is reachable.
+  if (node == unreachable_nodes_.end() || node->second.relay_address) return;
+  node->second = {.has_answered = true};
+  probe_finished_.notify_all();
 }
 
 const Address& NodeRouter::get_node_address(const Address& address) const {
@@ -63,9 +74,10 @@ Task<> NodeRouter::track_node(Address node_address, Address thread_address) {
   UnreachableNode& node = unreachable_nodes_.at(node_address);
   while (!node.has_answered) {
     co_await search_path(thread_address, node);
-    if (node.has_answered) break;
     const bool has_found_relay = node.relay_address.has_value();
-    co_await sleep_for(kProbeInterval);
+    const TimePoint next_probe_time = get_time() + kProbeInterval;
+    while (!node.has_answered && get_time() < next_probe_time)
+      co_await probe_finished_.wait_until(next_probe_time);
     if (!has_found_relay) break;
     for (bool is_logged = false; node.relay_address; co_await sleep_for(kProbeInterval)) {
       node.has_answered = co_await probe_thread(thread_address, std::nullopt);
@@ -84,7 +96,8 @@ Task<> NodeRouter::search_path(const Address& thread_address, UnreachableNode& n
   node.pending_probe_count = 1 + relay_addresses.size();
   TaskGroup probes;
   probes.spawn(run_search_probe(thread_address, std::nullopt, node));
-  for (const Address& address : relay_addresses) probes.spawn(run_search_probe(thread_address, address, node));
+  for (const Address& address : relay_addresses)
+    probes.spawn(run_search_probe(thread_address, address, node));
   while (node.pending_probe_count > 0) co_await probe_finished_.wait();
 }
 

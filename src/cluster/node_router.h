@@ -32,6 +32,8 @@ class NodeRouter {
   // Returns the address of thread 0 of the metadata node with this thread, or else `address`.
   const Address& get_node_address(const Address& address) const;
   std::vector<Address> choose_relays(const Address& node_address) const;
+  void record_failure(const Address& address, const std::optional<Address>& relay_address);
+  void record_direct_answer(const Address& address);
   Task<> track_node(Address node_address, Address thread_address);
   Task<> search_path(const Address& thread_address, UnreachableNode& node);
   Task<> run_search_probe(Address thread_address, std::optional<Address> relay_address,

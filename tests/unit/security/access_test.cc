@@ -1,8 +1,8 @@
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
-#include "protocol/relay_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "replica/export_messages.h"
@@ -192,7 +192,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
       PunchHoleRequest::kMethod,      GetLayoutRequest::kMethod,
       ResyncFileRequest::kMethod,     ChangeMirrorsRequest::kMethod,
       RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
-      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod, RelayRequest::kMethod};
+      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
+      RelayRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},
