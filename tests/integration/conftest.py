@@ -1,6 +1,7 @@
 """Fixtures of the integration tests. harness.py has the helper functions and the class Cluster."""
 
 import contextlib
+import os
 import re
 import shutil
 import uuid
@@ -14,6 +15,12 @@ pytest.register_assert_rewrite("harness")
 from harness import Argument, Cluster  # noqa: E402
 
 CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+MAX_WORKER_COUNT = 12
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
+    return min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
 
 
 @contextlib.contextmanager
