@@ -16,10 +16,8 @@ constexpr int kMaxAppendAttemptCount = 1000;
 constexpr Duration kMaxConflictDelay = 20ms;
 
 size_t count_blobs(const ChunkWrite& chunk) {
-  size_t blob_count = 0;
-  const auto count_blob = [&blob_count](const BlobRef& /*blob*/, uint64_t /*size*/) { ++blob_count; };
-  visit_layer_blobs(chunk.layer, count_blob);
-  for (const Layer& layer : chunk.extra_layers) visit_layer_blobs(layer, count_blob);
+  size_t blob_count = get_stripe_width(chunk.layer);
+  for (const Layer& layer : chunk.extra_layers) blob_count += get_stripe_width(layer);
   return blob_count;
 }
 

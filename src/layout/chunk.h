@@ -175,6 +175,28 @@ void visit_layers(ChunkType& chunk, Visitor&& visitor) {
   }
 }
 
+// Calls visitor(blob) for the blobs of a Layer, a ChunkCopy or a Chunk, retained ones included. `owner` may
+// be const.
+template <typename Owner, typename Visitor>
+void visit_blobs(Owner& owner, Visitor&& visitor) {
+  if constexpr (std::is_same_v<const Owner, const Layer>) {
+    for (auto& blob : owner.units) visitor(blob);
+    if (!owner.parity) return;
+    for (auto& blob : owner.parity->units) visitor(blob);
+  } else if constexpr (std::is_same_v<const Owner, const ChunkCopy>) {
+    for (auto& layer : owner.layers) visit_blobs(layer, visitor);
+  } else {
+    visit_layers(owner, [&](auto& layer) { visit_blobs(layer, visitor); });
+  }
+}
+
+template <typename Owner, typename Predicate>
+bool has_blob(const Owner& owner, Predicate predicate) {
+  bool is_found = false;
+  visit_blobs(owner, [&](const BlobRef& blob) { is_found = is_found || predicate(blob); });
+  return is_found;
+}
+
 struct SizedBlob {
   BlobRef blob;
   uint64_t size = 0;

@@ -58,7 +58,7 @@ void LayoutEditor::finish_edit() {
 Status LayoutEditor::check_targets(const Layer& layer) const {
   Status status = validate_layer(layer);
   if (!status) return status;
-  visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+  visit_blobs(layer, [&](const BlobRef& blob) {
     if (map_.find_target(blob.target_id) != nullptr) return;
     status =
         make_error(ErrorCode::kInvalidArgument, "blob {} is on target {}, which map epoch {} does not have",

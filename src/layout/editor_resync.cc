@@ -8,13 +8,6 @@
 namespace ridge {
 namespace {
 
-template <typename Visitor>
-void visit_blobs(Chunk& chunk, Visitor visitor) {
-  visit_layers(chunk, [&](Layer& layer) {
-    visit_layer_blobs(layer, [&](BlobRef& blob, uint64_t /*size*/) { visitor(blob); });
-  });
-}
-
 void set_missing_flags(Chunk& chunk, std::span<const BlobId> blob_ids, bool is_missing) {
   if (blob_ids.empty()) return;
   visit_blobs(chunk, [&](BlobRef& blob) {

@@ -17,7 +17,7 @@ constexpr uint32_t kUnlimited = std::numeric_limits<uint32_t>::max();
 template <typename Predicate>
 std::vector<DomainId> list_usable_domains(const Layer& layer, const ClusterMap& map, Predicate is_usable) {
   std::vector<DomainId> domain_ids;
-  visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+  visit_blobs(layer, [&](const BlobRef& blob) {
     if (is_usable(blob)) domain_ids.push_back(map.find_target(blob.target_id)->domain_id);
   });
   return domain_ids;
@@ -158,8 +158,7 @@ RangeList find_lost_ranges(const Chunk& chunk, const ClusterMap& map) {
   const auto is_readable = [&](const Extent* source) {
     if (source->layer == nullptr || is_intact(source->layer->units[source->unit_index])) return true;
     size_t intact_count = 0;
-    visit_layer_blobs(*source->layer,
-                      [&](const BlobRef& blob, uint64_t /*size*/) { intact_count += is_intact(blob); });
+    visit_blobs(*source->layer, [&](const BlobRef& blob) { intact_count += is_intact(blob); });
     return intact_count >= source->layer->units.size();
   };
   RangeList lost_ranges;

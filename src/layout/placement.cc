@@ -14,7 +14,7 @@ void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const Cl
                          Visitor visitor) {
   for (const Layer& layer : copy.layers) {
     size_t unit_index = 0;
-    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+    visit_blobs(layer, [&](const BlobRef& blob) {
       const TargetInfo* target = map.find_target(blob.target_id);
       if (target != nullptr && !is_blob_lost(blob, map) &&
           std::ranges::count(plan.replaced_blob_ids, blob.blob_id) == 0) {

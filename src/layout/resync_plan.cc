@@ -9,15 +9,6 @@
 namespace ridge {
 namespace {
 
-template <typename Predicate>
-bool has_blob(const ChunkCopy& copy, Predicate predicate) {
-  bool is_found = false;
-  for (const Layer& layer : copy.layers) {
-    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) { is_found |= predicate(blob); });
-  }
-  return is_found;
-}
-
 bool has_lost_blob(const ChunkCopy& copy, const ClusterMap& map) {
   return has_blob(copy, [&](const BlobRef& blob) { return is_blob_lost(blob, map); });
 }
@@ -74,7 +65,7 @@ void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterM
           .empty();
     };
     size_t unit_index = 0;
-    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+    visit_blobs(layer, [&](const BlobRef& blob) {
       const TargetInfo* target = map.find_target(blob.target_id);
       const bool must_move = (target != nullptr && target->is_draining) ||
                              std::ranges::count(scope.evacuated_target_ids, blob.target_id) > 0;
@@ -131,7 +122,7 @@ bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& 
   const Layer& layer = copy.layers.front();
   std::vector<UnitSlot> all_slots;
   std::vector<UnitSlot> replaced_slots;
-  visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
+  visit_blobs(layer, [&](const BlobRef& blob) {
     all_slots.push_back(make_unit_slot(copy.mirror_id, layer, all_slots.size()));
     if (is_planned(blob)) replaced_slots.push_back(all_slots.back());
   });

@@ -31,13 +31,11 @@ Shard::~Shard() = default;
 void Shard::add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const {
   if (identity.role != Role::kUser) return;
   for (Chunk& chunk : chunks) {
-    const auto add_capability = [&](const BlobRef& blob, uint64_t /*size*/) {
+    const auto add_capability = [&](const BlobRef& blob) {
       chunk.capabilities.push_back(
           {blob.blob_id, capabilities_.issue_read_capability(identity, blob.blob_id)});
     };
-    for (const ChunkCopy& copy : chunk.copies) {
-      for (const Layer& layer : copy.layers) visit_layer_blobs(layer, add_capability);
-    }
+    for (const ChunkCopy& copy : chunk.copies) visit_blobs(copy, add_capability);
     std::ranges::sort(chunk.capabilities, {}, &ReadCapability::blob_id);
   }
 }

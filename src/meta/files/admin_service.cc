@@ -59,11 +59,9 @@ DamagedFile assess_damage(const FileChunks& file, const ClusterMap& map) {
     append_file_ranges(damage.unavailable_ranges, health.unavailable_ranges, chunk.index);
     for (const ChunkCopy& copy : chunk.copies) {
       if (copy.generation != chunk.generation) continue;
-      for (const Layer& layer : copy.layers) {
-        visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
-          if (!is_blob_available(blob, map)) target_ids.insert(blob.target_id);
-        });
-      }
+      visit_blobs(copy, [&](const BlobRef& blob) {
+        if (!is_blob_available(blob, map)) target_ids.insert(blob.target_id);
+      });
     }
   }
   damage.target_ids.assign(target_ids.begin(), target_ids.end());

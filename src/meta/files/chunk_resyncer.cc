@@ -82,13 +82,13 @@ uint64_t count_replaced_bytes(const Chunk& chunk, const ResyncResult& result) {
 
 bool has_unknown_target(const ResyncResult& result, const ClusterMap& map) {
   bool is_unknown = false;
-  const auto check_blob = [&](const BlobRef& blob, uint64_t /*size*/) {
+  const auto check_blob = [&](const BlobRef& blob) {
     is_unknown |= map.find_target(blob.target_id) == nullptr;
   };
   for (const CopyResult& copy : result.copies) {
-    if (copy.layer) visit_layer_blobs(*copy.layer, check_blob);
+    if (copy.layer) visit_blobs(*copy.layer, check_blob);
   }
-  for (const BlobReplacement& replacement : result.replacements) check_blob(replacement.new_blob, 0);
+  for (const BlobReplacement& replacement : result.replacements) check_blob(replacement.new_blob);
   return is_unknown;
 }
 

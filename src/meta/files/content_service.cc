@@ -16,10 +16,10 @@ constexpr Duration kResyncRequestTime = 5s;
 // Returns the blobs of `write`, sorted by id.
 Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
   std::vector<BlobRef> blobs;
-  const auto add_blob = [&](const BlobRef& blob, uint64_t /*size*/) { blobs.push_back(blob); };
+  const auto add_blob = [&](const BlobRef& blob) { blobs.push_back(blob); };
   for (const ChunkWrite& chunk : write.chunks) {
-    visit_layer_blobs(chunk.layer, add_blob);
-    for (const Layer& layer : chunk.extra_layers) visit_layer_blobs(layer, add_blob);
+    visit_blobs(chunk.layer, add_blob);
+    for (const Layer& layer : chunk.extra_layers) visit_blobs(layer, add_blob);
   }
   if (write.chunks.size() > kMaxCommitChunkCount || blobs.size() > kMaxCommitBlobCount) {
     return make_error(ErrorCode::kTooLarge,
@@ -257,19 +257,15 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
 
 Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {
   state_.map_tracker.update_map(*BackgroundTransaction(state_.leadership));
-  const auto visit_blobs = [&](auto visitor) {
-    for (Chunk& chunk : chunks) {
-      visit_layers(chunk, [&](Layer& layer) {
-        visit_layer_blobs(layer, [&](BlobRef& blob, uint64_t /*size*/) { visitor(blob); });
-      });
-    }
+  const auto visit_all_blobs = [&](auto visitor) {
+    for (Chunk& chunk : chunks) visit_blobs(chunk, visitor);
   };
   std::vector<BlobRef> blobs;
-  visit_blobs([&](const BlobRef& blob) {
+  visit_all_blobs([&](const BlobRef& blob) {
     if (state_.map_tracker.is_unverified(blob.target_id)) blobs.push_back(blob);
   });
   const BlobCheck check = co_await check_blobs(state_.connection, blobs);
-  visit_blobs([&](BlobRef& blob) { blob.is_missing |= check.missing_blob_ids.contains(blob.blob_id); });
+  visit_all_blobs([&](BlobRef& blob) { blob.is_missing |= check.missing_blob_ids.contains(blob.blob_id); });
 }
 
 Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity, GetLayoutRequest request) {

@@ -8,14 +8,10 @@ namespace {
 constexpr size_t kScanStepMatchCount = 4;
 
 bool has_blob_on(const Chunk& chunk, const TargetSet& target_ids) {
-  bool is_found = false;
-  visit_layers(chunk, [&](const Layer& layer) {
-    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t /*size*/) {
-      is_found |=
-          target_ids.contains(blob.target_id) || (blob.is_missing && target_ids.contains(kMissingBlobTarget));
-    });
+  return has_blob(chunk, [&](const BlobRef& blob) {
+    return target_ids.contains(blob.target_id) ||
+           (blob.is_missing && target_ids.contains(kMissingBlobTarget));
   });
-  return is_found;
 }
 
 }  // namespace

@@ -32,15 +32,10 @@ void scan_inode_keys(Transaction& transaction, FileKey prefix, InodeId first_id,
 }
 
 bool has_current_blob(const Chunk& chunk, BlobId blob_id) {
-  bool is_found = false;
-  for (const ChunkCopy& copy : chunk.copies) {
-    if (copy.generation != chunk.generation) continue;
-    for (const Layer& layer : copy.layers) {
-      visit_layer_blobs(layer,
-                        [&](const BlobRef& blob, uint64_t /*size*/) { is_found |= blob.blob_id == blob_id; });
-    }
-  }
-  return is_found;
+  return std::ranges::any_of(chunk.copies, [&](const ChunkCopy& copy) {
+    return copy.generation == chunk.generation &&
+           has_blob(copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; });
+  });
 }
 
 }  // namespace
