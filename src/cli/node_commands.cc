@@ -13,6 +13,7 @@
 #include "cli/table.h"
 #include "config/cluster_files.h"
 #include "config/quantities.h"
+#include "config/settings.h"
 #include "node/process.h"
 #include "node/storage_thread.h"
 #include "runtime/real/real_runtime.h"
@@ -65,8 +66,9 @@ Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments
 BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& node,
                                    uint32_t storage_thread_count) {
   if (!config.is_http_enabled) return {};
-  const Address address =
-      config.http_address.host.empty() ? get_default_http_address(node.address) : config.http_address;
+  Address address = get_default_http_address(node.address);
+  if (!config.http_address.host.empty()) address.host = config.http_address.host;
+  if (config.http_address.port != 0) address.port = config.http_address.port;
   return [=] {
     return storage_thread_count == 0 ? monitor_meta_node(node, address)
                                      : monitor_storage_server(node, storage_thread_count, address);
@@ -115,25 +117,25 @@ Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& argu
                       {"secret_file", directory + "/" + kSecretFileName}};
   RIDGE_TRY(print_text(format_fields(paths, global.is_json)));
   if (global.is_json) return ExitCode::kSuccess;
-  RIDGE_TRY(
-      print_text("\nCopy node.toml and cluster.secret to /etc/ridge on each server. Then:\n"
-                 "  on metadata host N, once:  ridge meta --name meta-N --data DIRECTORY --format\n"
-                 "  on metadata host N:        ridge meta --name meta-N --data DIRECTORY\n"
-                 "  on each storage host:      ridge storage --target DIRECTORY [--target DIRECTORY ...]\n"));
+  RIDGE_TRY(print_text(
+      "\nCopy node.toml and cluster.secret to /etc/ridge on each server. Then:\n"
+      "  on metadata host N, once:  ridge meta --name meta-N --data DIRECTORY --format\n"
+      "  on metadata host N:        ridge meta --name meta-N --data DIRECTORY\n"
+      "  on each storage host:      ridge storage --target DIRECTORY [--target DIRECTORY ...]\n"
+      "To run them as systemd services instead, follow /usr/share/doc/ridgefs/docs/deployment.md\n"));
   return ExitCode::kSuccess;
 }
 
-void add_common_node_options(CLI::App& command, NodeArguments& arguments, uint16_t default_port) {
+void add_common_node_options(CLI::App& command, NodeArguments& arguments) {
+  const auto parse_optional_port = [](std::string_view text) { return parse_node_address(text, 0); };
   describe_node_config_option(command);
   command.add_option("--name", arguments.name, "Name of this node, unique in the cluster");
-  add_parsed_option(
-      command, "--address", arguments.address,
-      [default_port](std::string_view text) { return parse_node_address(text, default_port); },
-      "Where peers reach this node; thread i uses PORT + i")
+  add_parsed_option(command, "--address", arguments.address, parse_optional_port,
+                    "Where peers reach this node; thread i uses PORT + i")
       ->type_name("HOST[:PORT]");
-  add_parsed_option(command, "--http", arguments.http_address, parse_address,
+  add_parsed_option(command, "--http", arguments.http_address, parse_optional_port,
                     "Where to serve metrics and the status page (default: loopback, PORT + 2000)")
-      ->type_name("HOST:PORT");
+      ->type_name("HOST[:PORT]");
   command.add_option("--listen-host", arguments.listen_host,
                      "Host to listen on (default: that of --address)");
 }
@@ -142,14 +144,14 @@ void add_server_processes(CommandLine& command_line) {
   const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& meta =
       command_line.add_command("meta", "Run a metadata node", bind_arguments(run_meta, arguments));
-  add_common_node_options(meta, *arguments, kDefaultMetaPort);
+  add_common_node_options(meta, *arguments);
   meta.add_option("--data", arguments->data_directory, "Data directory")->type_name("DIR");
   meta.add_flag("--format", arguments->should_format,
                 "Format the data directory for a new cluster, and exit; never use it to replace a lost disk");
 
   CLI::App& storage =
       command_line.add_command("storage", "Run a storage server", bind_arguments(run_storage, arguments));
-  add_common_node_options(storage, *arguments, kDefaultStoragePort);
+  add_common_node_options(storage, *arguments);
   storage
       .add_option("--target", arguments->target_directories, "Directory on one disk; repeat it for each disk")
       ->type_name("DIR");

@@ -87,23 +87,26 @@ Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
                       "no data directory: pass --data DIRECTORY or set data_directory");
   }
   NodeOptions node = config.node;
-  const std::string host_name = get_host_name();
+  const std::string host = node.address.host.empty() ? get_host_name() : node.address.host;
   const auto is_this_node = [&](const InitialMetaNode& initial_node) {
     if (!node.name.empty()) return initial_node.name == node.name;
-    return node.address.host.empty() ? initial_node.address.host == host_name
-                                     : initial_node.address == node.address;
+    return initial_node.address.host == host &&
+           (node.address.port == 0 || initial_node.address.port == node.address.port);
   };
   const auto& initial_nodes = config.format.meta_nodes;
   if (const auto match = std::ranges::find_if(initial_nodes, is_this_node); match != initial_nodes.end()) {
     node.name = match->name;
-    if (node.address.host.empty()) node.address = match->address;
+    if (node.address.host.empty()) node.address.host = match->address.host;
+    if (node.address.port == 0) node.address.port = match->address.port;
   }
   if (node.name.empty() || node.address.host.empty()) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "this node is not in the setting 'meta': pass --name meta-N for its entry N, counted from 0, "
-        "or both --name and --address for a new node");
+        "the setting 'meta' has no entry for '{}': pass --name meta-N for its entry N, counted from 0, "
+        "or both --name and --address for a new node",
+        node.name.empty() ? host : node.name);
   }
+  if (node.address.port == 0) node.address.port = kDefaultMetaPort;
   return MetaNodeOptions{.node = std::move(node),
                          .data_directory = config.data_directory,
                          .root = config.root,
@@ -118,7 +121,8 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
   }
   StorageServerOptions options{.node = config.node, .failure_domain = config.failure_domain};
   if (options.node.name.empty()) options.node.name = get_host_name();
-  if (options.node.address.host.empty()) options.node.address = {get_host_name(), kDefaultStoragePort};
+  if (options.node.address.host.empty()) options.node.address.host = get_host_name();
+  if (options.node.address.port == 0) options.node.address.port = kDefaultStoragePort;
   for (const std::string& directory : config.target_directories) {
     // The root group identifies a target by its directory, so every spelling must give the same text.
     options.targets.push_back(config.target);
@@ -133,11 +137,6 @@ std::vector<InitialMetaNode> make_initial_meta_nodes(const std::vector<Address>&
   nodes.reserve(addresses.size());
   for (const Address& address : addresses) nodes.push_back({fmt::format("meta-{}", nodes.size()), address});
   return nodes;
-}
-
-Result<Address> parse_node_address(std::string_view text, uint16_t default_port) {
-  if (text.find(':') != std::string_view::npos) return parse_address(text);
-  return parse_address(fmt::format("{}:{}", text, default_port));
 }
 
 }  // namespace ridge

@@ -10,14 +10,12 @@
 namespace ridge {
 
 inline constexpr char kDefaultNodeConfigPath[] = "/etc/ridge/node.toml";
-inline constexpr uint16_t kDefaultMetaPort = 7600;
-inline constexpr uint16_t kDefaultStoragePort = 7700;
 
 // The contents of node.toml, which all nodes of a cluster can share. See docs/configuration.md.
 struct NodeConfig {
-  NodeOptions node;  // Its name and address may be empty.
+  NodeOptions node;  // An empty name or host, and port 0, select the default.
   bool is_http_enabled = true;
-  Address http_address;  // Empty for the default.
+  Address http_address;  // An empty host, and port 0, select the default.
   std::string secret_path;
   // Metadata nodes.
   std::string data_directory;
@@ -40,8 +38,5 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
 
 // Returns the nodes "meta-0", "meta-1" and so on at `addresses`.
 std::vector<InitialMetaNode> make_initial_meta_nodes(const std::vector<Address>& addresses);
-
-// Accepts "host:port", and "host" for `default_port`.
-Result<Address> parse_node_address(std::string_view text, uint16_t default_port);
 
 }  // namespace ridge

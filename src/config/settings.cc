@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <set>
 #include <sstream>
@@ -11,6 +12,17 @@
 #include "config/small_file.h"
 
 namespace ridge {
+
+Result<Address> parse_node_address(std::string_view text, uint16_t default_port) {
+  if (text.find_first_of(",; \t/") != std::string_view::npos ||
+      (!text.starts_with('[') && std::ranges::count(text, ':') > 1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid address '{}': expected one HOST or HOST:PORT, with an IPv6 host in brackets",
+                      text);
+  }
+  if (text.find(':') != std::string_view::npos && !text.ends_with(']')) return parse_address(text);
+  return parse_address(fmt::format("{}:{}", text, default_port));
+}
 
 struct SettingsReader::Document {
   std::string path;
@@ -111,7 +123,7 @@ void SettingsReader::read_duration(std::string_view key, Duration& value) {
 void SettingsReader::read_address(std::string_view key, Address& value) {
   std::string text;
   read_string(key, text);
-  if (!text.empty()) store_parsed(key, parse_address(text), value);
+  if (!text.empty()) store_parsed(key, parse_node_address(text, 0), value);
 }
 
 void SettingsReader::read_path(std::string_view key, std::string& value) {
@@ -135,7 +147,7 @@ std::vector<std::string> SettingsReader::read_strings(std::string_view key) {
 
 void SettingsReader::read_addresses(std::string_view key, std::vector<Address>& values) {
   for (const std::string& text : read_strings(key))
-    store_parsed(key, parse_address(text), values.emplace_back());
+    store_parsed(key, parse_node_address(text, kDefaultMetaPort), values.emplace_back());
 }
 
 void SettingsReader::read_paths(std::string_view key, std::vector<std::string>& values) {

@@ -12,6 +12,12 @@
 
 namespace ridge {
 
+inline constexpr uint16_t kDefaultMetaPort = 7600;
+inline constexpr uint16_t kDefaultStoragePort = 7700;
+
+// Accepts "host:port", and "host" or "[IPv6 address]" for `default_port`.
+Result<Address> parse_node_address(std::string_view text, uint16_t default_port);
+
 // Typed access to the top-level keys of a TOML file. Each read_* method leaves `value` unchanged if the key
 // is absent or invalid; finish() reports the first problem. Errors name the file, the line and the key.
 class SettingsReader {
@@ -33,10 +39,11 @@ class SettingsReader {
   void read_size(std::string_view key, uint64_t& value);
   // An integer number of seconds, or a string for parse_duration(). Zero is invalid.
   void read_duration(std::string_view key, Duration& value);
+  // The port defaults to 0.
   void read_address(std::string_view key, Address& value);
   // A relative path starts at the directory of the file.
   void read_path(std::string_view key, std::string& value);
-  // These accept a non-empty array, or one string.
+  // These accept a non-empty array, or one string. Ports default to kDefaultMetaPort.
   void read_addresses(std::string_view key, std::vector<Address>& values);
   void read_paths(std::string_view key, std::vector<std::string>& values);
 

@@ -114,6 +114,19 @@ TEST_F(ConfigFilesTest, MetaNodeTakesNameOrAddressFromList) {
   EXPECT_EQ(make_meta_node_options(config).value().node.name, "meta-0");
 }
 
+TEST_F(ConfigFilesTest, AddressWithoutPortServesBothRoles) {
+  const std::string text =
+      "meta = ['[::1]', 'b']\nsecret_file = 'cluster.secret'\naddress = 'b'\ndata_directory = 'm'\ntargets = "
+      "'t'";
+  const NodeConfig config = load_node_config(write_file("test.toml", text)).value();
+  EXPECT_EQ(config.node.meta_addresses, (std::vector<Address>{{"::1", 7600}, {"b", 7600}}));
+  EXPECT_EQ(make_meta_node_options(config).value().node.name, "meta-1");
+  EXPECT_EQ(make_meta_node_options(config).value().node.address, (Address{"b", 7600}));
+  EXPECT_EQ(make_storage_server_options(config).value().node.address, (Address{"b", 7700}));
+  for (const std::string address : {"a:1,b:1", "a b", "::1", "http://a:1"})
+    EXPECT_THAT(get_client_error("meta = '" + address + "'"), HasSubstr("invalid address '" + address));
+}
+
 TEST_F(ConfigFilesTest, TargetDirectoriesAreNormalizedAndRelativeToFile) {
   const std::string text =
       read_file(kNodeConfigName) + "targets = ['./a/', '/disk//b']\ntarget_capacity = '2GiB'\n";
