@@ -8,7 +8,7 @@ TEST_ARGUMENTS ?=
 SEED_COUNT ?= 10000
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 
-.PHONY: all configure demo package test simulate lint format clean
+.PHONY: all configure demo package test test-deployment simulate lint format clean
 
 all: configure
 	$(BUILD) --target ridge ridge_shared ridge_python
@@ -32,6 +32,11 @@ test: configure
 	@scripts/install-packages package
 	$(BUILD)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error $(TEST_ARGUMENTS)
+
+test-deployment: package
+	@scripts/install-packages deployment
+	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) /usr/bin/python3 -B -m pytest -q -p no:cacheprovider \
+	  -o pythonpath=$(CURDIR)/tests/integration tests/deployment
 
 simulate: configure
 	$(BUILD) --target cluster_simulation
