@@ -59,7 +59,7 @@ class FileAdmin {
   FileAdmin(ShardCaller& caller, Credentials credentials);
   ~FileAdmin();
 
-  // Judges by the servers that answered at this object's first call, or at most a few seconds ago.
+  // Uses the servers that answered at this object's first call, or at most a few seconds ago.
   Task<Result<LayoutReport>> describe_layout(InodeId inode_id);
 
   // extend, split, delete and set.

@@ -1,5 +1,3 @@
-#include "cli/backup_command.h"
-
 #include <fmt/chrono.h>
 
 #include <nlohmann/json.hpp>
@@ -7,6 +5,8 @@
 #include "backup/comparison.h"
 #include "backup/create.h"
 #include "backup/restore.h"
+#include "cli/commands.h"
+#include "cli/node_config_option.h"
 #include "cli/table.h"
 #include "cli/text.h"
 #include "config/client_config.h"
@@ -71,8 +71,7 @@ Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& ar
 }
 
 Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments& arguments) {
-  RIDGE_ASSIGN(NodeConfig config,
-               load_node_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path));
+  RIDGE_ASSIGN(NodeConfig config, load_selected_node_config(global));
   if (!arguments.node_name.empty()) config.node.name = arguments.node_name;
   if (!arguments.data_directory.empty()) config.data_directory = arguments.data_directory;
   RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
@@ -113,8 +112,7 @@ void add_backup_command(CommandLine& command_line) {
       ->required();
   CLI::App& restore = add_command(
       "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
-  restore.get_option("--config")
-      ->description(fmt::format("Node configuration (default: {})", kDefaultNodeConfigPath));
+  describe_node_config_option(restore);
   restore.add_option("--name", arguments->node_name, "Name of this node");
   restore.add_option("--data", arguments->data_directory, "Data directory")->type_name("DIR");
   add_parsed_option(restore, "--keep-newer-blobs", arguments->restore.newer_blob_retention, parse_duration,

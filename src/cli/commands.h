@@ -6,6 +6,7 @@ namespace ridge {
 
 // Each function is defined in the file of its name, such as local_commands.cc.
 void add_audit_command(CommandLine& command_line);
+void add_backup_command(CommandLine& command_line);
 void add_copy_command(CommandLine& command_line);
 void add_key_commands(CommandLine& command_line);
 void add_layout_commands(CommandLine& command_line);
@@ -13,6 +14,7 @@ void add_listing_commands(CommandLine& command_line);
 void add_local_commands(CommandLine& command_line);
 void add_metadata_commands(CommandLine& command_line);
 void add_mirror_commands(CommandLine& command_line);
+void add_mount_command(CommandLine& command_line);
 void add_namespace_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);

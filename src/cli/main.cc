@@ -8,10 +8,8 @@
 #include <csignal>
 
 #include "cli/allocator.h"
-#include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
-#include "cli/mount_command.h"
 
 namespace ridge {
 namespace {

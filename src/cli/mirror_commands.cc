@@ -224,25 +224,27 @@ class MirrorCommands {
 
   void add_all() {
     command_line_.add_group("mirror", "Change and inspect the mirrors of files");
-    add_policy_options(add("create", "Create empty files with a layout", kMutation, run_create),
+    add_policy_options(add_command("create", "Create empty files with a layout", kMutation, run_create),
                        arguments_->policy);
     add_extend();
     add_split();
-    add_id_option(add("delete", "Delete a mirror, and its parity", kMutation, visit_files<delete_mirror>))
+    add_id_option(
+        add_command("delete", "Delete a mirror, and its parity", kMutation, visit_files<delete_mirror>))
         ->required();
     add_set();
-    add_parsed_option(add("resync", "Resync now, even while background resync is paused", kMutation,
-                          visit_files<resync_file>),
+    add_parsed_option(add_command("resync", "Resync now, even while background resync is paused", kMutation,
+                                  visit_files<resync_file>),
                       "--only", arguments_->only_mirror_ids, parse_mirror_ids, "Resync only these mirrors")
         ->type_name("ID,...");
-    add("verify", "Read every blob of the current mirrors, and recompute parity", {}, run_verify);
+    add_command("verify", "Read every blob of the current mirrors, and recompute parity", {}, run_verify);
     add_read();
     add_convert();
   }
 
  private:
-  CLI::App& add(const std::string& name, const std::string& description, const FileCommandOptions& options,
-                Task<Status> (*body)(FileBatch&, const MirrorArguments&)) {
+  CLI::App& add_command(const std::string& name, const std::string& description,
+                        const FileCommandOptions& options,
+                        Task<Status> (*body)(FileBatch&, const MirrorArguments&)) {
     return add_file_command(command_line_, "mirror " + name, description, options, arguments_, body);
   }
 
@@ -258,8 +260,9 @@ class MirrorCommands {
   }
 
   void add_extend() {
-    CLI::App& command = add("extend", "Add data mirrors, or parity; the copy is made in the background",
-                            kMutation, visit_files<extend_file>);
+    CLI::App& command =
+        add_command("extend", "Add data mirrors, or parity; the copy is made in the background", kMutation,
+                    visit_files<extend_file>);
     CLI::Option* count = add_mirror_count_option(command, arguments_->policy.data_mirror_count);
     CLI::Option* total = add_count_option(command, "--total", arguments_->total_count, 1, UINT32_MAX,
                                           "Add data mirrors until there are this many")
@@ -274,7 +277,7 @@ class MirrorCommands {
 
   void add_split() {
     CLI::App& command =
-        add("split", "Move a data mirror, and its parity, to a new file", kMutation, run_split);
+        add_command("split", "Move a data mirror, and its parity, to a new file", kMutation, run_split);
     add_id_option(command)->required();
     command.add_option("-f,--file", arguments_->new_path, "Name of the new file (default: PATH.mirror~ID)")
         ->type_name("NEW_PATH");
@@ -284,7 +287,8 @@ class MirrorCommands {
   }
 
   void add_set() {
-    CLI::App& command = add("set", "Set or clear the flags of a mirror", kMutation, visit_files<set_flags>);
+    CLI::App& command =
+        add_command("set", "Set or clear the flags of a mirror", kMutation, visit_files<set_flags>);
     add_id_option(command)->required();
     add_parsed_option(command, "--flags", arguments_->flags, parse_flags, "^ clears a flag")
         ->type_name("[^]nosync,[^]prefer")
@@ -292,8 +296,8 @@ class MirrorCommands {
   }
 
   void add_read() {
-    CLI::App& command = add("read", "Write one mirror's contents to standard output", {.writes_data = true},
-                            visit_files<read_mirror>);
+    CLI::App& command = add_command("read", "Write one mirror's contents to standard output",
+                                    {.writes_data = true}, visit_files<read_mirror>);
     add_id_option(command)->required();
     command.add_flag("--allow-stale", arguments_->should_allow_stale,
                      "Also read a mirror that is not current");
@@ -301,7 +305,7 @@ class MirrorCommands {
   }
 
   void add_convert() {
-    CLI::App& command = add(
+    CLI::App& command = add_command(
         "convert", "Replace the mirrors of files without leaving them unprotected; -r also sets the policy",
         kMutation, run_convert);
     add_policy_options(command, arguments_->policy);

@@ -1,5 +1,3 @@
-#include "cli/mount_command.h"
-
 #include <fcntl.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
@@ -9,6 +7,7 @@
 #include <array>
 #include <filesystem>
 
+#include "cli/commands.h"
 #include "config/client_config.h"
 #include "fuse/mount.h"
 #include "runtime/real/real_runtime.h"

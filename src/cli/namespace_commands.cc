@@ -57,7 +57,7 @@ class DirectoryMaker {
   Task<> make_operand(Operand operand) {
     const std::string& path = operand.store_path;
     const std::string name = get_base_name(path);
-    const std::string parent_path = path.substr(0, path.rfind(name));
+    const std::string parent_path = get_parent_prefix(path);
     const std::string own_path = parent_path + name + "/";
     const auto parent = pending_directories_.find(parent_path);
     const std::shared_ptr<Event> parent_finished =

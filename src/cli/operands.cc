@@ -94,7 +94,7 @@ class OperandReader::BlockingReader {
     // The last component may be missing, or a symbolic link that the command must not follow.
     const std::string name = get_base_name(path);
     if (!name.empty() && name != "." && name != "..") {
-      const std::string directory = path.substr(0, path.rfind(name)) + ".";
+      const std::string directory = get_parent_prefix(path) + ".";
       const std::string& canonical_directory = resolve_local_path(directory);
       if (canonical_directory.empty()) return std::nullopt;
       auto mounted = mount_table_->translate_path(join_path(canonical_directory, name));
@@ -147,6 +147,10 @@ Task<Operand> OperandReader::parse_operand(std::string text) {
 
 std::string join_path(std::string_view directory, std::string_view name) {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+}
+
+std::string get_parent_prefix(std::string_view path) {
+  return std::string(path.substr(0, path.rfind(get_base_name(path))));
 }
 
 std::string get_base_name(std::string_view path) {

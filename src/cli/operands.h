@@ -59,4 +59,7 @@ std::string join_path(std::string_view directory, std::string_view name);
 // Returns the last component, ignoring trailing slashes. It is empty for the root.
 std::string get_base_name(std::string_view path);
 
+// Returns all that precedes the last component: an empty string, or one that ends in a slash.
+std::string get_parent_prefix(std::string_view path);
+
 }  // namespace ridge

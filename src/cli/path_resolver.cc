@@ -40,7 +40,7 @@ Task<Result<Link>> PathResolver::resolve_link(std::string path) {
   if (!is_entry_name(name)) {
     co_return make_error(ErrorCode::kInvalidArgument, "the path is the root, or ends in '.' or '..'");
   }
-  RIDGE_CO_ASSIGN(const InodeId directory_id, co_await resolve_directory(path.substr(0, path.rfind(name))));
+  RIDGE_CO_ASSIGN(const InodeId directory_id, co_await resolve_directory(get_parent_prefix(path)));
   co_return Link{directory_id, std::move(name)};
 }
 

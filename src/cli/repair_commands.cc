@@ -103,15 +103,16 @@ Task<Result<ExitCode>> run_scrub_status(ClusterContext context) {
 
 Task<Result<ScrubState>> wait_for_scrub_pass(ClusterContext context) {
   ScrubState state;
-  const auto describe = [&] {
+  const auto describe_progress = [&] {
     return fmt::format("{} of {} targets pending, {} scrubbed, {} damaged blobs", state.pending_target_count,
                        state.target_count, format_size(state.scrubbed_bytes), state.damaged_blob_count);
   };
-  const ProgressLine progress(describe);
+  const ProgressLine progress(describe_progress);
   for (Backoff backoff(kMinScrubPollInterval, kMaxScrubPollInterval);; co_await backoff.wait()) {
     RIDGE_CO_ASSIGN(state, co_await fetch_scrub_state(context.session.get_connection()));
     if (state.pending_target_count == 0) co_return state;
-    if (get_time() >= context.deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe());
+    if (get_time() >= context.deadline)
+      co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe_progress());
   }
 }
 

@@ -17,8 +17,7 @@ using Json = nlohmann::ordered_json;
 std::string escape_for_terminal(std::string_view text);
 
 // Returns `value` on one line. In strings, each byte that is not part of valid UTF-8 becomes the lone
-// surrogate
-// \udc80 to \udcff, as with Python's "surrogateescape", so os.fsencode() recovers the bytes.
+// surrogate \udc80 to \udcff, as with Python's "surrogateescape", so os.fsencode() recovers the bytes.
 std::string format_json(const Json& value);
 
 // Returns the time in the format of RFC 3339, with nanoseconds.

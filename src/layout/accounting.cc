@@ -61,18 +61,18 @@ Status check_chunk(const FileLayout& layout, Chunk chunk, const ClusterMap& map)
 }  // namespace
 
 void account_chunk(FileLayout& layout, const ChunkFlags& flags, int sign) {
-  const auto add = [sign](uint64_t& counter, bool is_counted) {
+  const auto update_counter = [sign](uint64_t& counter, bool is_counted) {
     if (is_counted) counter += static_cast<uint64_t>(sign);
   };
   ChunkCounts& counts = layout.chunk_counts;
-  add(counts.total, true);
-  add(counts.needing_resync, flags.needs_resync);
-  add(counts.needing_repair, flags.needs_repair);
-  add(counts.exposed, flags.is_exposed);
-  add(counts.degraded, flags.is_degraded);
-  add(counts.lost, flags.is_lost);
+  update_counter(counts.total, true);
+  update_counter(counts.needing_resync, flags.needs_resync);
+  update_counter(counts.needing_repair, flags.needs_repair);
+  update_counter(counts.exposed, flags.is_exposed);
+  update_counter(counts.degraded, flags.is_degraded);
+  update_counter(counts.lost, flags.is_lost);
   for (Mirror& mirror : layout.mirrors) {
-    add(mirror.current_chunk_count, std::ranges::count(flags.current_mirror_ids, mirror.id) > 0);
+    update_counter(mirror.current_chunk_count, std::ranges::count(flags.current_mirror_ids, mirror.id) > 0);
   }
 }
 

@@ -77,8 +77,8 @@ Status check_not_fewer(std::string_view option, std::optional<uint32_t> count, s
 Status check_unchanged(std::string_view option, std::optional<uint32_t> count, uint32_t present_count) {
   if (!count || *count == present_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "{} {}: the cluster was formatted with another value, which cannot change", option,
-                    *count);
+                    "{} {}: the cluster was formatted with {}, which cannot change", option, *count,
+                    present_count == 0 ? "the default" : std::to_string(present_count));
 }
 
 Status create_subdirectories(const std::string& directory) {

@@ -18,7 +18,7 @@ void Node::become_leader() {
   has_read_request_ = false;
 
   update_followers();
-  settled_index_ = term_start_index_ = append_entry({}, false);
+  configuration_barrier_index_ = term_start_index_ = append_entry({}, false);
 }
 
 void Node::update_followers() {
@@ -147,7 +147,7 @@ void Node::advance_commit_index() {
   if (!was_changing_members || is_changing_members()) return;
   RIDGE_RECORD_BRANCH("membership change committed");
   update_followers();
-  settled_index_ = append_entry({}, false);
+  configuration_barrier_index_ = append_entry({}, false);
 }
 
 void Node::send_appends(Follower& follower) {

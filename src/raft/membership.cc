@@ -16,7 +16,8 @@ void Node::change_members(const Configuration& desired) {
     }
   }
   if (!is_leader() || is_changing_members() || is_transferring_leadership()) return;
-  if (commit_index_ < settled_index_ || desired.voters.empty() || desired.epoch < current.epoch) return;
+  if (commit_index_ < configuration_barrier_index_ || desired.voters.empty() || desired.epoch < current.epoch)
+    return;
   if (find_member(current.voters, options_.self.id) == nullptr) return;
 
   Configuration next{.voters = current.voters, .epoch = desired.epoch};
@@ -87,7 +88,7 @@ void Node::continue_transfer() {
 
 void Node::notify_if_removed(const Member& member) {
   if (!is_leader() || followers_.contains(member.id)) return;
-  if (is_changing_members() || commit_index_ < settled_index_) return;
+  if (is_changing_members() || commit_index_ < configuration_barrier_index_) return;
   send_message(member, {.type = MessageType::kRemoved, .position = log_.get_position(commit_index_)});
 }
 

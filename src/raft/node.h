@@ -229,7 +229,7 @@ class Node {
   uint64_t term_start_index_ = 0;
   // Once this entry is committed, a majority durably knows that the configuration is committed, so no
   // election needs a removed member.
-  uint64_t settled_index_ = 0;
+  uint64_t configuration_barrier_index_ = 0;
   uint64_t read_sequence_ = 0;
   bool has_read_request_ = false;
   std::optional<MetaNodeId> transfer_target_;

@@ -10,7 +10,7 @@ inline constexpr Duration kProbeRetryInterval = 500ms;
 inline constexpr CallOptions kProbeCallOptions{.timeout = 5s, .silence_timeout = 2s};
 
 // A node is down after this many consecutive failed probes: about 2 s after its process ends, and 8 s after
-// it falls silent. A count, unlike a deadline, blames nobody for a stall of the prober itself.
+// it falls silent. A count, unlike a deadline, marks no peer down when the prober itself stalls.
 inline constexpr uint32_t kFailedProbeLimit = 3;
 
 // Returns the time until the next probe. The jitter spreads the probes of many nodes.

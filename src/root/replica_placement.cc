@@ -50,7 +50,7 @@ class Planner {
   Planner(ReplicaLists& lists, const PlacementGoal& goal)
       : lists_(lists), goal_(goal), replica_loads_(goal.thread_count), leader_loads_(goal.thread_count) {}
 
-  void plan() {
+  void plan_replicas() {
     for (size_t index = 0; index < lists_.size(); ++index) {
       for (const MetaNodeId node : lists_[index]) replica_loads_.add_load(node, index, 1);
     }
@@ -135,7 +135,7 @@ class Planner {
 }  // namespace
 
 ReplicaLists plan_replicas(ReplicaLists lists, const PlacementGoal& goal) {
-  Planner(lists, goal).plan();
+  Planner(lists, goal).plan_replicas();
   return lists;
 }
 

@@ -124,7 +124,7 @@ void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& 
     return;
   }
   observation.is_reachable = false;
-  // Requested probes can follow each other quickly, and must not hasten the verdict.
+  // Requested probes can follow each other quickly, and must not mark a target down sooner.
   if (get_time() < observation.next_counted_failure_time) return;
   observation.next_counted_failure_time = get_time() + kProbeRetryInterval / 2;
   if (++observation.failed_probe_count < kFailedProbeLimit) return;

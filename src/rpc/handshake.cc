@@ -64,8 +64,7 @@ Task<Status> send_frame(Channel& channel, FrameType type, std::string_view field
 Task<Status> receive_preamble(Channel& channel, std::string_view peer_description) {
   RIDGE_CO_ASSIGN(const std::string preamble, co_await channel.reader.read_raw(kMagic.size() + 1));
   if (!preamble.starts_with(kMagic)) {
-    co_return make_error(ErrorCode::kProtocol, "the {} does not speak the RidgeFS protocol",
-                         peer_description);
+    co_return make_error(ErrorCode::kProtocol, "the {} does not use the RidgeFS protocol", peer_description);
   }
   const auto version = static_cast<uint8_t>(preamble.back());
   if (version == kWireVersion) co_return {};

@@ -70,7 +70,7 @@ struct TlsStream::Callbacks {
     return 1;
   }
 
-  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+  static long handle_control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
     return command == BIO_CTRL_FLUSH ? 1 : 0;
   }
 
@@ -79,7 +79,7 @@ struct TlsStream::Callbacks {
       BIO_METHOD* result = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "ridge stream");
       BIO_meth_set_read_ex(result, read_input);
       BIO_meth_set_write_ex(result, write_output);
-      BIO_meth_set_ctrl(result, control);
+      BIO_meth_set_ctrl(result, handle_control);
       return result;
     }();
     return method;

@@ -82,7 +82,7 @@ class SimulatedNetwork::Socket final : public Stream {
       while (output_->unread_bytes >= kWindowBytes && !output_->is_reset) co_await output_->changed.wait();
       if (output_->is_reset) co_return make_reset_error(remote_address_);
       size_t length = std::min(data.size() - offset, kMaxSegmentBytes);
-      // Receivers must cope with any split of the stream.
+      // Receivers must handle any split of the stream.
       if (network_.scheduler_.draw_boolean(0.1)) length = 1 + network_.scheduler_.draw_index(length);
       network_.send_segment(output_, data.slice(offset, length));
       offset += length;

@@ -36,7 +36,6 @@ class ResyncBacklog {
   std::optional<Bytes> find_cached_data(BlobId blob_id) const;
 
   uint64_t get_backlog_bytes() const { return backlog_bytes_; }
-  uint64_t get_cached_bytes() const { return cached_bytes_; }
   // For the blobs that resync has not read.
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
   // For the blobs that resync has just read.

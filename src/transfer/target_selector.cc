@@ -36,13 +36,13 @@ std::vector<const TargetInfo*> TargetSelector::list_candidates(
   if (order_.size() != map.targets.size() || cursor_ >= selected_count_) shuffle_targets(map);
   std::vector<const TargetInfo*> candidates;
   candidates.reserve(count);
-  for (const bool accepts_doubtful : {false, true}) {
+  for (const bool accepts_full_or_suspect : {false, true}) {
     for (size_t step = 0; step < order_.size() && candidates.size() < count; ++step) {
       // The walk wraps around within the round, and reaches the skipped targets last.
       const size_t index = step < selected_count_ ? (cursor_ + step) % selected_count_ : step;
       const TargetInfo& target = *map.find_target(order_[index]);
       if (is_target_writable(target) && std::ranges::count(excluded_target_ids, target.id) == 0 &&
-          (accepts_doubtful || (target.available_bytes > 0 && !monitor_.is_suspect(target.id))) &&
+          (accepts_full_or_suspect || (target.available_bytes > 0 && !monitor_.is_suspect(target.id))) &&
           std::ranges::count(candidates, target.domain_id, &TargetInfo::domain_id) == 0) {
         candidates.push_back(&target);
       }

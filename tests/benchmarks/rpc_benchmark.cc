@@ -68,7 +68,7 @@ Task<uint64_t> count_calls(Address address, Workload workload, bool uses_tls) {
   co_return call_count;
 }
 
-void measure(Workload workload, bool uses_tls) {
+void measure_workload(Workload workload, bool uses_tls) {
   RealRuntime server_runtime;
   std::promise<Address> address;
   Event stopped;
@@ -96,7 +96,7 @@ int main() {
   for (const bool uses_tls : {false, true}) {
     for (const Workload workload :
          {Workload{1, 0}, {256, 0}, {1, 32 * kKiB}, {64, 32 * kKiB}, {8, 1024 * kKiB}}) {
-      ridge::measure(workload, uses_tls);
+      ridge::measure_workload(workload, uses_tls);
     }
   }
 }

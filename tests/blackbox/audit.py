@@ -73,8 +73,8 @@ class Audit:
     def _list_keys(self) -> list[Key]:
         """Returns the keys that exist or may exist. It removes what killed clients left behind."""
         paths = [layout["path"] for layout in self._deployment.run_checked("find", f"ridge:{ROOT}")]
-        if leftover_paths := [path for path in paths if parse_key(path) is None]:
-            self._deployment.run_checked("rm", paths=leftover_paths)
+        if temporary_paths := [path for path in paths if parse_key(path) is None]:
+            self._deployment.run_checked("rm", paths=temporary_paths)
         workload = self._deployment.workload
         logs = [key for key in map(parse_key, paths) if key and key.family == LOG]
         return [*workload.list_keys(WHOLE), *workload.list_keys(SHARED), *logs]

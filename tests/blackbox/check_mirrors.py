@@ -69,7 +69,7 @@ def _check_acceptance(layout: JsonObject, change: Operation) -> Iterator[str]:
 
 
 def _check_refusal(layouts: list[Operation], change: Operation) -> Iterator[str]:
-    """A refusal can be judged if its client saw the same layout before and after it."""
+    """A refusal can be checked if its client saw the same layout before and after it."""
     own_layouts = [layout for layout in layouts if layout.client == change.client]
     before = next((layout.fields for layout in reversed(own_layouts) if layout.end <= change.start), None)
     after = next((layout.fields for layout in own_layouts if layout.start >= change.end), None)

@@ -1,4 +1,4 @@
-"""Checks a history against the promises of docs/promises.md. It never talks to the cluster."""
+"""Checks a history against the promises of docs/promises.md. It never connects to the cluster."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator

@@ -77,7 +77,7 @@ class Copier {
   Task<> find_destination_ancestors(EndpointPath destination, bool is_directory) {
     ancestor_endpoint_ = destination.endpoint;
     std::string& path = destination.path;
-    if (!is_directory) path = path.substr(0, path.rfind(get_base_name(path))) + ".";
+    if (!is_directory) path = get_parent_prefix(path) + ".";
     for (;; path += "/..") {
       const Result<CopyNode> node = co_await ancestor_endpoint_->get_node(path, SymlinkMode::kFollow);
       if (!node || (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back())))

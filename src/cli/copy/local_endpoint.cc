@@ -213,7 +213,7 @@ class LocalEndpoint final : public Endpoint {
 
   Task<> record_change(const CopyNode& node) {
     const std::string& path = node.location.path;
-    const std::string directory = path.substr(0, path.rfind(get_base_name(path))) + ".";
+    const std::string directory = get_parent_prefix(path) + ".";
     changed_paths_.insert(directory);
     const FileType type = node.attributes.type;
     if (type == FileType::kRegular || type == FileType::kDirectory) changed_paths_.insert(path);

@@ -84,40 +84,42 @@ void add_target_metrics(MetricSet& metrics, const GetTargetStatusReply& reply) {
   for (size_t index = 0; index < reply.targets.size(); ++index) {
     const TargetStatus& status = reply.statuses.at(index);
     const MetricSet::Labels labels = {{"directory", reply.targets[index].directory}};
-    const auto add = [&](std::string_view name, std::string_view help, uint64_t value) {
+    const auto add_sample = [&](std::string_view name, std::string_view help, uint64_t value) {
       metrics.add_sample(name, help, value, labels);
     };
-    add("ridge_target_capacity_bytes", "Capacity of the target.", status.capacity_bytes);
-    add("ridge_target_available_bytes", "Space for new writes.", status.available_bytes);
-    add("ridge_target_stored_bytes", "Size of the segment files.", status.stored_bytes);
-    add("ridge_target_live_bytes", "Sum of the blob sizes.", status.live_bytes);
-    add("ridge_target_blobs", "Stored blobs.", status.blob_count);
-    add("ridge_target_backlog_bytes", "Size of the blobs that await resync.", status.backlog_bytes);
-    add("ridge_target_write_failed", "1 if a write failed, so that the target takes no more.",
-        !status.write_failure.empty());
-    add("ridge_target_scrubbing", "1 during a scrub pass.", status.is_scrubbing);
-    add("ridge_target_scrubbed_bytes", "Bytes read in the running or the last scrub pass.",
-        status.scrubbed_bytes);
-    add("ridge_target_damaged_blobs", "Blobs found damaged in the running or the last scrub pass.",
-        status.damaged_blob_count);
+    add_sample("ridge_target_capacity_bytes", "Capacity of the target.", status.capacity_bytes);
+    add_sample("ridge_target_available_bytes", "Space for new writes.", status.available_bytes);
+    add_sample("ridge_target_stored_bytes", "Size of the segment files.", status.stored_bytes);
+    add_sample("ridge_target_live_bytes", "Sum of the blob sizes.", status.live_bytes);
+    add_sample("ridge_target_blobs", "Stored blobs.", status.blob_count);
+    add_sample("ridge_target_backlog_bytes", "Size of the blobs that await resync.", status.backlog_bytes);
+    add_sample("ridge_target_write_failed", "1 if a write failed, so that the target takes no more.",
+               !status.write_failure.empty());
+    add_sample("ridge_target_scrubbing", "1 during a scrub pass.", status.is_scrubbing);
+    add_sample("ridge_target_scrubbed_bytes", "Bytes read in the running or the last scrub pass.",
+               status.scrubbed_bytes);
+    add_sample("ridge_target_damaged_blobs", "Blobs found damaged in the running or the last scrub pass.",
+               status.damaged_blob_count);
   }
 }
 
 void add_replica_metrics(MetricSet& metrics, const GetReplicaStatusReply& reply) {
   for (const GroupStatus& group : reply.groups) {
     const MetricSet::Labels labels = {{"shard", fmt::format("{}", group.shard_id)}};
-    const auto add = [&](std::string_view name, std::string_view help, uint64_t value) {
+    const auto add_sample = [&](std::string_view name, std::string_view help, uint64_t value) {
       metrics.add_sample(name, help, value, labels);
     };
-    add("ridge_replica_is_leader", "1 if this replica leads its shard.", group.role == ReplicaRole::kLeader);
-    add("ridge_replica_has_leader", "1 if this replica knows a leader.", group.leader_id != MetaNodeId{});
-    add("ridge_replica_is_recovering", "1 while a restarted replica may not vote.",
-        group.role == ReplicaRole::kRecovering);
-    add("ridge_replica_term", "Raft term; it rises with each election.", group.term);
-    add("ridge_replica_commit_index", "Last committed log entry.", group.commit_index);
-    add("ridge_replica_applied_index", "Last applied log entry.", group.applied_index);
-    add("ridge_replica_lagging_members", "On a leader: members that are down or catching up.",
-        group.lagging_members.size());
+    add_sample("ridge_replica_is_leader", "1 if this replica leads its shard.",
+               group.role == ReplicaRole::kLeader);
+    add_sample("ridge_replica_has_leader", "1 if this replica knows a leader.",
+               group.leader_id != MetaNodeId{});
+    add_sample("ridge_replica_is_recovering", "1 while a restarted replica may not vote.",
+               group.role == ReplicaRole::kRecovering);
+    add_sample("ridge_replica_term", "Raft term; it rises with each election.", group.term);
+    add_sample("ridge_replica_commit_index", "Last committed log entry.", group.commit_index);
+    add_sample("ridge_replica_applied_index", "Last applied log entry.", group.applied_index);
+    add_sample("ridge_replica_lagging_members", "On a leader: members that are down or catching up.",
+               group.lagging_members.size());
   }
 }
 

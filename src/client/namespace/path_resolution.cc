@@ -41,7 +41,7 @@ class PathWalker {
       std::string name = std::move(remaining_names_.back());
       remaining_names_.pop_back();
       if (remaining_names_.empty() && !is_dot_name(name)) co_return Link{directory_id_, std::move(name)};
-      RIDGE_CO_TRY(co_await enter(name));
+      RIDGE_CO_TRY(co_await resolve_component(name));
     }
     co_return Link{directory_id_, {}};
   }
@@ -50,7 +50,7 @@ class PathWalker {
   bool requires_directory() const { return requires_directory_; }
 
  private:
-  Task<Status> enter(const std::string& name) {
+  Task<Status> resolve_component(const std::string& name) {
     if (name == ".") co_return {};
     if (name == "..") {
       RIDGE_CO_ASSIGN(const InodeReply directory,

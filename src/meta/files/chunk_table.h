@@ -46,8 +46,10 @@ class ChunkTable {
   // As ChunkStore::replace_chunk(), except that the caller stores chunk 0. End with queue_dropped_blobs().
   void replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,
                      const Chunk* new_chunk);
-  // Notes a new live blob, which is dropped unless the transaction attaches it.
-  void offer_blob(const BlobRef& blob) { reference_changes_.push_back({blob.blob_id, blob.target_id, -1}); }
+  // Records a new live blob, which is dropped unless the transaction attaches it.
+  void add_unattached_blob(const BlobRef& blob) {
+    reference_changes_.push_back({blob.blob_id, blob.target_id, -1});
+  }
   void queue_dropped_blobs();
   void flush(Transaction& transaction) { cache_.flush(transaction); }
 

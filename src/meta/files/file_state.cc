@@ -70,8 +70,8 @@ void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> b
   map_tracker.update_map(transaction);
   for (const BlobRef& blob : blobs) {
     grants.mark_live(blob.blob_id);
-    chunks.offer_blob(blob);
-    map_tracker.note_committed_blob(transaction, blob);
+    chunks.add_unattached_blob(blob);
+    map_tracker.record_committed_blob(transaction, blob);
   }
   if (!blobs.empty()) leadership.mark_transaction_as_write();
 }

@@ -61,7 +61,7 @@ void MapTracker::adopt_map(Transaction& transaction) {
   store_record(transaction);
 }
 
-void MapTracker::note_committed_blob(Transaction& transaction, const BlobRef& blob) {
+void MapTracker::record_committed_blob(Transaction& transaction, const BlobRef& blob) {
   TargetMark& mark = record_.marks.at(to_integer(blob.target_id) - 1);
   if (get_grant_id(blob.blob_id) < mark.first_safe_grant_id && !std::exchange(mark.has_late_blob, true)) {
     RIDGE_RECORD_BRANCH("blob committed after its target restarted");

@@ -35,7 +35,7 @@ class MapTracker {
 
   // Notes a new blob. If it may have been stored before its target last lost blobs, then a pass may have come
   // too early to see it, and another is due.
-  void note_committed_blob(Transaction& transaction, const BlobRef& blob);
+  void record_committed_blob(Transaction& transaction, const BlobRef& blob);
   bool has_late_blobs() const;
   // Makes the passes for late blobs runnable.
   void schedule_late_passes(Transaction& transaction);

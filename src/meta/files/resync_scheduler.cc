@@ -215,7 +215,7 @@ Task<> ResyncScheduler::fold_overfull_chunks(InodeId inode_id) {
   }
 }
 
-void ResyncScheduler::note_parked_file(InodeId inode_id, const ChunkFailure& failure) {
+void ResyncScheduler::record_parked_file(InodeId inode_id, const ChunkFailure& failure) {
   RetryTimer& timer = retry_timers_[to_integer(failure.section)];
   if (timer.due_time == TimePoint::max()) {
     timer = {state_.options.min_retry_delay, get_time() + state_.options.min_retry_delay};
@@ -247,7 +247,7 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
   } else if (result.failure) {
     update.parked_section = result.failure->section;
     should_continue = false;
-    note_parked_file(job.inode_id, *result.failure);
+    record_parked_file(job.inode_id, *result.failure);
   } else if (is_paused) {
     has_skipped_files_ = true;
     should_continue = layout.chunk_counts.needing_repair > 0 || !layout.sweeps.empty();

@@ -51,7 +51,7 @@ class ResyncScheduler {
   PassContext begin_pass(Job& job, const Inode& inode);
   Task<> fold_overfull_chunks(InodeId inode_id);
   bool end_pass(Job& job, const PassContext& pass, const PassResult& result);
-  void note_parked_file(InodeId inode_id, const ChunkFailure& failure);
+  void record_parked_file(InodeId inode_id, const ChunkFailure& failure);
   std::pair<InodeId, TimePoint>& get_recent_pass(InodeId inode_id);
 
   FileState& state_;

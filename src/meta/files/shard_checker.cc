@@ -220,7 +220,8 @@ Task<> ShardChecker::check_index_keys(FileKey prefix) {
           (key == make_key(prefix, inode->contents.layout.truncating_session_id, inode_id) ||
            (inode->contents.queue_entry && key == ResyncQueue::make_entry_key(*inode->contents.queue_entry)));
       if (!is_expected)
-        report_violation("index '{}' has a stray key for inode {}", static_cast<char>(prefix), inode_id);
+        report_violation("index '{}' has a unreferenced key for inode {}", static_cast<char>(prefix),
+                         inode_id);
     }
   } while (!cursor.empty());
 }
@@ -271,7 +272,7 @@ Task<> ShardChecker::run_check(bool should_read_blobs) {
 
 Task<Result<CheckShardReply>> ShardChecker::continue_check(const CheckShardRequest& request) {
   if (request.check_id == 0 || request.check_id != reply_.check_id) {
-    if (get_time() < owner_timeout_) {
+    if (get_time() < owner_deadline_) {
       co_await finished_.wait_for(kRequestTime);
       co_return CheckShardReply();
     }
@@ -281,10 +282,10 @@ Task<Result<CheckShardReply>> ShardChecker::continue_check(const CheckShardReque
     task_.spawn(run_check(request.should_read_blobs));
   }
   const uint64_t check_id = reply_.check_id;
-  owner_timeout_ = get_time() + kOwnerTimeout;
+  owner_deadline_ = get_time() + kOwnerTimeout;
   if (!reply_.is_finished) co_await finished_.wait_for(kRequestTime);
   if (reply_.check_id != check_id) co_return CheckShardReply();
-  if (reply_.is_finished) owner_timeout_ = {};
+  if (reply_.is_finished) owner_deadline_ = {};
   co_return reply_;
 }
 

@@ -33,7 +33,7 @@ class ShardChecker {
   FileState& state_;
   CheckShardReply reply_;
   TargetSet unreachable_target_ids_;
-  TimePoint owner_timeout_;
+  TimePoint owner_deadline_;
   Condition finished_;
   TaskGroup task_;
 };

@@ -105,8 +105,8 @@ SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
   for (const auto& [key, value, text] :
        {std::tuple(make_key(kChunk, other_id, ChunkIndex{1}), copy_first_value(kChunk), "chunk keys"),
         {make_key(kChunkWork, other_id, ChunkIndex{1}), "", "work index"},
-        {ResyncQueue::make_entry_key({.position = 1}), make_key(kFileId), "stray key"},
-        {make_key(kTruncatedFile, SessionId{1}, kFileId), "", "stray key"},
+        {ResyncQueue::make_entry_key({.position = 1}), make_key(kFileId), "unreferenced key"},
+        {make_key(kTruncatedFile, SessionId{1}, kFileId), "", "unreferenced key"},
         {make_key(kGrant, make_grant_id(ShardId{1}, 9)), copy_first_value(kGrant),
          "the grants keep 4 blobs"}}) {
     store.values = intact_values;

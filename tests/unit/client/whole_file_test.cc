@@ -128,7 +128,7 @@ SIMULATION_TEST_F(WholeFile, PathsFollowChangesOfAnotherClient) {
                ErrorCode::kPermissionDenied);
 }
 
-// Counts round trips in virtual time, on a network whose latency dwarfs every other delay.
+// Counts round trips in virtual time, on a network whose latency far exceeds every other delay.
 SIMULATION_TEST_F(WholeFile, RoundTripsDoNotGrowWithPathDepth) {
   constexpr Duration kRoundTrip = 20ms;
   CO_ASSERT_OK(co_await start());

@@ -39,9 +39,9 @@ class ModelRun {
  public:
   explicit ModelRun(uint64_t seed)
       : disks_(kTargetCount, seed),
-        file_(disks_, {.data_mirror_count = 1 + draw(3), .geometry = draw_geometry()}),
+        file_(disks_, {.data_mirror_count = 1 + draw_index(3), .geometry = draw_geometry()}),
         // The largest files have more chunks than one transaction sweeps.
-        cell_count_(seed % 16 == 0 ? 640 : 8 + draw(16)) {}
+        cell_count_(seed % 16 == 0 ? 640 : 8 + draw_index(16)) {}
 
   void run() {
     for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
@@ -53,32 +53,33 @@ class ModelRun {
   }
 
  private:
-  uint32_t draw(uint64_t bound) { return static_cast<uint32_t>(disks_.random() % bound); }
-  Geometry draw_geometry() { return std::array<Geometry, 4>{{{}, {}, {2, 1}, {3, 2}}}[draw(4)]; }
-  MirrorId draw_mirror_id() { return file_.layout.mirrors[draw(file_.layout.mirrors.size())].id; }
+  uint32_t draw_index(uint64_t bound) { return static_cast<uint32_t>(disks_.random() % bound); }
+  Geometry draw_geometry() { return std::array<Geometry, 4>{{{}, {}, {2, 1}, {3, 2}}}[draw_index(4)]; }
+  MirrorId draw_mirror_id() { return file_.layout.mirrors[draw_index(file_.layout.mirrors.size())].id; }
 
   void run_step() {
-    const uint32_t choice = draw(100);
+    const uint32_t choice = draw_index(100);
     if (choice < 22) return write_cells();
     if (choice < 28) return truncate_file();
     if (choice < 34) return punch_hole();
     if (choice < 50) return start_resync();
     if (choice < 68) return commit_resync();
     if (choice < 75) return file_.resync();
-    if (choice < 79) return void(file_.edit().run_sweeps(1 + draw(20)));
+    if (choice < 79) return void(file_.edit().run_sweeps(1 + draw_index(20)));
     if (choice < 82) return file_.edit().advance_mirrors({});
     if (choice < 92) return change_mirrors();
     if (choice < 94) return split_mirror();
     if (choice < 96) return restore_snapshot();
-    file_.set_target_state(TargetId{1 + draw(3)}, draw(2) == 0 ? TargetState::kFailed : TargetState::kUp);
+    file_.set_target_state(TargetId{1 + draw_index(3)},
+                           draw_index(2) == 0 ? TargetState::kFailed : TargetState::kUp);
   }
 
   void write_cells() {
-    const bool should_truncate = draw(8) == 0;
+    const bool should_truncate = draw_index(8) == 0;
     if (should_truncate) current_ = {};
     Cells cells;
-    const uint32_t first_cell = draw(cell_count_);
-    for (uint32_t count = draw(4) == 0 ? cell_count_ : 1 + draw(3); count > 0; --count) {
+    const uint32_t first_cell = draw_index(cell_count_);
+    for (uint32_t count = draw_index(4) == 0 ? cell_count_ : 1 + draw_index(3); count > 0; --count) {
       cells[(first_cell + count) % cell_count_] = ++last_value_;
     }
     ASSERT_TRUE(file_.write(cells, should_truncate));
@@ -87,44 +88,44 @@ class ModelRun {
   }
 
   void truncate_file() {
-    current_.size = draw(cell_count_) * kCellSize;
+    current_.size = draw_index(cell_count_) * kCellSize;
     ASSERT_TRUE(file_.edit().truncate(current_.size));
     current_.cells.erase(current_.cells.lower_bound(current_.size / kCellSize), current_.cells.end());
   }
 
   void punch_hole() {
-    const uint64_t first_cell = draw(cell_count_);
-    const uint64_t end_cell = first_cell + draw(cell_count_);
+    const uint64_t first_cell = draw_index(cell_count_);
+    const uint64_t end_cell = first_cell + draw_index(cell_count_);
     ASSERT_TRUE(file_.edit().punch_hole({first_cell * kCellSize, end_cell * kCellSize}));
     current_.cells.erase(current_.cells.lower_bound(first_cell), current_.cells.lower_bound(end_cell));
   }
 
   void start_resync() {
     const std::vector<Chunk> chunks = file_.get_normalized_chunks();
-    ResyncScope scope{.is_repair_only = draw(8) == 0};
-    if (draw(4) == 0) scope.only_mirror_ids = {draw_mirror_id()};
+    ResyncScope scope{.is_repair_only = draw_index(8) == 0};
+    if (draw_index(4) == 0) scope.only_mirror_ids = {draw_mirror_id()};
     if (chunks.empty() || !validate_resync_scope(file_.layout, scope)) return;
-    const Chunk& chunk = chunks[draw(chunks.size())];
+    const Chunk& chunk = chunks[draw_index(chunks.size())];
     const ResyncPlan plan = plan_resync(file_.layout, chunk, disks_.map, scope);
     if (!plan.empty()) pending_.push_back({file_.layout, scope, disks_.run_plan(chunk, plan)});
   }
 
   void commit_resync() {
     if (pending_.empty()) return;
-    std::swap(pending_[draw(pending_.size())], pending_.back());
+    std::swap(pending_[draw_index(pending_.size())], pending_.back());
     ASSERT_TRUE(
         file_.edit().apply_resync(pending_.back().snapshot, pending_.back().scope, pending_.back().result));
     pending_.pop_back();
   }
 
   Status try_mirror_change() {
-    const uint32_t choice = draw(5);
+    const uint32_t choice = draw_index(5);
     if (choice == 0)
       return file_.edit().add_data_mirrors(file_.layout.mirrors.size() < 4 ? 1 : 0, draw_geometry());
     if (choice == 1) return file_.edit().add_parity_mirror(draw_mirror_id(), {2, 1});
     if (choice == 2) return file_.edit().delete_mirror(draw_mirror_id(), {});
-    return file_.edit().set_mirror_flags(draw_mirror_id(),
-                                         {.is_nosync = draw(3) == 0, .is_preferred = draw(2) == 0});
+    return file_.edit().set_mirror_flags(
+        draw_mirror_id(), {.is_nosync = draw_index(3) == 0, .is_preferred = draw_index(2) == 0});
   }
 
   void change_mirrors() {

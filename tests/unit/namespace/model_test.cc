@@ -141,7 +141,7 @@ class ModelRun : public NamespaceFixture {
   }
 
  private:
-  // Strikes while the round's operations are between their phases.
+  // Injects the fault while the round's operations are between their phases.
   Task<> inject_fault() {
     co_await sleep_for(get_random_duration(0ms, 8ms));
     std::vector<std::string> node_names{draw_element(cluster->get_meta_names())};

@@ -22,9 +22,9 @@ class RandomSchedule {
 
   void run_faults(int step_count) {
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
-      if (draw(600) == 0) inject_fault();
-      const uint32_t number = 1 + draw(node_count_);
-      const uint64_t action = draw(100);
+      if (draw_index(600) == 0) inject_fault();
+      const uint32_t number = 1 + draw_index(node_count_);
+      const uint64_t action = draw_index(100);
       if (action < 60)
         deliver_packet();
       else if (action < 84)
@@ -55,26 +55,26 @@ class RandomSchedule {
   uint64_t get_committed_count() const { return group_.get_committed_count(); }
 
  private:
-  uint64_t draw(uint64_t count) { return random_() % count; }
+  uint64_t draw_index(uint64_t count) { return random_() % count; }
 
   void deliver_packet() {
     // Held packets are released at any later time.
-    std::vector<TestGroup::Packet>& queue = draw(40) == 0 ? held_packets_ : group_.packets;
+    std::vector<TestGroup::Packet>& queue = draw_index(40) == 0 ? held_packets_ : group_.packets;
     if (queue.empty()) return;
-    const auto position = queue.begin() + static_cast<ptrdiff_t>(draw(queue.size()));
+    const auto position = queue.begin() + static_cast<ptrdiff_t>(draw_index(queue.size()));
     TestGroup::Packet packet = *position;
-    if (draw(50) != 0) queue.erase(position);
+    if (draw_index(50) != 0) queue.erase(position);
     const bool is_blocked =
         blocked_links_[to_integer(packet.sender_id)] >> to_integer(packet.receiver_id) & 1;
-    if (!is_blocked && draw(50) != 0)
+    if (!is_blocked && draw_index(50) != 0)
       group_.deliver_packet(std::move(packet));
-    else if (draw(4) == 0)
+    else if (draw_index(4) == 0)
       held_packets_.push_back(std::move(packet));
   }
 
   void inject_fault() {
-    const uint32_t number = 1 + draw(node_count_);
-    switch (draw(10)) {
+    const uint32_t number = 1 + draw_index(node_count_);
+    switch (draw_index(10)) {
       case 0:
         return group_.restart_node(number);
       case 1:
@@ -117,7 +117,7 @@ class RandomSchedule {
     for (uint32_t number = 1; number <= node_count_; ++number)
       members.push_back(TestGroup::make_member(number));
     std::ranges::shuffle(members, random_);
-    members.resize(3 + draw(voter_count_ - 2));
+    members.resize(3 + draw_index(voter_count_ - 2));
     group_.desired = {.voters = std::move(members), .epoch = group_.desired.epoch + 1};
   }
 

@@ -13,9 +13,9 @@ constexpr uint8_t kCounterCount = 2;
 class FaultRun {
  public:
   Task<> run(uint64_t& reply_count) {
-    voter_count_ = draw(2) == 0 ? 3 : 5;
-    node_count_ = voter_count_ + draw(3);
-    cluster_.stall_probability = draw(2) == 0 ? 0 : 0.3;
+    voter_count_ = draw_index(2) == 0 ? 3 : 5;
+    node_count_ = voter_count_ + draw_index(3);
+    cluster_.stall_probability = draw_index(2) == 0 ? 0 : 0.3;
     co_await cluster_.start(node_count_, voter_count_, kGroupCount);
     for (int index = 0; index < 6; ++index) clients_.spawn(run_client());
     co_await expect_convergence();
@@ -34,21 +34,22 @@ class FaultRun {
     std::set<uint64_t> increment_values;
   };
 
-  static uint64_t draw(uint64_t count) { return get_simulator().get_scheduler().draw_index(count); }
+  static uint64_t draw_index(uint64_t count) { return get_simulator().get_scheduler().draw_index(count); }
 
   Task<> run_client() {
-    const ShardId shard_id{static_cast<uint32_t>(1 + draw(kGroupCount))};
+    const ShardId shard_id{static_cast<uint32_t>(1 + draw_index(kGroupCount))};
     size_t index = 0;
     while (true) {
-      co_await sleep_for(get_random_duration(0ms, draw(4) == 0 ? 100ms : 1ms));
+      co_await sleep_for(get_random_duration(0ms, draw_index(4) == 0 ? 100ms : 1ms));
       while (are_clients_paused_) co_await sleep_for(100ms);
-      const CounterRequest request{static_cast<uint8_t>(draw(kCounterCount)), draw(2),
-                                   static_cast<uint32_t>(draw(10) == 0 ? draw(200) : draw(3))};
+      const CounterRequest request{
+          static_cast<uint8_t>(draw_index(kCounterCount)), draw_index(2),
+          static_cast<uint32_t>(draw_index(10) == 0 ? draw_index(200) : draw_index(3))};
       History& history = histories_[{shard_id, request.counter_id}];
       const uint64_t min_value = history.max_value + request.amount;
       const Result<uint64_t> value = co_await cluster_.call_node(index, shard_id, request);
       if (!value) {
-        index = draw(node_count_);
+        index = draw_index(node_count_);
         continue;
       }
       EXPECT_GE(*value, min_value) << "a stale value in group " << to_integer(shard_id);
@@ -60,18 +61,18 @@ class FaultRun {
 
   // In one phase at most one disk is lost or old.
   Task<> run_phase() {
-    const size_t victim_index = draw(node_count_);
-    const DiskSnapshot old_disk = cluster_.get_host(victim_index).get_disk().take_snapshot();
-    const uint64_t kind = draw(4);
-    if (kind == 0) cluster_.wipe_node(victim_index);
+    const size_t crashed_node_index = draw_index(node_count_);
+    const DiskSnapshot old_disk = cluster_.get_host(crashed_node_index).get_disk().take_snapshot();
+    const uint64_t kind = draw_index(4);
+    if (kind == 0) cluster_.wipe_node(crashed_node_index);
     for (int fault_count = 0; fault_count < 12; ++fault_count) {
-      co_await sleep_for(get_random_duration(0ms, draw(2) == 0 ? 2s : 200ms));
-      if (kind == 1 && draw(3) == 0) {
+      co_await sleep_for(get_random_duration(0ms, draw_index(2) == 0 ? 2s : 200ms));
+      if (kind == 1 && draw_index(3) == 0) {
         change_members();
-      } else if (kind == 2 && draw(3) == 0) {
-        cluster_.get_host(victim_index).crash();
-        cluster_.get_host(victim_index).get_disk().restore_snapshot(old_disk);
-        cluster_.start_node(victim_index);
+      } else if (kind == 2 && draw_index(3) == 0) {
+        cluster_.get_host(crashed_node_index).crash();
+        cluster_.get_host(crashed_node_index).get_disk().restore_snapshot(old_disk);
+        cluster_.start_node(crashed_node_index);
       } else {
         // While a member is lost, a group of three cannot readmit a second one.
         inject_fault(kind != 0 || voter_count_ == 5);
@@ -80,11 +81,12 @@ class FaultRun {
   }
 
   void inject_fault(bool can_restart) {
-    const ShardId shard_id{static_cast<uint32_t>(1 + draw(kGroupCount))};
-    const size_t index = draw(2) == 0 ? draw(node_count_) : cluster_.find_leader(shard_id).value_or(0);
+    const ShardId shard_id{static_cast<uint32_t>(1 + draw_index(kGroupCount))};
+    const size_t index =
+        draw_index(2) == 0 ? draw_index(node_count_) : cluster_.find_leader(shard_id).value_or(0);
     SimulatedHost& host = cluster_.get_host(index);
     SimulatedNetwork& network = get_simulator().get_network();
-    switch (draw(12)) {
+    switch (draw_index(12)) {
       case 0:
         return host.pause();
       case 1:
@@ -95,15 +97,15 @@ class FaultRun {
         }
         return;
       case 2:
-        return network.block(host.get_name(), cluster_.get_host(draw(node_count_)).get_name());
+        return network.block(host.get_name(), cluster_.get_host(draw_index(node_count_)).get_name());
       case 3:
         return network.reset_connections(host.get_name());
       case 4:
         return host.get_disk().set_conditions({.latency = {1ms, 400ms}});
       case 5:
       case 6:
-        if (can_restart) draw(2) == 0 ? host.crash() : host.kill();
-        if (draw(2) == 0) cluster_.start_node(index);
+        if (can_restart) draw_index(2) == 0 ? host.crash() : host.kill();
+        if (draw_index(2) == 0) cluster_.start_node(index);
         return;
       case 7:
         for (size_t other = 0; other < node_count_ && can_restart; ++other) cluster_.get_host(other).crash();
@@ -118,7 +120,7 @@ class FaultRun {
     std::iota(indexes.begin(), indexes.end(), 0);
     std::ranges::shuffle(indexes, get_runtime().get_random());
     indexes.resize(voter_count_);
-    cluster_.set_members(ShardId{static_cast<uint32_t>(1 + draw(kGroupCount))}, std::move(indexes));
+    cluster_.set_members(ShardId{static_cast<uint32_t>(1 + draw_index(kGroupCount))}, std::move(indexes));
   }
 
   void heal_faults() {

@@ -33,7 +33,7 @@ BOTH_RUNTIMES_TEST(RpcBadInput, RefusesABadHandshake) {
   const EchoServer echo;
   const std::string preamble = "RIDGEFS\x01";
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"GET / HTTP/1.1\r\n\r\n", "does not speak the RidgeFS protocol"},
+      {"GET / HTTP/1.1\r\n\r\n", "does not use the RidgeFS protocol"},
       {"RIDGEFS\x02", "version 2, which is newer"},
       {preamble + encode_frame({.type = FrameType::kRequest}), "expected a handshake frame"},
       {preamble + encode_header({.type = FrameType::kHello, .fields_size = kMiB}), "at most 16384 bytes"},

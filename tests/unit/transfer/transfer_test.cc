@@ -126,7 +126,7 @@ SIMULATION_TEST_F(Transfer, NeverRebuildsFromParityOfAnOlderGeneration) {
   CO_ASSERT_OK(co_await resync());
   const Parity old_parity = *get_layer(1).parity;
   co_await write(0, 40'000);
-  // No layout rule allows this graft, so it tests the target's own check.
+  // No layout rule allows this combination, so it tests the target's own check.
   get_layer(1).parity = {old_parity.mirror_id, get_unit_set_id(get_layer(1)), old_parity.units};
   get_host(get_layer(1).units[0].target_id == old_parity.units[0].target_id ? get_layer(1).units[1]
                                                                             : get_layer(1).units[0])
