@@ -49,7 +49,8 @@ class Host:
         def has_booted() -> bool:
             assert self._process.poll() is None, f"systemd-nspawn of {self.name} exited"
             return any(Path(f"/proc/{pid}/root/run/systemd/private").exists()
-                       and Path(f"/proc/{pid}/comm").read_text() == "systemd\n" for pid in self._list_children())
+                       and Path(f"/proc/{pid}/comm").read_text() == "systemd\n"
+                       for pid in self._list_children())
 
         wait_until(has_booted, f"{self.name} has booted")
         self.run_script("systemctl is-system-running --wait", exit_code=None)
@@ -65,9 +66,9 @@ class Host:
         """Runs `script` as root in /root, and returns its stdout."""
         [init_pid] = self._list_children()
         result = subprocess.run(
-            ["nsenter", "--all", "--target", init_pid, "bash", "-euo", "pipefail", "-c", f"cd /root\n{script}"],
+            ["nsenter", "-a", "-t", init_pid, "bash", "-euo", "pipefail", "-c", f"cd /root\n{script}"],
             capture_output=True, text=True, env=ENVIRONMENT, timeout=COMMAND_TIMEOUT_S)
-        assert exit_code in (None, result.returncode), f"{self.name}: {script}\n{result.stdout}{result.stderr}"
+        assert exit_code in (None, result.returncode), f"{self.name}: {script}\n{result.stderr}"
         return result.stdout
 
 
@@ -80,8 +81,8 @@ def boot_hosts(image: Path, directory: Path, names: list[str]) -> Iterator[dict[
         run_program("ip", "-n", switch, "link", "add", "name", "br0", "up", "type", "bridge")
         for name, address in addresses.items():
             namespace = stack.enter_context(create_network_namespace(name))
-            run_program("ip", "-n", switch, "link", "add", "name", name, "up", "master", "br0", "type", "veth",
-                        "peer", "name", "eth0", "netns", namespace)
+            run_program("ip", "-n", switch, "link", "add", "name", name, "up", "master", "br0",
+                        "type", "veth", "peer", "name", "eth0", "netns", namespace)
             run_program("ip", "-n", namespace, "address", "add", f"{address}/24", "dev", "eth0")
             run_program("ip", "-n", namespace, "link", "set", "eth0", "up")
 

@@ -73,7 +73,8 @@ def test_services_run_without_root_and_restart_after_a_crash(hosts: Hosts) -> No
 
 def test_upgrade_and_rolling_restart(hosts: Hosts) -> None:
     pid = get_service_property(hosts["meta-c"], "meta", "MainPID")
-    hosts["meta-c"].run_script("dpkg -i /ridgefs.deb; echo \"http_address = '0.0.0.0'\" >>/etc/ridge/node.toml")
+    hosts["meta-c"].run_script("dpkg -i /ridgefs.deb")
+    hosts["meta-c"].run_script("echo \"http_address = '0.0.0.0'\" >>/etc/ridge/node.toml")
     assert get_service_property(hosts["meta-c"], "meta", "MainPID") == pid
     nodes = [(f"meta-{index}", name, "meta") for index, name in enumerate(META_NAMES)]
     for node_name, host_name, role in nodes + [(name, name, "storage") for name in STORAGE_NAMES]:
