@@ -39,6 +39,8 @@ class Buffer {
   explicit Buffer(size_t size);
   // `alignment` is a power of two.
   Buffer(size_t size, size_t alignment);
+  // `memory` has at least `size` bytes.
+  Buffer(std::shared_ptr<char[]> memory, size_t size) : memory_(std::move(memory)), size_(size) {}
 
   char* data() const { return memory_.get(); }
   size_t size() const { return size_; }

@@ -68,7 +68,7 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
   timed_burst.is_rewritten = options.workload.workload == Workload::kRewrite;
   const uint64_t logical_bytes = count_written_bytes(timed_burst);
   const uint64_t minimum_stored_bytes = get_minimum_stored_bytes(policy, logical_bytes);
-  RIDGE_ASSIGN(const Duration disk_limit, probe_disk(cluster_directory, minimum_stored_bytes));
+  RIDGE_ASSIGN(const Duration first_probe_time, probe_disk(cluster_directory, minimum_stored_bytes));
   // The device may still be discarding the probe's blocks.
   ::sync();
 
@@ -79,6 +79,15 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
                                               .resync_share_percent = options.resync_share_percent}));
   options.config_path = cluster.get_config_path();
   RIDGE_TRY(CheckpointRun(options, plan, policy, &cluster, result).run());
+
+  // A disk's speed varies over time, and a slow probe would overstate the result.
+  std::vector<std::string> node_names;
+  for (const LocalNode& node : cluster.get_nodes()) node_names.push_back(node.name);
+  RIDGE_TRY(cluster.wipe_nodes(node_names));
+  ::sync();
+  RIDGE_ASSIGN(const Duration second_probe_time, probe_disk(cluster_directory, minimum_stored_bytes));
+  const Duration disk_limit = std::min(first_probe_time, second_probe_time);
+  result["disk_probe_s"] = {to_seconds(first_probe_time), to_seconds(second_probe_time)};
   result["disk_limit_s"] = to_seconds(disk_limit);
   result["disk_limit_logical_s"] = to_seconds(disk_limit) * static_cast<double>(logical_bytes) /
                                    static_cast<double>(std::max<uint64_t>(1, minimum_stored_bytes));

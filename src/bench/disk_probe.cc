@@ -9,6 +9,7 @@
 
 #include "bench/workload.h"
 #include "runtime/file_system.h"
+#include "runtime/real/huge_page_pool.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
@@ -18,7 +19,7 @@ constexpr uint64_t kFileCount = 16;
 constexpr uint64_t kRequestSize = 4 * kMiB;
 
 Status write_file(int descriptor, uint64_t size, uint64_t key) {
-  const Buffer buffer(kRequestSize, kDiskBlockSize);
+  const Buffer buffer = std::make_shared<HugePagePool>()->allocate_buffer(kRequestSize);
   fill_random_bytes(key, 0, buffer.span());
   if (::fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0)
     return make_system_error(errno, "disk probe: fallocate");

@@ -202,7 +202,7 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
                      .offset = end_offset_,
                      .fields_bytes = fields.size(),
                      .data_bytes = data.size()};
-  const Buffer buffer(get_batch_bytes(header), kDiskBlockSize);
+  const Buffer buffer = get_runtime().get_file_system().allocate_buffer(get_batch_bytes(header));
   char* const payload = buffer.data() + sizeof(header);
   const size_t payload_bytes = fields.size() + data.size();
   data.copy_to(std::ranges::copy(fields, payload).out);

@@ -58,6 +58,8 @@ class FileSystem {
   // Returns the sorted names.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
+  // Returns memory that a direct write uses without a copy. It is pooled, so do not keep it for long.
+  virtual Buffer allocate_buffer(size_t size) { return {size, kDiskBlockSize}; }
 };
 
 // Returns the contents of a small file, or kNotFound.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "base/simulation_hooks.h"
 
@@ -73,7 +72,6 @@ Task<> SegmentWriter::wait_for_work() {
       co_await work_added_.wait();
     } else if (!co_await work_added_.wait_for(kIdleTimeout)) {
       burst_byte_count_ = 0;
-      batch_buffer_ = {};
       if (!segment_ || segment_->allocated_size == segment_->end_offset) continue;
       record_failure(co_await segment_->file->truncate(segment_->end_offset));
       set_allocated_size(segment_->end_offset);
@@ -122,21 +120,19 @@ SegmentWriter::Batch SegmentWriter::take_batch() {
 // Releases the data of the records.
 Bytes SegmentWriter::encode_batch(Batch& batch) {
   const uint64_t size = round_up(batch.byte_count, kDiskBlockSize);
-  if (batch_buffer_.use_count() != 1 || batch_buffer_->size() < size) {
-    batch_buffer_ = std::make_shared<Buffer>(std::bit_ceil(size), kDiskBlockSize);
-  }
+  const Buffer buffer = get_runtime().get_file_system().allocate_buffer(size);
   uint64_t offset = 0;
   for (const std::shared_ptr<Append>& append : batch.appends) {
     for (auto& [record, source] : append->records) {
       record.header.batch_offset = segment_->end_offset;
       encode_record(record, directory_.get_position(segment_->id, segment_->end_offset + offset),
-                    batch_buffer_->data() + offset);
+                    buffer.data() + offset);
       offset += get_record_size(record.header.blob_size);
       record.data = {};
     }
   }
-  std::ranges::fill(batch_buffer_->span().subspan(offset, size - offset), 0);
-  return {batch_buffer_, {batch_buffer_->data(), size}};
+  std::ranges::fill(buffer.span().subspan(offset, size - offset), 0);
+  return buffer.share();
 }
 
 Task<Status> SegmentWriter::write_batch(Batch& batch) {

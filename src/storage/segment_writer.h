@@ -83,8 +83,6 @@ class SegmentWriter {
   std::deque<std::shared_ptr<Append>> queue_;
   Condition work_added_;
   uint64_t burst_byte_count_ = 0;  // Written since the writer was last idle.
-  // Reused during a burst, because faulting in new pages costs more than the copy into them.
-  std::shared_ptr<Buffer> batch_buffer_;
   uint64_t new_byte_count_ = 0;
   TaskGroup seal_tasks_;
   TaskGroup tasks_;

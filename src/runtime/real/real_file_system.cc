@@ -13,6 +13,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kSyncThreadsPerDevice = 2;
+constexpr Duration kPoolShrinkInterval = 5s;
 
 Error make_file_error(int error_number, std::string_view action, std::string_view path) {
   return make_system_error(error_number, fmt::format("cannot {} {}", action, path));
@@ -37,13 +38,14 @@ struct OpenFile {
 
 class RealDiskFile final : public DiskFile {
  public:
-  RealDiskFile(OpenFile file, DiskQueue& disk_queue, ThreadPool& thread_pool)
+  RealDiskFile(OpenFile file, FileSystem& file_system, DiskQueue& disk_queue, ThreadPool& thread_pool)
       : file_(std::make_shared<const OpenFile>(std::move(file))),
+        file_system_(file_system),
         disk_queue_(disk_queue),
         thread_pool_(thread_pool) {}
 
   Task<Result<Bytes>> read(uint64_t offset, size_t length) override {
-    const Buffer buffer = file_->is_direct ? Buffer(length, kDiskBlockSize) : Buffer(length);
+    const Buffer buffer = file_->is_direct ? file_system_.allocate_buffer(length) : Buffer(length);
     size_t total_length = 0;
     while (total_length < length) {
       const int64_t result =
@@ -99,7 +101,7 @@ class RealDiskFile final : public DiskFile {
   Task<Status> write_fully(uint64_t offset, ByteChain data, int flags) {
     if (data.get_slices().size() > IOV_MAX ||
         (file_->is_direct && !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
-      const Buffer buffer(data.size(), kDiskBlockSize);
+      const Buffer buffer = file_system_.allocate_buffer(data.size());
       data.copy_to(buffer.data());
       data = buffer.share();
     }
@@ -123,6 +125,7 @@ class RealDiskFile final : public DiskFile {
   }
 
   std::shared_ptr<const OpenFile> file_;
+  FileSystem& file_system_;
   DiskQueue& disk_queue_;
   ThreadPool& thread_pool_;
 };
@@ -171,7 +174,7 @@ Task<Result<std::unique_ptr<DiskFile>>> RealFileSystem::open(std::string path, D
     disk_queue_.raise_max_thread_count(device_ids_.size());
     thread_pool_.raise_max_thread_count(device_ids_.size() * kSyncThreadsPerDevice);
   }
-  co_return std::make_unique<RealDiskFile>(std::move(file), disk_queue_, thread_pool_);
+  co_return std::make_unique<RealDiskFile>(std::move(file), *this, disk_queue_, thread_pool_);
 }
 
 Task<Status> RealFileSystem::remove(std::string path) {
@@ -209,6 +212,20 @@ Result<DiskSpace> RealFileSystem::get_space(const std::string& path) {
   RIDGE_TRY(check_system_call(::statvfs(path.c_str(), &status), "get the free space of", path));
   return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
                    .available_bytes = status.f_bavail * status.f_frsize};
+}
+
+Buffer RealFileSystem::allocate_buffer(size_t size) {
+  if (!buffer_pool_) buffer_pool_ = std::make_shared<HugePagePool>();
+  Buffer buffer = buffer_pool_->allocate_buffer(size);
+  if (shrink_task_.size() == 0) shrink_task_.spawn(shrink_buffer_pool());
+  return buffer;
+}
+
+Task<> RealFileSystem::shrink_buffer_pool() {
+  do {
+    co_await sleep_for(kPoolShrinkInterval);
+    buffer_pool_->release_unused_pages();
+  } while (buffer_pool_->get_resident_size() > HugePagePool::kHugePageSize);
 }
 
 }  // namespace ridge

@@ -4,7 +4,9 @@
 
 #include "runtime/file_system.h"
 #include "runtime/real/disk_queue.h"
+#include "runtime/real/huge_page_pool.h"
 #include "runtime/real/thread_pool.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 
@@ -22,14 +24,19 @@ class RealFileSystem final : public FileSystem {
   Task<Status> create_directories(std::string path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskSpace> get_space(const std::string& path) override;
+  Buffer allocate_buffer(size_t size) override;
 
   // The event loop calls it at the end of each iteration.
   void submit_queued_operations() { disk_queue_.submit_queued_transfers(); }
 
  private:
+  Task<> shrink_buffer_pool();
+
   ThreadPool& thread_pool_;
   DiskQueue disk_queue_;
   absl::flat_hash_set<uint64_t> device_ids_;
+  std::shared_ptr<HugePagePool> buffer_pool_;  // Null until the first allocation.
+  TaskGroup shrink_task_;
 };
 
 }  // namespace ridge
