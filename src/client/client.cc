@@ -4,6 +4,7 @@
 #include "client/client_context.h"
 #include "client/file_putter.h"
 #include "client/link_resolver.h"
+#include "client/namespace/file_watcher.h"
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
 
@@ -270,6 +271,7 @@ Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId
   } else {
     RIDGE_CO_ASSIGN(const InodeReply reply,
                     co_await get_namespace().set_attributes(std::move(credentials), inode_id, change));
+    if (reply.is_watched && change.size) RIDGE_CO_TRY(co_await notify_watchers(get_shard_caller(), inode_id));
     attributes = reply.attributes;
   }
   apply_buffered_writes(attributes);
@@ -281,6 +283,8 @@ Task<> Client::flush_file(InodeId inode_id) {
   if (writer == nullptr) co_return;
   const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
   co_await writer->flush();
+  // After a failure the next sync tries again, and reports it.
+  std::ignore = co_await writer->announce_commits();
 }
 
 }  // namespace ridge

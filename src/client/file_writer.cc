@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/file_writer_change.h"
+#include "client/namespace/file_watcher.h"
 
 namespace ridge {
 namespace {
@@ -15,7 +16,8 @@ constexpr uint64_t kMaxBufferMemoryBytes = 2 * kChunkSize;
 Task<Result<ChangeContentsReply>> send_attribute_change(NamespaceClient& names, Credentials credentials,
                                                         InodeId inode_id, AttributeChange change) {
   RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.set_attributes(credentials, inode_id, change));
-  co_return ChangeContentsReply{.attributes = reply.attributes};
+  co_return ChangeContentsReply{.attributes = reply.attributes,
+                                .is_watched = reply.is_watched && change.size};
 }
 
 template <typename Request>
@@ -158,6 +160,7 @@ std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Opera
 Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
   const auto result = enqueue_operation(std::move(operation));
   co_await result->wait();
+  if (result->get_value()) RIDGE_CO_TRY(co_await announce_commits());
   co_return result->get_value();
 }
 
@@ -205,9 +208,18 @@ Task<> FileWriter::flush() {
   co_await wait_for_sequence(flushed_sequence_);
 }
 
+Task<Status> FileWriter::announce_commits() {
+  const Generation generation = watched_generation_;
+  if (generation <= announced_generation_) co_return {};
+  RIDGE_CO_TRY(co_await notify_watchers(context_.caller, inode_id_));
+  announced_generation_ = std::max(announced_generation_, generation);
+  co_return {};
+}
+
 Task<Status> FileWriter::sync(const Caller& caller) {
   co_await flush();
   RIDGE_CO_TRY(check_failure(caller));
+  RIDGE_CO_TRY(co_await announce_commits());
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
   RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));

@@ -51,6 +51,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_buffers();
   // Waits until every earlier change is committed or has failed.
   Task<> flush();
+  // Waits until the other mounts that have the file open know of the finished commits. The background task
+  // does not, because their refresh may wait for a page whose read waits for their own commits.
+  Task<Status> announce_commits();
   Task<Status> sync(const Caller& caller);
   uint64_t get_failure_count() const { return failure_count_; }
   // Leaves a failure that no handle has reported to Client::close().
@@ -113,6 +116,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
+  Generation watched_generation_ = 0;       // Of the last commit that another mount watched.
+  Generation announced_generation_ = 0;
   uint32_t truncating_handle_count_ = 0;
   uint64_t failure_count_ = 0;
   Error last_failure_;

@@ -190,6 +190,7 @@ void FileWriter::record_reply(ChangeContentsReply reply) {
   if (reply.attributes.data_generation != attributes_.data_generation) {
     written_generation_ = reply.attributes.data_generation;
   }
+  if (reply.is_watched) watched_generation_ = reply.attributes.data_generation;
   attributes_ = reply.attributes;
   // A change of attributes returns no layout.
   if (reply.layout.mirrors.empty()) return;

@@ -10,6 +10,7 @@ constexpr uint64_t kStatfsBlockSize = 4096;
 constexpr Duration kMapRefreshTimeout = 2s;
 
 void reply_with_attributes(Request& request, const Attributes& attributes) {
+  request.get_context().refresher.record_reported_size(attributes);
   const struct stat status = to_stat(attributes);
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }

@@ -18,9 +18,43 @@ std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_i
   return request.get_context().files.get(handle_id);
 }
 
+// With the page cache, a refresh during a read could expose zeros past the old end of the file.
+bool should_watch_file(const MountContext& context, const fuse_file_info& info) {
+  return (info.flags & O_ACCMODE) != O_WRONLY && !context.uses_page_cache;
+}
+
 void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
-  info.fh = context.files.add(std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0));
+  const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
+  handle->is_watched = should_watch_file(context, info);
+  info.fh = context.files.add(handle);
   info.direct_io = context.uses_page_cache ? 0 : 1;
+}
+
+std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
+  auto handle = context.files.remove(handle_id);
+  if (handle->is_watched) {
+    context.watcher.remove_file(handle->file.get_inode_id());
+  } else {
+    context.refresher.forget_reported_size(handle->file.get_inode_id());
+  }
+  return handle;
+}
+
+// Returns true if another client may have changed the file since the open, without a notification.
+Task<Result<bool>> watch_file(MountContext& context, const OpenFile& file, const fuse_file_info& info,
+                              uint64_t event_count_before_open) {
+  if (!should_watch_file(context, info)) co_return false;
+  co_return co_await context.watcher.add_file(file.get_inode_id(), event_count_before_open);
+}
+
+// A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
+void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delivered, bool should_refresh) {
+  if (!is_reply_delivered) {
+    unregister_file(context, handle_id);
+  } else if (should_refresh) {
+    const auto handle = context.files.get(handle_id);
+    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
+  }
 }
 
 Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
@@ -33,22 +67,35 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
         co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
     credentials.is_prechecked = true;
   }
+  MountContext& context = request.get_context();
+  const uint64_t event_count = context.watcher.get_event_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  register_file(request.get_context(), std::move(file), info);
-  if (!request.reply(fuse_reply_open, &info)) request.get_context().files.remove(info.fh);
+  RIDGE_CO_ASSIGN(const bool may_have_changed, co_await watch_file(context, file, info, event_count));
+  const bool is_truncating = (info.flags & O_TRUNC) != 0;
+  // The kernel has the size of a lookup before the open.
+  if (should_watch_file(context, info) && !is_truncating &&
+      (may_have_changed ||
+       context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
+    co_await context.refresher.refresh_inode(inode_id);
+  }
+  register_file(context, std::move(file), info);
+  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), may_have_changed && is_truncating);
   co_return {};
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
+  MountContext& context = request.get_context();
+  const uint64_t event_count = context.watcher.get_event_count();
   Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
                                                                   info.flags | O_CREAT, mode & ALLPERMS);
   // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kSymlinkLoop))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
   RIDGE_CO_TRY(file);
+  RIDGE_CO_ASSIGN(const bool may_have_changed, co_await watch_file(context, *file, info, event_count));
   const fuse_entry_param entry = to_entry(file->get_cached_attributes());
-  register_file(request.get_context(), std::move(*file), info);
-  if (!request.reply(fuse_reply_create, &entry, &info)) request.get_context().files.remove(info.fh);
+  register_file(context, std::move(*file), info);
+  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), may_have_changed);
   co_return {};
 }
 
@@ -82,6 +129,10 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   }
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
   if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
+  InodeRefresher& refresher = request.get_context().refresher;
+  if (!handle->is_watched) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
+  // A refresh itself waits for the write-back of mapped pages.
+  if (info.writepage == 0) co_await refresher.wait_for_repeated_refresh(handle->file.get_inode_id());
   request.reply(fuse_reply_write, size);
   co_return {};
 }
@@ -94,9 +145,11 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
-    // The kernel limits a copy to the size that it saw last, and the next call would report the end.
-    if (size < kMaxCopySize && size < co_await get_requested_copy_size(request.get_thread_id())) {
-      co_return Error{ErrorCode::kInvalidArgument, "the source has grown since its last open or stat"};
+    // The kernel limits a copy to its size of the file, which is old if this mount was cut off meanwhile.
+    InodeRefresher& refresher = request.get_context().refresher;
+    const InodeId inode_id = source_handle->file.get_inode_id();
+    if (refresher.find_reported_size(inode_id).value_or(0) <= source_offset + size) {
+      co_await refresher.refresh_inode(inode_id);
     }
     data = data.slice(0, size);
   }
@@ -115,6 +168,8 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
 // Each close(2) waits for this request, and gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   const auto handle = get_handle(request, handle_id);
+  // A refresh keeps the mount busy, which would fail an unmount after the close.
+  co_await handle->initial_refresh.join();
   Status sync_status;
   if (handle->file.is_writable()) sync_status = co_await handle->file.sync();
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
@@ -123,7 +178,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
 
 // Follows the last close(2) or munmap(2), which does not wait for it.
 Task<Status> handle_release(Request& request, uint64_t handle_id) {
-  const auto handle = request.get_context().files.remove(handle_id);
+  const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
   if (!handle->lock_owners.empty()) co_await release_handle_locks(request.get_context(), *handle);
   co_return co_await handle->file.close();

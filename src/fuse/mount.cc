@@ -23,6 +23,7 @@ constexpr auto kFuseOptions =
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
+constexpr size_t kMaxRefreshThreadCount = 16;
 
 fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{};
@@ -46,9 +47,14 @@ Task<bool> wait_for_requests(MountContext& context) {
 
 Task<Status> serve_mount(Client& client, const MountOptions& options,
                          const std::function<void()>& report_ready) {
+  ThreadPool refresh_threads(kMaxRefreshThreadCount);
+  InodeRefresher refresher(client, refresh_threads, options.mount_point);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
-  MountContext context{.client = client, .session = session, .uses_page_cache = options.uses_page_cache};
+  MountContext context{.client = client,
+                       .session = session,
+                       .refresher = refresher,
+                       .uses_page_cache = options.uses_page_cache};
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;

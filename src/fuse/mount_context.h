@@ -7,30 +7,14 @@
 #include <memory>
 
 #include "client/client.h"
+#include "client/namespace/file_watcher.h"
+#include "fuse/bounded_cache.h"
+#include "fuse/inode_refresher.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
 
 class FuseSession;
-
-// A cache that empties itself when it is full.
-template <typename Key, typename Value>
-class BoundedCache {
- public:
-  const Value* find(const Key& key) const {
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() ? nullptr : &entry->second;
-  }
-  void insert(const Key& key, Value value) {
-    if (entries_.size() >= kMaxEntryCount) entries_.clear();
-    entries_.insert_or_assign(key, std::move(value));
-  }
-
- private:
-  static constexpr size_t kMaxEntryCount = 8192;
-
-  absl::flat_hash_map<Key, Value> entries_;
-};
 
 // The open files or directories of the kernel. A request that outlives the release shares its handle.
 template <typename Handle>
@@ -54,6 +38,8 @@ struct FileHandle {
   bool is_synchronous = false;
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
+  bool is_watched = false;
+  TaskGroup initial_refresh;
 };
 
 struct DirectoryHandle {
@@ -75,8 +61,11 @@ struct ThreadCredentials {
 struct MountContext {
   Client& client;
   FuseSession& session;
+  InodeRefresher& refresher;
   bool uses_page_cache = false;
 
+  FileWatcher watcher{client.get_namespace(), client.get_shard_caller(),
+                      std::bind_front(&InodeRefresher::refresh_inode, &refresher)};
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   // The files whose locks a close is releasing.

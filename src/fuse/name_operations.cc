@@ -23,6 +23,7 @@ Status reply_with_entry(Request& request, Result<InodeReply> reply) {
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
   context.client.apply_buffered_writes(attributes);
+  context.refresher.record_reported_size(attributes);
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
   return {};
@@ -57,9 +58,18 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   co_return reply_with_entry(request, std::move(reply));
 }
 
+Task<Status> handle_refresh_lookup(Request& request, std::string name) {
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await request.get_context().refresher.handle_refresh_lookup(std::move(name)));
+  const fuse_entry_param entry = to_entry(attributes);
+  request.reply(fuse_reply_entry, &entry);
+  co_return {};
+}
+
 Task<Status> handle_lookup(Request& request, Link link) {
   request.mark_as_repeatable();
   const MountContext& context = request.get_context();
+  if (context.refresher.is_refresh_lookup(link)) co_return co_await handle_refresh_lookup(request, link.name);
   const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
   if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
     co_return co_await handle_repeated_lookup(request, std::move(link));

@@ -54,11 +54,6 @@ Task<bool> is_filling_cache_without_mapping(pid_t thread_id) {
       number == SYS_fadvise64 || number == SYS_readahead;
 }
 
-Task<uint64_t> get_requested_copy_size(pid_t thread_id) {
-  const SystemCall call = co_await read_system_call(thread_id);
-  co_return call.number == SYS_copy_file_range ? call.arguments[4] : 0;
-}
-
 Task<AccessMask> get_special_file_access(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
   switch (call.number) {

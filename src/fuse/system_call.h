@@ -14,10 +14,6 @@ namespace ridge {
 // fault, and if the mount may not inspect the thread.
 Task<bool> is_filling_cache_without_mapping(pid_t thread_id);
 
-// Returns the length argument of the thread's copy_file_range(2). Zero if the mount may not inspect the
-// thread.
-Task<uint64_t> get_requested_copy_size(pid_t thread_id);
-
 // Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.
 Task<AccessMask> get_special_file_access(pid_t thread_id);

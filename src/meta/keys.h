@@ -18,6 +18,7 @@ enum class KeyPrefix : uint8_t {
   kOrphan = 'o',
   kPreparedTransaction = 'p',
   kSession = 's',
+  kWatch = 'w',
   kXattr = 'x',
 };
 

@@ -5,6 +5,7 @@
 #include "meta/intent_locks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
+#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -23,6 +24,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       intent_locks_(std::make_unique<IntentLocks>()),
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
       sessions_(std::make_unique<SessionTable>(leadership, options_)),
+      watches_(std::make_unique<WatchTable>(*this)),
       capabilities_(cluster_secret),
       audit_log_(leadership) {}
 

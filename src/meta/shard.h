@@ -13,6 +13,7 @@
 #include "audit/audit_log.h"
 #include "cluster/connection.h"
 #include "meta/inode_table.h"
+#include "meta/open_table.h"
 #include "meta/permissions.h"
 #include "meta/shard_options.h"
 #include "replica/transaction.h"
@@ -24,6 +25,7 @@ class AncestorChecker;
 class AuditScope;
 class IntentLocks;
 class SessionTable;
+class WatchTable;
 
 // Valid inside one transaction.
 struct RequestContext {
@@ -53,6 +55,8 @@ class Shard {
   const ShardOptions& get_options() const { return options_; }
   InodeTable& get_inodes() { return inodes_; }
   SessionTable& get_sessions() { return *sessions_; }
+  OpenTable& get_opens() { return opens_; }
+  WatchTable& get_watches() { return *watches_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
   AuditLog& get_audit_log() { return audit_log_; }
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
@@ -117,6 +121,8 @@ class Shard {
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   std::unique_ptr<SessionTable> sessions_;
+  OpenTable opens_;
+  std::unique_ptr<WatchTable> watches_;
   CapabilityAuthority capabilities_;
   AuditLog audit_log_;
   absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;

@@ -6,6 +6,7 @@
 
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
+#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -26,6 +27,8 @@ class ShardService final : public LeaderService {
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
+    service_.add_handler(&shard_.get_watches(), &WatchTable::watch_files);
+    service_.add_handler(&shard_.get_watches(), &WatchTable::notify_watchers);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     leaders_[shard_.get_id()] = this;

@@ -57,6 +57,7 @@ struct ChangeContentsReply {
   Attributes attributes;
   FileLayout layout;
   uint64_t append_offset = 0;  // The size of the file before the change.
+  bool is_watched = false;     // The writer must send a NotifyWatchersRequest before it reports a save.
 };
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.

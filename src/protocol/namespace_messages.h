@@ -37,6 +37,7 @@ struct InodeReply {
   // The inode is on another shard than the name: only its id and type are set, and it was not opened.
   // NamespaceClient asks that shard, and never returns such a reply.
   bool is_remote = false;
+  bool is_watched = false;  // A change of the contents must be followed by a NotifyWatchersRequest.
 };
 
 // A read.

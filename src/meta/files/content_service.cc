@@ -4,6 +4,7 @@
 
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -228,7 +229,8 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   }
   state_.shard.get_inodes().store(context.transaction, inode);
   return ChangeContentsReply{get_attributes(inode),
-                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset};
+                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset,
+                             state_.shard.get_watches().is_watched(inode.id, context.session_id)};
 }
 
 Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
@@ -249,9 +251,9 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
         edit.finish(get_write_queue_update(inode));
         record_content_change(context.caller, context.now, inode);
         state_.shard.get_inodes().store(context.transaction, inode);
-        return ChangeContentsReply{get_attributes(inode),
-                                   redact_layout(context.caller, inode.contents.layout),
-                                   inode.contents.layout.size};
+        return ChangeContentsReply{
+            get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
+            inode.contents.layout.size, state_.shard.get_watches().is_watched(inode.id, context.session_id)};
       });
 }
 

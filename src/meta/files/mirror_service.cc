@@ -7,6 +7,7 @@
 #include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -269,9 +270,10 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, Inod
 Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, RestoreFileRequest request) {
   const AuditScope audit_scope(state_.shard, identity, request);
   RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
-  co_return co_await state_.shard.run_mutation<EmptyReply>(
-      identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return restore_snapshot(context, request.inode_id); });
+  const auto restore = [&](RequestContext& context) { return restore_snapshot(context, request.inode_id); };
+  RIDGE_CO_TRY(
+      co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id, restore));
+  co_return co_await state_.shard.get_watches().notify_watchers(identity, {request.header, request.inode_id});
 }
 
 Task<Result<WaitForFileReply>> MirrorService::wait_for_file(const Identity& identity,

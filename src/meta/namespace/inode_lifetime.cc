@@ -43,7 +43,7 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id) {
   std::vector<InodeId>& recent_ids = session_opens_[session_id].recent_ids;
   if (!recent_ids.empty() && recent_ids.back() == inode_id) return;
   recent_ids.push_back(inode_id);
-  ++open_counts_[inode_id];
+  space_.shard.get_opens().add_reference(inode_id, session_id);
 }
 
 void InodeLifetime::handle_keep_alive(const Caller& caller, SessionId session_id,
@@ -60,16 +60,15 @@ void InodeLifetime::handle_keep_alive(const Caller& caller, SessionId session_id
 
   SessionOpens& opens = session_opens_[session_id];
   for (const InodeId inode_id : open_inode_ids) record_open(session_id, inode_id);
-  release_opens(std::exchange(opens.older_ids, std::exchange(opens.recent_ids, {})));
+  release_opens(session_id, std::exchange(opens.older_ids, std::exchange(opens.recent_ids, {})));
   mark_reported(session_id, 1);
 }
 
-void InodeLifetime::release_opens(const std::vector<InodeId>& inode_ids) {
+void InodeLifetime::release_opens(SessionId session_id, const std::vector<InodeId>& inode_ids) {
+  OpenTable& opens = space_.shard.get_opens();
   for (const InodeId inode_id : inode_ids) {
-    const auto count = open_counts_.find(inode_id);
-    if (--count->second > 0) continue;
-    open_counts_.erase(count);
-    if (orphan_ids_.contains(inode_id)) candidate_ids_.insert(inode_id);
+    opens.remove_reference(inode_id, session_id);
+    if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
   }
   if (!candidate_ids_.empty()) candidates_changed_.notify_all();
 }
@@ -85,14 +84,14 @@ void InodeLifetime::mark_reported(SessionId session_id, uint32_t report_count) {
 
 void InodeLifetime::end_session(SessionId session_id) {
   if (const auto opens = session_opens_.extract(session_id)) {
-    release_opens(opens.mapped().recent_ids);
-    release_opens(opens.mapped().older_ids);
+    release_opens(session_id, opens.mapped().recent_ids);
+    release_opens(session_id, opens.mapped().older_ids);
   }
   mark_reported(session_id, kRequiredReportCount);
 }
 
 bool InodeLifetime::may_be_open(InodeId inode_id) const {
-  return !missing_report_counts_.empty() || open_counts_.contains(inode_id);
+  return !missing_report_counts_.empty() || space_.shard.get_opens().is_open(inode_id);
 }
 
 void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
@@ -103,7 +102,7 @@ void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
   space_.shard.get_inodes().store(transaction, inode);
   transaction.put(make_orphan_key(inode.id), {});
   orphan_ids_.insert(inode.id);
-  if (!open_counts_.contains(inode.id)) candidate_ids_.insert(inode.id);
+  if (!space_.shard.get_opens().is_open(inode.id)) candidate_ids_.insert(inode.id);
 }
 
 void InodeLifetime::adopt_orphan(Transaction& transaction, Inode& inode) {

@@ -36,14 +36,14 @@ class InodeLifetime {
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
 
  private:
-  // Each element counts once in `open_counts_`.
+  // Each element counts once in the shard's OpenTable.
   struct SessionOpens {
     std::vector<InodeId> recent_ids;  // Opened since the last keep-alive.
     std::vector<InodeId> older_ids;   // Listed in the last keep-alive, or opened in the interval before it.
   };
 
   bool may_be_open(InodeId inode_id) const;
-  void release_opens(const std::vector<InodeId>& inode_ids);
+  void release_opens(SessionId session_id, const std::vector<InodeId>& inode_ids);
   void mark_reported(SessionId session_id, uint32_t report_count);
   void end_session(SessionId session_id);
   void erase_inode(Transaction& transaction, Inode& inode);
@@ -53,7 +53,6 @@ class InodeLifetime {
 
   Namespace& space_;
   absl::flat_hash_map<SessionId, SessionOpens> session_opens_;
-  absl::flat_hash_map<InodeId, uint32_t> open_counts_;
   absl::btree_map<SessionId, uint32_t> missing_report_counts_;  // Of the sessions of earlier terms.
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.

@@ -1,6 +1,7 @@
 #include "meta/intent_locks.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
+#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -36,6 +37,7 @@ InodeReply open_inode(Namespace& space, RequestContext& context, const Inode& in
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   if (open.should_keep_open) space.lifetime.record_open(context.session_id, inode.id);
+  reply.is_watched = space.shard.get_watches().is_watched(inode.id, context.session_id);
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
     reply.chunks = space.files.list_chunks(context.transaction, inode, open.chunk_limit);

@@ -1,101 +1,192 @@
-"""sendfile, splice and copy_file_range on a descriptor that was open before another client's save."""
+"""Calls that use the kernel's cached size or pages, on a descriptor that was open before a remote save."""
 
 import errno
+import fcntl
 import mmap
 import os
 import random
 import shutil
+import signal
 import socket
+import struct
+import termios
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import kernel_reads
 import pytest
-from harness import Cluster
-from mount_support import open_descriptor, run_program
+from harness import Cluster, wait_until
+from mount_support import KERNEL_VERSION, mount_in_foreground, open_descriptor, run_program
 
-MIB = 1 << 20
 Directories = tuple[Path, Path]
-SpliceFunction = Callable[[int, int], int]
+ReadFunction = Callable[[int], bytes]
 
-parametrize_splice_function = pytest.mark.parametrize("splice_function", [
-    pytest.param(lambda source, pipe: os.sendfile(pipe, source, 0, 4096), id="sendfile"),
-    pytest.param(lambda source, pipe: os.splice(source, pipe, 4096, offset_src=0), id="splice"),
-])
-
-
-def read_through_pipe(splice_function: SpliceFunction, source: int) -> bytes:
-    read_end, write_end = os.pipe()
-    with open(read_end, "rb") as reader:
-        try:
-            splice_function(source, write_end)
-        finally:
-            os.close(write_end)
-        return reader.read()
+VERSIONS = (b"first", b"later", b"the longest", b"end", random.randbytes(3 << 20), b"", b"after empty")
+SPLICE_FUNCTIONS = [kernel_reads.read_with_sendfile, kernel_reads.read_with_splice]
+ASYNCHRONOUS_FUNCTIONS = [
+    kernel_reads.read_with_libaio,
+    pytest.param(kernel_reads.read_with_io_uring, marks=pytest.mark.skipif(
+        not kernel_reads.is_io_uring_available(), reason="the kernel refuses io_uring")),
+]
 
 
-def copy_to_end(source: int, destination: int) -> bytes:
-    offset = 0
-    while byte_count := os.copy_file_range(source, destination, MIB, offset, offset):
-        offset += byte_count
-    return os.pread(destination, offset, 0)
+def get_kernel_size(descriptor: int) -> int:
+    """Returns the kernel's cached size of a file whose offset is zero. Unlike fstat, it changes nothing."""
+    return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
 
 
-@parametrize_splice_function
-def test_splice_returns_the_saved_bytes_or_fails(directories: Directories,
-                                                 splice_function: SpliceFunction) -> None:
-    (directories[0] / "file").write_bytes(b"initial")
-    with open_descriptor(directories[1] / "file", os.O_RDONLY) as reader:
-        for contents in (b"first", b"later", b"the longest", b"end"):
-            os.posix_fadvise(reader, 0, 0, os.POSIX_FADV_WILLNEED)
-            (directories[0] / "file").write_bytes(contents)
-            try:
-                assert read_through_pipe(splice_function, reader) == contents
-            except OSError as error:
-                # Some kernels replace the mount's EINVAL with EIO.
-                assert error.errno in (errno.EINVAL, errno.EIO)
-            assert os.pread(reader, MIB, 0) == contents
-        with mmap.mmap(reader, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
-            assert mapping[:] == contents
-
-
-@parametrize_splice_function
-def test_splice_with_o_direct_returns_the_saved_bytes(directories: Directories,
-                                                      splice_function: SpliceFunction) -> None:
+def check_each_version(directories: Directories, flags: int, read_function: ReadFunction) -> None:
     (directories[0] / "file").touch()
-    with open_descriptor(directories[1] / "file", os.O_RDONLY | os.O_DIRECT) as reader:
-        for contents in (b"first", b"later", b"the longest", b"end"):
+    with open_descriptor(directories[1] / "file", flags) as reader:
+        for contents in VERSIONS:
             (directories[0] / "file").write_bytes(contents)
-            assert read_through_pipe(splice_function, reader) == contents
+            assert read_function(reader) == contents
 
 
-@parametrize_splice_function
-def test_splice_works_with_the_page_cache(shared_cluster: Cluster, directories: Directories,
-                                          splice_function: SpliceFunction) -> None:
-    (directories[0] / "file").write_bytes(b"contents")
-    cached_directory = shared_cluster.mount("-o", "page_cache") / directories[0].name
-    with open_descriptor(cached_directory / "file", os.O_RDONLY) as reader:
-        assert read_through_pipe(splice_function, reader) == b"contents"
+def test_copy_file_range_copies_the_saved_bytes(directories: Directories) -> None:
+    check_each_version(directories, os.O_RDONLY, kernel_reads.read_with_copy_file_range)
 
 
-@pytest.mark.parametrize("initial_contents", [
-    b"x",
-    pytest.param(b"", marks=pytest.mark.xfail(
-        strict=True,
-        reason="at the end of the file as it saw it last, Linux returns 0 and sends no request")),
-])
-def test_copy_file_range_copies_the_saved_bytes_or_fails(directories: Directories,
-                                                         initial_contents: bytes) -> None:
-    (directories[0] / "file").write_bytes(initial_contents)
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDONLY | os.O_DIRECT], ids=["buffered", "direct"])
+@pytest.mark.parametrize("read_function", ASYNCHRONOUS_FUNCTIONS)
+def test_asynchronous_read_returns_the_saved_bytes(directories: Directories, flags: int,
+                                                   read_function: ReadFunction) -> None:
+    check_each_version(directories, flags, read_function)
+
+
+@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
+def test_splice_with_o_direct_returns_the_saved_bytes(directories: Directories,
+                                                      read_function: ReadFunction) -> None:
+    check_each_version(directories, os.O_RDONLY | os.O_DIRECT, read_function)
+
+
+@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
+def test_splice_bypasses_the_page_cache_or_always_fails(directories: Directories,
+                                                        read_function: ReadFunction) -> None:
+    (directories[0] / "file").write_bytes(b"x")
+    results: list[bytes | int] = []
     with (open_descriptor(directories[1] / "file", os.O_RDONLY) as reader,
-          open_descriptor(directories[1] / "copy", os.O_RDWR | os.O_CREAT) as copy):
-        for contents in (b"first", b"later", b"the longest", b"end", random.randbytes(3 * MIB)):
+          mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping):
+        for contents in VERSIONS:
             (directories[0] / "file").write_bytes(contents)
+            os.posix_fadvise(reader, 0, 0, os.POSIX_FADV_WILLNEED)
             try:
-                assert copy_to_end(reader, copy) == contents
+                results.append(read_function(reader))
             except OSError as error:
-                assert error.errno == errno.EINVAL
-            os.fstat(reader)
-            assert copy_to_end(reader, copy) == contents
+                results.append(error.errno)
+            assert not kernel_reads.is_first_page_cached(mapping)
+    refusals = [errno.EINVAL if contents else b"" for contents in VERSIONS]
+    assert results == list(VERSIONS) or (KERNEL_VERSION >= (6, 5) and results == refusals)
+
+
+@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
+def test_mapping_and_its_spliced_pages_follow_saves(directories: Directories,
+                                                    read_function: ReadFunction) -> None:
+    (directories[0] / "file").write_bytes(b"initial")
+    with (open_descriptor(directories[0] / "file", os.O_WRONLY) as writer,
+          open_descriptor(directories[1] / "file", os.O_RDONLY) as reader,
+          mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping):
+        for contents in (b"version", b"VERSION", b"another"):
+            os.pwrite(writer, contents, 0)
+            # Neither the size nor the modification time shows the change.
+            os.utime(writer, (1, 1))
+            os.fsync(writer)
+            assert mapping[:] == contents
+            assert read_function(reader) == contents
+        assert os.fstat(reader).st_mtime_ns == 10**9
+
+
+@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
+def test_splice_with_the_page_cache_is_current_after_fstat(shared_cluster: Cluster, directories: Directories,
+                                                           read_function: ReadFunction) -> None:
+    def stat_and_read(descriptor: int) -> bytes:
+        os.fstat(descriptor)
+        return read_function(descriptor)
+
+    cached_directory = shared_cluster.mount("-o", "page_cache") / directories[0].name
+    check_each_version((directories[0], cached_directory), os.O_RDONLY, stat_and_read)
+
+
+def test_kernel_size_follows_every_kind_of_save(shared_cluster: Cluster, directories: Directories) -> None:
+    path = directories[0] / "file"
+    with open_descriptor(directories[1] / "file", os.O_RDWR | os.O_CREAT) as reader:
+        os.truncate(path, 100)
+        assert get_kernel_size(reader) == 100
+        with open_descriptor(path, os.O_WRONLY | os.O_TRUNC) as writer:
+            assert get_kernel_size(reader) == 0
+            fcntl.flock(writer, fcntl.LOCK_EX)
+            os.write(writer, b"locked")
+            fcntl.flock(writer, fcntl.LOCK_UN)
+            assert get_kernel_size(reader) == 6
+            os.posix_fallocate(writer, 0, 50)
+            assert get_kernel_size(reader) == 50
+        shared_cluster.run("cp", __file__, f"ridge:/{directories[0].name}/file")
+        assert get_kernel_size(reader) == os.path.getsize(__file__)
+
+
+def test_open_without_a_lookup_refreshes_the_kernel_size(directories: Directories) -> None:
+    (directories[0] / "file").touch()
+    with open_descriptor(directories[1] / "file", os.O_PATH) as reference:
+        for contents in VERSIONS:
+            (directories[0] / "file").write_bytes(contents)
+            with open_descriptor(Path(f"/proc/self/fd/{reference}"), os.O_RDONLY) as reader:
+                assert get_kernel_size(reader) == len(contents)
+
+
+def test_kernel_size_follows_saves_during_local_writes(directories: Directories) -> None:
+    is_finished = threading.Event()
+
+    def write_until_finished(descriptor: int) -> None:
+        while not is_finished.is_set():
+            os.pwrite(descriptor, b"x", 0)
+
+    with (open_descriptor(directories[0] / "file", os.O_RDWR | os.O_CREAT | os.O_SYNC) as writer,
+          open_descriptor(directories[1] / "file", os.O_RDWR) as reader, ThreadPoolExecutor(1) as pool):
+        local_writes = pool.submit(write_until_finished, reader)
+        try:
+            for offset in range(1, 100):
+                os.pwrite(writer, b"y", offset)
+                assert get_kernel_size(reader) == offset + 1
+        finally:
+            is_finished.set()
+        local_writes.result()
+
+
+def test_paused_mount_has_the_old_kernel_size_until_it_resumes(
+        shared_cluster: Cluster, directories: Directories, mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    paused_directory = mount_point / directories[0].name
+    (directories[0] / "file").write_bytes(b"old")
+    with (open_descriptor(paused_directory / "file", os.O_RDONLY) as reader,
+          open_descriptor(paused_directory / "copy", os.O_WRONLY | os.O_CREAT) as copy):
+        process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+            (directories[0] / "file").write_bytes(b"the new bytes")
+            # The call returns although the mount is stopped, so no file system could have changed its result.
+            assert os.copy_file_range(reader, copy, 100, len(b"old")) == 0
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert kernel_reads.read_with_copy_file_range(reader) == b"the new bytes"
+        os.truncate(directories[0] / "file", 100)
+        wait_until(lambda: get_kernel_size(reader) == 100, "the mount watches the file again")
+
+
+def test_killed_mount_exits_during_refreshes(shared_cluster: Cluster, directories: Directories,
+                                             mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    (directories[0] / "file").touch()
+    reader = os.open(mount_point / directories[0].name / "file", os.O_RDONLY)
+    with ThreadPoolExecutor(1) as pool:
+        truncations = pool.map(lambda size: os.truncate(directories[0] / "file", size), range(100))
+        wait_until(lambda: get_kernel_size(reader) > 10, "the mount is refreshing", interval_s=0.001)
+        process.kill()
+        wait_until(lambda: process.poll() is not None, "the mount has exited")
+        list(truncations)
+    with pytest.raises(OSError):
+        os.close(reader)
 
 
 def test_programs_fall_back_to_read(directories: Directories, tmp_path: Path) -> None:

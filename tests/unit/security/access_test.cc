@@ -8,6 +8,7 @@
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"
+#include "protocol/watch_messages.h"
 
 namespace ridge {
 namespace {
@@ -109,6 +110,7 @@ SIMULATION_TEST_F(UserKey, CannotAttachAnotherUsersBlobs) {
   }
   request.header = {.session_id = owner->get_shard_caller().get_session_id(), .sequence = 100};
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, request), kDenied);
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, WatchFilesRequest{request.header}), kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, CloseSessionRequest{request.header}),
                kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(
@@ -192,7 +194,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
       PunchHoleRequest::kMethod,      GetLayoutRequest::kMethod,
       ResyncFileRequest::kMethod,     ChangeMirrorsRequest::kMethod,
       RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
-      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
+      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod, WatchFilesRequest::kMethod, NotifyWatchersRequest::kMethod,
       RelayRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();

@@ -1,0 +1,96 @@
+#include "fuse/inode_refresher.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "runtime/secret_id.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kMaxTimeOffsetNs = 999'999;
+// A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink.
+constexpr Duration kMaxWriteDelay = 100ms;
+
+// Looks up `path`, and returns the modification time that the kernel has cached afterwards.
+//
+// A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
+// descriptor table. The thread of a pool does need that table, so this starts another.
+Result<WallTime> look_up_cached_time(const std::string& path) {
+  const auto look_up = [&path]() -> Result<WallTime> {
+    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
+    struct statx status{};
+    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME, &status) != 0) {
+      return make_system_error(errno, "statx");
+    }
+    return WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec));
+  };
+  return std::async(std::launch::async, look_up).get();
+}
+
+}  // namespace
+
+Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
+  const std::string name = fmt::format(".ridge-refresh-{:016x}", generate_secret_id());
+  const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
+  const absl::Cleanup finish_attempt = [&] {
+    attempts_.erase(name);
+    attempt_finished_.notify_all();
+  };
+  for (;; attempt->is_repeated = true) {
+    attempt->reply.reset();
+    const Result<WallTime> cached_time =
+        co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name));
+    if (!cached_time && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
+      spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
+                   cached_time.error().message);
+    }
+    if (!cached_time || !attempt->reply || attempt->reply->has_error()) break;
+    if (*cached_time == (*attempt->reply)->modification_time) {
+      reported_sizes_.insert(inode_id, (*attempt->reply)->size);
+      break;
+    }
+  }
+}
+
+bool InodeRefresher::is_refresh_lookup(const Link& link) const {
+  return link.directory_id == kRootInode && attempts_.contains(link.name);
+}
+
+Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name) {
+  const std::shared_ptr<Attempt> attempt = attempts_.at(name);
+  Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, attempt->inode_id);
+  if (!reply) co_return attempt->reply.emplace(reply.error());
+  client_.apply_buffered_writes(reply->attributes);
+  reply->attributes.modification_time += Duration(1 + reply_count_++ % kMaxTimeOffsetNs);
+  co_return attempt->reply.emplace(reply->attributes);
+}
+
+void InodeRefresher::record_reported_size(const Attributes& attributes) {
+  if (attributes.type != FileType::kRegular) return;
+  const std::optional<uint64_t>* size = reported_sizes_.find(attributes.inode_id);
+  // Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
+  const bool is_certain = size == nullptr || *size == attributes.size;
+  reported_sizes_.insert(attributes.inode_id, is_certain ? std::optional(attributes.size) : std::nullopt);
+}
+
+std::optional<uint64_t> InodeRefresher::find_reported_size(InodeId inode_id) const {
+  const std::optional<uint64_t>* size = reported_sizes_.find(inode_id);
+  return size == nullptr ? std::nullopt : *size;
+}
+
+Task<> InodeRefresher::wait_for_repeated_refresh(InodeId inode_id) {
+  const auto is_repeated_refresh = [inode_id](const auto& entry) {
+    return entry.second->inode_id == inode_id && entry.second->is_repeated;
+  };
+  const TimePoint deadline = get_time() + kMaxWriteDelay;
+  while (std::ranges::any_of(attempts_, is_repeated_refresh) && get_time() < deadline) {
+    co_await attempt_finished_.wait_until(deadline);
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,104 @@
+"""Ways to read a whole file in which Linux uses its cached size or pages."""
+
+import ctypes
+import mmap
+import os
+import struct
+from collections.abc import Callable
+
+from mount_support import check_libc_result, libc
+
+BLOCK_SIZE = 1 << 16
+IORING_OP_READ = 22
+# Larger than liburing's `struct io_uring`.
+RING_SIZE = 1024
+
+libaio = ctypes.CDLL("libaio.so.1")
+liburing = ctypes.CDLL("liburing.so.2")
+liburing.io_uring_get_sqe.restype = ctypes.c_void_p
+
+
+def read_to_end(read_block: Callable[[int], bytes]) -> bytes:
+    contents = bytearray()
+    while block := read_block(len(contents)):
+        contents += block
+    return bytes(contents)
+
+
+def read_through_pipe(fill_pipe: Callable[[int, int], int]) -> bytes:
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb") as reader, open(write_end, "wb"):
+        return read_to_end(lambda offset: reader.read(fill_pipe(write_end, offset)))
+
+
+def read_with_sendfile(descriptor: int) -> bytes:
+    return read_through_pipe(lambda pipe, offset: os.sendfile(pipe, descriptor, offset, BLOCK_SIZE))
+
+
+def read_with_splice(descriptor: int) -> bytes:
+    return read_through_pipe(lambda pipe, offset: os.splice(descriptor, pipe, BLOCK_SIZE, offset_src=offset))
+
+
+def read_with_copy_file_range(descriptor: int) -> bytes:
+    """Copies to a file in the same directory."""
+    with open(os.readlink(f"/proc/self/fd/{descriptor}") + ".copy", "w+b") as copy:
+        return read_to_end(lambda offset: os.pread(
+            copy.fileno(), os.copy_file_range(descriptor, copy.fileno(), BLOCK_SIZE, offset, offset), offset))
+
+
+def read_with_libaio(descriptor: int) -> bytes:
+    context = ctypes.c_void_p()
+    buffer = ctypes.create_string_buffer(BLOCK_SIZE)
+
+    def read_block(offset: int) -> bytes:
+        # `struct iocb` and `struct io_event` of linux/aio_abi.h. Opcode zero is IOCB_CMD_PREAD.
+        request = struct.pack("=20xIQQq16x", descriptor, ctypes.addressof(buffer), BLOCK_SIZE, offset)
+        event = (ctypes.c_int64 * 4)()
+        assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
+        assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
+        assert event[2] >= 0, os.strerror(-event[2])
+        return buffer.raw[:event[2]]
+
+    assert libaio.io_setup(1, ctypes.byref(context)) == 0
+    try:
+        return read_to_end(read_block)
+    finally:
+        libaio.io_destroy(context)
+
+
+def is_io_uring_available() -> bool:
+    ring = ctypes.create_string_buffer(RING_SIZE)
+    if liburing.io_uring_queue_init(1, ring, 0) != 0:
+        return False
+    liburing.io_uring_queue_exit(ring)
+    return True
+
+
+def read_with_io_uring(descriptor: int) -> bytes:
+    buffer = ctypes.create_string_buffer(BLOCK_SIZE)
+
+    # Each read has its own ring, because liburing's function that consumes a completion is inline.
+    def read_block(offset: int) -> bytes:
+        ring = ctypes.create_string_buffer(RING_SIZE)
+        assert liburing.io_uring_queue_init(1, ring, 0) == 0
+        # `struct io_uring_sqe` and `struct io_uring_cqe` of linux/io_uring.h.
+        request = struct.pack("=B3xiQQI36x", IORING_OP_READ, descriptor, offset, ctypes.addressof(buffer),
+                              BLOCK_SIZE)
+        completion = ctypes.POINTER(ctypes.c_int32)()
+        ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
+        assert liburing.io_uring_submit(ring) == 1
+        assert liburing.io_uring_wait_cqe_timeout(ring, ctypes.byref(completion), None) == 0
+        byte_count = completion[2]
+        liburing.io_uring_queue_exit(ring)
+        assert byte_count >= 0, os.strerror(-byte_count)
+        return buffer.raw[:byte_count]
+
+    return read_to_end(read_block)
+
+
+def is_first_page_cached(mapping: mmap.mmap) -> bool:
+    """`mapping` must be writable."""
+    residency = ctypes.c_uint8()
+    check_libc_result(
+        libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), 1, ctypes.byref(residency)))
+    return bool(residency.value & 1)
