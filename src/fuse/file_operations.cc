@@ -18,16 +18,13 @@ std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_i
   return request.get_context().files.get(handle_id);
 }
 
-// With the page cache, a refresh during a read could expose zeros past the old end of the file.
-bool should_watch_file(const MountContext& context, const fuse_file_info& info) {
-  return (info.flags & O_ACCMODE) != O_WRONLY && !context.uses_page_cache;
-}
+bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) != O_WRONLY; }
 
 void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
-  handle->is_watched = should_watch_file(context, info);
+  handle->is_watched = is_readable(info);
   info.fh = context.files.add(handle);
-  info.direct_io = context.uses_page_cache ? 0 : 1;
+  info.direct_io = 1;
 }
 
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
@@ -43,7 +40,7 @@ std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t hand
 // Returns true if another client may have changed the file since the open, without a notification.
 Task<Result<bool>> watch_file(MountContext& context, const OpenFile& file, const fuse_file_info& info,
                               uint64_t event_count_before_open) {
-  if (!should_watch_file(context, info)) co_return false;
+  if (!is_readable(info)) co_return false;
   co_return co_await context.watcher.add_file(file.get_inode_id(), event_count_before_open);
 }
 
@@ -73,7 +70,7 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   RIDGE_CO_ASSIGN(const bool may_have_changed, co_await watch_file(context, file, info, event_count));
   const bool is_truncating = (info.flags & O_TRUNC) != 0;
   // The kernel has the size of a lookup before the open.
-  if (should_watch_file(context, info) && !is_truncating &&
+  if (is_readable(info) && !is_truncating &&
       (may_have_changed ||
        context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);
@@ -104,9 +101,8 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   const auto handle = get_handle(request, info.fh);
   // Only direct reads have a lock owner. sendfile(2) and splice(2) use cached pages without a request, so no
   // page may be cached except for a mapping (journal/160-kernel-copies.md).
-  if (info.lock_owner == 0 && !request.get_context().uses_page_cache &&
-      co_await is_filling_cache_without_mapping(request.get_thread_id())) {
-    co_return Error{ErrorCode::kInvalidArgument, "sendfile and splice need O_DIRECT or -o page_cache"};
+  if (info.lock_owner == 0 && co_await is_filling_cache_without_mapping(request.get_thread_id())) {
+    co_return Error{ErrorCode::kInvalidArgument, "sendfile and splice need O_DIRECT"};
   }
   RIDGE_CO_ASSIGN(ByteChain data, co_await handle->file.read(offset, size));
   // libfuse adds one vector for the header.

@@ -51,10 +51,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   InodeRefresher refresher(client, refresh_threads, options.mount_point);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
-  MountContext context{.client = client,
-                       .session = session,
-                       .refresher = refresher,
-                       .uses_page_cache = options.uses_page_cache};
+  MountContext context{.client = client, .session = session, .refresher = refresher};
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;
@@ -73,9 +70,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
   const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
   bool allows_other_users = ::geteuid() == 0 && can_assert_users;
   for (const std::string& name : names) {
-    if (name == "page_cache") {
-      options.uses_page_cache = true;
-    } else if (name == "allow_other" || name == "noallow_other") {
+    if (name == "allow_other" || name == "noallow_other") {
       allows_other_users = name == "allow_other";
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
@@ -83,10 +78,9 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       if (name == "dev") options.fuse_options.emplace_back("default_permissions");
     } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
                !name.starts_with("comment=") && !name.starts_with("user=")) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "unknown mount option '{}'; the options are page_cache, allow_other, noallow_other, {}", name,
-          fmt::join(kFuseOptions, ", "));
+      return make_error(ErrorCode::kInvalidArgument,
+                        "unknown mount option '{}'; the options are allow_other, noallow_other, {}", name,
+                        fmt::join(kFuseOptions, ", "));
     }
   }
   if (allows_other_users && !can_assert_users) {

@@ -15,10 +15,6 @@ struct MountOptions {
   ClientOptions client;
   // Passed to libfuse, such as "ro" and "allow_other".
   std::vector<std::string> fuse_options;
-  // Sends reads and writes through the kernel's page cache, which each read checks against the file's size
-  // and modification time. That allows shared mmap on Linux before 6.6. It is off because the check costs a
-  // round trip and misses a change that keeps both values (journal/023-mount.md).
-  bool uses_page_cache = false;
 };
 
 // Applies a list like the fourth field of /etc/fstab, and the defaults. Set `options.client` first.

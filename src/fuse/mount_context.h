@@ -62,7 +62,6 @@ struct MountContext {
   Client& client;
   FuseSession& session;
   InodeRefresher& refresher;
-  bool uses_page_cache = false;
 
   FileWatcher watcher{client.get_namespace(), client.get_shard_caller(),
                       std::bind_front(&InodeRefresher::refresh_inode, &refresher)};

@@ -21,9 +21,11 @@ constexpr int kMaxRequestsPerIteration = 64;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of `flags2`.
 constexpr uint32_t kDirectIoAllowMmap = uint32_t{1} << (36 - 32);
 
-constexpr unsigned kRequestedCapabilities =
-    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-    FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV;
+// Without FUSE_CAP_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system
+// call.
+constexpr unsigned kRequestedCapabilities = FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                                            FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -45,10 +47,8 @@ bool offers_direct_mmap(std::string_view request) {
 }  // namespace
 
 struct FuseSession::Callbacks {
-  static void initialize(void* context, fuse_conn_info* connection) {
+  static void initialize(void* /*context*/, fuse_conn_info* connection) {
     connection->want = connection->capable & kRequestedCapabilities;
-    // A thread must wait for its page cache reads, so that the mount can identify its system call.
-    if (!static_cast<MountContext*>(context)->uses_page_cache) connection->want &= ~FUSE_CAP_ASYNC_READ;
     connection->max_write = kMaxWriteSize;
     connection->max_background = kMaxBackgroundRequestCount;
     connection->congestion_threshold = kMaxBackgroundRequestCount;

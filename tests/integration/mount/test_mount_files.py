@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Cluster
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, KERNEL_VERSION,
                            allocate_range, expect_error, open_descriptor, run_program)
 
@@ -156,11 +155,6 @@ def check_shared_mapping(mapped_path: Path, other_path: Path) -> None:
 @pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 def test_shared_mapping(directories: Directories) -> None:
     check_shared_mapping(directories[0] / "file", directories[1] / "file")
-
-
-def test_shared_mapping_with_the_page_cache(shared_cluster: Cluster, directories: Directories) -> None:
-    cached_directory = shared_cluster.mount("-o", "page_cache") / directories[0].name
-    check_shared_mapping(cached_directory / "file", directories[1] / "file")
 
 
 def test_program_runs_from_the_mount(directories: Directories) -> None:

@@ -98,15 +98,14 @@ def test_mapping_and_its_spliced_pages_follow_saves(directories: Directories,
         assert os.fstat(reader).st_mtime_ns == 10**9
 
 
-@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
-def test_splice_with_the_page_cache_is_current_after_fstat(shared_cluster: Cluster, directories: Directories,
-                                                           read_function: ReadFunction) -> None:
-    def stat_and_read(descriptor: int) -> bytes:
-        os.fstat(descriptor)
-        return read_function(descriptor)
-
-    cached_directory = shared_cluster.mount("-o", "page_cache") / directories[0].name
-    check_each_version((directories[0], cached_directory), os.O_RDONLY, stat_and_read)
+def test_reads_during_appends_return_only_written_bytes(directories: Directories) -> None:
+    with (open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as writer,
+          open_descriptor(directories[1] / "file", os.O_RDONLY) as reader, ThreadPoolExecutor(1) as pool):
+        appends = pool.submit(lambda: [os.write(writer, b"x" * 10) for _ in range(100)])
+        contents = b""
+        while not appends.done():
+            contents += os.read(reader, 4096)
+        assert contents + os.read(reader, 4096) == b"x" * sum(appends.result())
 
 
 def test_kernel_size_follows_every_kind_of_save(shared_cluster: Cluster, directories: Directories) -> None:

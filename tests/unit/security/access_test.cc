@@ -5,10 +5,10 @@
 #include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
+#include "protocol/watch_messages.h"
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"
-#include "protocol/watch_messages.h"
 
 namespace ridge {
 namespace {
@@ -110,7 +110,8 @@ SIMULATION_TEST_F(UserKey, CannotAttachAnotherUsersBlobs) {
   }
   request.header = {.session_id = owner->get_shard_caller().get_session_id(), .sequence = 100};
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, request), kDenied);
-  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, WatchFilesRequest{request.header}), kDenied);
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, WatchFilesRequest{request.header}),
+               kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, CloseSessionRequest{request.header}),
                kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(
@@ -194,7 +195,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
       PunchHoleRequest::kMethod,      GetLayoutRequest::kMethod,
       ResyncFileRequest::kMethod,     ChangeMirrorsRequest::kMethod,
       RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
-      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod, WatchFilesRequest::kMethod, NotifyWatchersRequest::kMethod,
+      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
+      WatchFilesRequest::kMethod,     NotifyWatchersRequest::kMethod,
       RelayRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
