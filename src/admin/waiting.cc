@@ -4,6 +4,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
+#include "cluster/operator_command.h"
 
 namespace ridge {
 namespace {
@@ -109,7 +110,7 @@ class ClusterWait {
 
 Task<Status> set_resync_paused(ClusterConnection& connection, bool is_paused) {
   RIDGE_CO_ASSIGN(const MapEpochReply reply,
-                  co_await connection.call_shard(kRootShard, SetResyncPausedRequest{is_paused}));
+                  co_await send_operator_command(connection, SetResyncPausedRequest{is_paused}));
   RIDGE_CO_TRY(co_await call_all_shards(connection, ApplyMapRequest{reply.epoch}));
   co_return co_await connection.require_map_epoch(reply.epoch);
 }

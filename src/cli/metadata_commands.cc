@@ -8,6 +8,7 @@
 #include "cli/table.h"
 #include "cli/wait_report.h"
 #include "cluster/health.h"
+#include "cluster/operator_command.h"
 #include "config/client_config.h"
 #include "root/format.h"
 #include "runtime/real/real_runtime.h"
@@ -69,7 +70,7 @@ Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
 Task<Result<ExitCode>> run_metadata_remove(std::shared_ptr<std::string> name, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const MapEpochReply reply,
-                  co_await connection.call_shard(kRootShard, RemoveMetaNodeRequest{*name}));
+                  co_await send_operator_command(connection, RemoveMetaNodeRequest{*name}));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
   co_return co_await run_metadata_wait(context);
 }

@@ -6,6 +6,7 @@
 #include "cli/progress.h"
 #include "cli/server_summary.h"
 #include "cli/table.h"
+#include "cluster/operator_command.h"
 
 namespace ridge {
 namespace {
@@ -42,8 +43,8 @@ Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<Serve
   for (const std::string& name : arguments->names)
     RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
   for (const std::string& name : arguments->names) {
-    RIDGE_CO_TRY(co_await connection.call_shard(
-        kRootShard, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
+    RIDGE_CO_TRY(co_await send_operator_command(
+        connection, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
   }
   if (context.is_json) {
     context.output.write_json({{"result", "ok"}, {"servers", arguments->names}});

@@ -116,13 +116,20 @@ struct GetClusterStatusRequest {
   bool should_refresh = false;
 };
 
-// Safe to retry. A shard obeys the flag once its connection has the epoch of the reply.
+// A command that a later one can undo. It fails with kConflict, and changes nothing, if a command on the same
+// object was accepted after `observed_epoch`. So a delayed copy has no effect. Send it with
+// send_operator_command().
+template <typename Request>
+concept OperatorCommand = requires(Request request) { request.observed_epoch; };
+
+// An OperatorCommand. A shard obeys the flag once its connection has the epoch of the reply.
 struct SetResyncPausedRequest {
   static constexpr MethodId kMethod = 204;
   static constexpr Role kMinimumRole = Role::kAdmin;
   using Reply = MapEpochReply;
 
   bool is_paused = false;
+  uint64_t observed_epoch = 0;
 };
 
 struct StartScrubReply {
@@ -143,7 +150,7 @@ enum class ServerAction : uint8_t {
   kEnable,  // Undoes kDrain and kFail.
 };
 
-// Safe to retry. Errors: kNotFound.
+// An OperatorCommand. Errors: kNotFound.
 struct ChangeServerRequest {
   static constexpr MethodId kMethod = 206;
   static constexpr Role kMinimumRole = Role::kAdmin;
@@ -152,16 +159,19 @@ struct ChangeServerRequest {
   std::string server_name;
   ServerAction action = ServerAction::kDrain;
   TargetId target_id{};  // Zero for all targets of the server.
+  uint64_t observed_epoch = 0;
 };
 
 // Moves the node's replicas to other nodes, for good. Keep it running until check_metadata_health() passes.
-// Safe to retry. Errors: kNotFound; kRefused if too few nodes would remain.
+// An OperatorCommand, which a node that joins with the same name undoes. Errors: kNotFound; kRefused if too
+// few nodes would remain.
 struct RemoveMetaNodeRequest {
   static constexpr MethodId kMethod = 207;
   static constexpr Role kMinimumRole = Role::kAdmin;
   using Reply = MapEpochReply;
 
   std::string name;
+  uint64_t observed_epoch = 0;
 };
 
 struct ProbedTarget {

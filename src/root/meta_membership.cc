@@ -42,7 +42,7 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
 
 Task<Result<MapEpochReply>> MetaMembership::remove_node(const Identity& /*caller*/,
                                                         RemoveMetaNodeRequest request) {
-  const Status status = apply_removal(request.name);
+  const Status status = apply_removal(request);
   const uint64_t epoch = co_await state_.commit();
   RIDGE_CO_TRY(status);
   co_return MapEpochReply{epoch};
@@ -82,7 +82,10 @@ MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& req
   node.info.address = request.address;
   // A node that was replaced and returns with its old disk is in turn its successor's replacement.
   node.info.is_removed = false;
-  if (is_joining) node.is_evicted = false;
+  if (is_joining) {
+    node.is_evicted = false;
+    node.join_epoch = state_.get_next_epoch();
+  }
   state_.put_record(std::move(node));
 
   for (const MetaNodeId old_id : predecessors) replace_node(old_id, id);
@@ -98,7 +101,8 @@ MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& req
   return id;
 }
 
-Status MetaMembership::apply_removal(const std::string& name) {
+Status MetaMembership::apply_removal(const RemoveMetaNodeRequest& request) {
+  const std::string& name = request.name;
   const auto& nodes = state_.get_records<MetaNodeRecord>();
   const auto has_name = [&](const MetaNodeRecord& node) { return node.info.name == name; };
   if (std::ranges::none_of(nodes, has_name))
@@ -106,6 +110,7 @@ Status MetaMembership::apply_removal(const std::string& name) {
   const auto found =
       std::ranges::find_if(nodes, [&](const auto& node) { return has_name(node) && !node.info.is_removed; });
   if (found == nodes.end()) return {};
+  RIDGE_TRY(check_command_order(request.observed_epoch, found->join_epoch));
   const size_t replica_count = state_.get_records<ShardRecord>().front().info.replicas.size();
   std::vector<MetaNodeId> remaining_nodes = get_eligible_nodes();
   std::erase(remaining_nodes, found->info.id);

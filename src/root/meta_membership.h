@@ -23,7 +23,7 @@ class MetaMembership {
   // Returns the other nodes with the request's name or address that are not removed.
   std::vector<MetaNodeId> find_predecessors(const RegisterMetaNodeRequest& request) const;
   MetaNodeId apply_registration(const RegisterMetaNodeRequest& request);
-  Status apply_removal(const std::string& name);
+  Status apply_removal(const RemoveMetaNodeRequest& request);
   // Hands the replicas of a node that lost its disk to its successor.
   void replace_node(MetaNodeId old_id, MetaNodeId new_id);
   void place_replicas();

@@ -15,6 +15,7 @@ struct RootHeader {
   uint32_t thread_count = 0;
   uint32_t replica_count = 0;
   ClusterSettings settings;
+  uint64_t pause_command_epoch = 0;  // Of the last accepted SetResyncPausedRequest.
 };
 
 struct MetaNodeRecord {
@@ -24,6 +25,7 @@ struct MetaNodeRecord {
   uint64_t join_nonce = 0;
   bool is_evicted = false;  // It is down past the failure delay, so its replicas go to other nodes.
   bool is_removed_by_operator = false;
+  uint64_t join_epoch = 0;
 };
 
 struct ShardRecord {
@@ -54,6 +56,7 @@ struct TargetRecord {
   bool is_held_failed = false;
   // The part of the failure delay that has passed, in coarse steps, so that a failover does not restart it.
   Duration down_duration{};
+  uint64_t command_epoch = 0;  // Of the last accepted ChangeServerRequest.
 };
 
 }  // namespace ridge

@@ -124,10 +124,11 @@ class RootService final : public LeaderService {
   }
 
   Task<Result<MapEpochReply>> set_resync_paused(const Identity& /*caller*/, SetResyncPausedRequest request) {
-    ClusterSettings settings = state_.get_header().settings;
-    settings.is_resync_paused = request.is_paused;
-    state_.put_settings(settings);
-    co_return MapEpochReply{co_await state_.commit()};
+    const Status order = check_command_order(request.observed_epoch, state_.get_header().pause_command_epoch);
+    if (order) state_.put_pause_command(request.is_paused);
+    const uint64_t epoch = co_await state_.commit();
+    RIDGE_CO_TRY(order);
+    co_return MapEpochReply{epoch};
   }
 
   Task<Result<StartScrubReply>> start_scrub(const Identity& /*caller*/, StartScrubRequest /*request*/) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "replica/stored_value.h"
 
 namespace ridge {
@@ -19,6 +20,14 @@ auto get_changed_entries(const std::vector<Record>& records, uint64_t known_epoc
 }
 
 }  // namespace
+
+Status check_command_order(uint64_t observed_epoch, uint64_t command_epoch) {
+  if (observed_epoch >= command_epoch || RIDGE_IS_BUG_PLANTED("unordered-operator-commands")) return {};
+  RIDGE_RECORD_BRANCH("outdated operator command refused");
+  return make_error(ErrorCode::kConflict,
+                    "the request dates from map epoch {}, and a command of epoch {} supersedes it",
+                    observed_epoch, command_epoch);
+}
 
 RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>& format, uint64_t cluster_id)
     : leadership_(leadership) {
@@ -58,6 +67,12 @@ ClusterMap RootState::get_map_changes(uint64_t known_epoch) const {
 void RootState::put_settings(const ClusterSettings& settings) {
   if (encode(settings) != encode(header_.settings)) has_map_changed_ = true;
   header_.settings = settings;
+}
+
+void RootState::put_pause_command(bool is_paused) {
+  header_.settings.is_resync_paused = is_paused;
+  header_.pause_command_epoch = get_next_epoch();
+  has_map_changed_ = true;
 }
 
 void RootState::put_value(std::string key, std::string value, bool should_raise_epoch) {

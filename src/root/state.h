@@ -18,6 +18,8 @@ class RootState {
   RootState(Leadership& leadership, const std::optional<ClusterFormat>& format, uint64_t cluster_id);
 
   const RootHeader& get_header() const { return header_; }
+  // The epoch of the next change of the map.
+  uint64_t get_next_epoch() const { return header_.epoch + 1; }
 
   template <typename Record>
   const std::vector<Record>& get_records() const {
@@ -43,6 +45,8 @@ class RootState {
   template <typename Record>
   void put_record(Record record, bool should_force_new_epoch = false);
   void put_settings(const ClusterSettings& settings);
+  // It raises the epoch even if the flag is unchanged, and sets `pause_command_epoch`.
+  void put_pause_command(bool is_paused);
   // For a key that is not an entry of the map.
   void put_value(std::string key, std::string value, bool should_raise_epoch);
 
@@ -68,6 +72,9 @@ class RootState {
   Condition epoch_changed_;
 };
 
+// Returns kConflict if an OperatorCommand with `observed_epoch` is older than the command of `command_epoch`.
+Status check_command_order(uint64_t observed_epoch, uint64_t command_epoch);
+
 template <typename Record>
 void RootState::put_record(Record record, bool should_force_new_epoch) {
   auto& records = std::get<std::vector<Record>>(tables_);
@@ -78,7 +85,7 @@ void RootState::put_record(Record record, bool should_force_new_epoch) {
   should_force_new_epoch |= record.info.epoch == 0;
   if (!should_force_new_epoch && encode(record) == encode(records[index])) return;
   if (should_force_new_epoch || encode(record.info) != encode(records[index].info)) {
-    record.info.epoch = header_.epoch + 1;
+    record.info.epoch = get_next_epoch();
     has_map_changed_ = true;
   }
   pending_writes_.emplace_back(make_key(Record::kKeyPrefix, record.info.id), encode(record));

@@ -67,9 +67,16 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
   }
   if (request.action == ServerAction::kFail) co_await monitor_.refresh_targets(target_ids);
   for (const TargetId id : target_ids) {
+    const Status order = check_command_order(request.observed_epoch, state_.get_target(id).command_epoch);
+    if (order) continue;
+    co_await state_.commit();
+    co_return order.error();
+  }
+  for (const TargetId id : target_ids) {
     TargetRecord target = state_.get_target(id);
     apply_server_action(target, request.action, monitor_.get_report(id).is_reachable);
-    state_.put_record(std::move(target));
+    target.command_epoch = state_.get_next_epoch();
+    state_.put_record(std::move(target), true);
   }
   if (request.action == ServerAction::kEnable) {
     state_.commit_without_waiting();

@@ -1,5 +1,7 @@
 #include "simulation/files/file_cluster.h"
 
+#include "cluster/operator_command.h"
+
 namespace ridge {
 namespace {
 
@@ -182,7 +184,7 @@ Task<std::vector<LostFile>> FileCluster::list_lost_files() {
 
 Task<> FileCluster::change_server(std::string name, ServerAction action) {
   const MapEpochReply reply =
-      (co_await get_connection().call_shard(kRootShard, ChangeServerRequest{name, action})).value();
+      (co_await send_operator_command(get_connection(), ChangeServerRequest{name, action})).value();
   (co_await get_connection().require_map_epoch(reply.epoch)).value();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/operator_command.h"
 #include "support/simulated_cluster.h"
 
 namespace ridge {
@@ -16,7 +17,10 @@ class ClusterFixture {
 
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_root(const Request& request) {
-    return cluster->get_connection().call_shard(kRootShard, request);
+    if constexpr (OperatorCommand<Request>)
+      return send_operator_command(cluster->get_connection(), request);
+    else
+      return cluster->get_connection().call_shard(kRootShard, request);
   }
 
   // Returns the server's entries in the order of their ids.
