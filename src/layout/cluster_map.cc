@@ -16,10 +16,14 @@ bool is_target_writable(const TargetInfo& target) {
   return target.state == TargetState::kUp && !target.is_draining;
 }
 
+bool is_target_usable(const TargetInfo& target) {
+  return target.state != TargetState::kFailed && !target.is_draining;
+}
+
 uint32_t count_usable_domains(const ClusterMap& map) {
   absl::flat_hash_set<DomainId> domain_ids;
   for (const TargetInfo& target : map.targets) {
-    if (target.state != TargetState::kFailed && !target.is_draining) domain_ids.insert(target.domain_id);
+    if (is_target_usable(target)) domain_ids.insert(target.domain_id);
   }
   return static_cast<uint32_t>(domain_ids.size());
 }

@@ -81,7 +81,10 @@ std::string get_server_name(const ClusterMap& map, TargetId target_id);
 // True if the target is up and not draining.
 bool is_target_writable(const TargetInfo& target);
 
-// Counts the domains with a target that is neither failed nor draining.
+// True if the target is neither failed nor draining.
+bool is_target_usable(const TargetInfo& target);
+
+// Counts the domains with a usable target.
 uint32_t count_usable_domains(const ClusterMap& map);
 
 }  // namespace ridge

@@ -33,6 +33,20 @@ Chunk make_split_chunk(ChunkIndex index, ChunkCopy copy) {
   return {.index = index, .generation = copy.generation, .copies = {std::move(copy)}};
 }
 
+// A data mirror without parity is not striped, so it cannot share its domain with the other mirrors.
+Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
+  const uint32_t old_required_count = get_required_domain_count(layout);
+  std::erase(layout.mirrors, parity);
+  const uint32_t required_count = get_required_domain_count(layout);
+  if (required_count <= old_required_count) return {};
+  const uint32_t domain_count = count_usable_domains(map);
+  if (required_count <= domain_count) return {};
+  return make_error(ErrorCode::kRefused,
+                    "without parity mirror {} the layout cannot be placed: it needs {} failure domains, and "
+                    "the cluster has {}; delete its data mirror {} instead",
+                    parity.id, required_count, domain_count, parity.source_mirror_id);
+}
+
 }  // namespace
 
 Result<const Mirror*> LayoutEditor::require_mirror(MirrorId mirror_id) const {
@@ -144,7 +158,8 @@ Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
                                           std::span<const MirrorId> unconfirmed_mirror_ids) const {
   RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
   Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
-  if (status || mirror->kind == MirrorKind::kData) return status;
+  if (mirror->kind == MirrorKind::kData) return status;
+  if (status) return check_placement_without_parity(layout_, *mirror, map_);
   return make_error(ErrorCode::kRefused,
                     "parity mirror {} may be needed to read the file, because the blobs of no in-sync data "
                     "mirror could be confirmed on their servers; run 'ridge repair wait' first",

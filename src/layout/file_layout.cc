@@ -39,6 +39,29 @@ void apply_zero_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk
   prune_layers(*copy);
 }
 
+// Returns the number of domains with which `unit_count` data units always have a placement beside stripes of
+// `placed_unit_counts` units, each from 2 to `unit_count`. By Hall's theorem, each subset of the units needs
+// its own size plus the domains that are forbidden for all of its members.
+uint32_t count_stripe_domains(uint32_t unit_count, std::span<const uint32_t> placed_unit_counts) {
+  // One domain holds one unit of each placed stripe, which together share bytes with at most this many units.
+  uint32_t max_subset_size = 0;
+  for (const uint32_t placed_count : placed_unit_counts) {
+    max_subset_size +=
+        placed_count == unit_count
+            ? 1
+            : std::min<uint32_t>(divide_rounding_up(unit_count, placed_count) + 1, unit_count - 1);
+  }
+  uint32_t domain_count = unit_count;
+  for (uint32_t subset_size = 1; subset_size <= std::min(unit_count, max_subset_size); ++subset_size) {
+    uint32_t overlap_count = 0;
+    for (const uint32_t placed_count : placed_unit_counts)
+      overlap_count +=
+          subset_size + (placed_count == unit_count ? 0 : std::min(subset_size, placed_count - 1));
+    domain_count = std::max(domain_count, subset_size + overlap_count / subset_size);
+  }
+  return domain_count;
+}
+
 }  // namespace
 
 FileLayout make_file_layout(const Policy& policy) {
@@ -140,29 +163,29 @@ uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
   return total_bytes - byte_count;
 }
 
+// Resync can always rewrite all copies of a chunk, narrowest first. journal/102-placement-dead-ends.md
+// derives the number of domains with which that succeeds.
 uint32_t get_required_domain_count(const FileLayout& layout) {
-  uint32_t data_mirror_count = 0;
   uint32_t unstriped_mirror_count = 0;
-  uint32_t min_data_unit_count = kMaxDataUnitCount;
-  uint32_t max_data_unit_count = 0;
   uint32_t max_stripe_width = 0;
+  std::vector<uint32_t> unit_counts;
   for (const Mirror& mirror : layout.mirrors) {
     if (mirror.kind != MirrorKind::kData) continue;
     const Geometry geometry = get_mirror_geometry(layout, mirror.id);
-    ++data_mirror_count;
-    if (!geometry.has_parity()) ++unstriped_mirror_count;
-    min_data_unit_count = std::min(min_data_unit_count, geometry.data_unit_count);
-    max_data_unit_count = std::max(max_data_unit_count, geometry.data_unit_count);
+    if (geometry.data_unit_count > 1)
+      unit_counts.push_back(geometry.data_unit_count);
+    else
+      ++unstriped_mirror_count;
     max_stripe_width = std::max(max_stripe_width, geometry.data_unit_count + geometry.parity_unit_count);
   }
-  // Resync does not move placed mirrors. Each of the others forbids one domain for each unit of the last, and
-  // they can leave the same single domain to several of its units.
-  const uint32_t other_mirror_count = data_mirror_count - 1;
-  const uint32_t last_mirror_domain_count =
-      other_mirror_count + std::min(min_data_unit_count, other_mirror_count);
+  std::ranges::sort(unit_counts);
+  uint32_t shared_domain_count = 0;
+  for (size_t index = 0; index < unit_counts.size(); ++index) {
+    shared_domain_count = std::max(
+        shared_domain_count, count_stripe_domains(unit_counts[index], std::span(unit_counts).first(index)));
+  }
   // An unstriped chunk shares bytes with every data unit of a stripe, so it needs a domain of its own.
-  return std::max({data_mirror_count, max_stripe_width, unstriped_mirror_count + max_data_unit_count,
-                   last_mirror_domain_count});
+  return std::max(max_stripe_width, unstriped_mirror_count + shared_domain_count);
 }
 
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 #include "layout/sources.h"
@@ -21,6 +22,10 @@ bool has_lost_current_blob(const Chunk& chunk, const ClusterMap& map) {
 
 bool is_copy_current(const Chunk& chunk, const ChunkCopy* copy) {
   return copy != nullptr && copy->generation == chunk.generation;
+}
+
+bool is_copy_striped(const ChunkCopy& copy) {
+  return !copy.layers.empty() && copy.layers.back().units.size() > 1;
 }
 
 bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
@@ -96,13 +101,13 @@ void plan_moves_of_misplaced_blobs(const Chunk& chunk, const ClusterMap& map, Re
     plan.replaced_blob_ids.push_back(blob_id);
 }
 
-// Returns one usable target for each of up to `limit` domains.
-std::vector<const TargetInfo*> list_domain_representatives(const ClusterMap& map, size_t limit) {
+// Returns one target that satisfies `predicate` for each of up to `limit` domains.
+std::vector<const TargetInfo*> list_domain_representatives(const ClusterMap& map, size_t limit,
+                                                           bool (*predicate)(const TargetInfo&)) {
   std::vector<const TargetInfo*> targets;
   for (const TargetInfo& target : map.targets) {
     if (targets.size() == limit) break;
-    if (target.state != TargetState::kFailed && !target.is_draining &&
-        std::ranges::count(targets, target.domain_id, &TargetInfo::domain_id) == 0) {
+    if (predicate(target) && std::ranges::count(targets, target.domain_id, &TargetInfo::domain_id) == 0) {
       targets.push_back(&target);
     }
   }
@@ -128,11 +133,20 @@ bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& 
   });
   if (replaced_slots.empty()) return false;
   const ChunkPlacement placement(chunk, plan, map);
-  const auto candidates = list_domain_representatives(map, placement.get_unit_count() + all_slots.size());
+  const auto candidates =
+      list_domain_representatives(map, placement.get_unit_count() + all_slots.size(), is_target_usable);
   if (placement.match_targets(replaced_slots, candidates)) return false;
   ResyncPlan rewrite_plan = plan;
   rewrite_plan.copies.insert(rewrite_plan.copies.begin(), {.mirror_id = copy.mirror_id, .needs_data = true});
   return ChunkPlacement(chunk, rewrite_plan, map).match_targets(all_slots, candidates).has_value();
+}
+
+void add_rewrite(const FileLayout& layout, const ChunkCopy& copy, ResyncPlan& plan) {
+  auto copy_plan = std::ranges::find(plan.copies, copy.mirror_id, &CopyPlan::mirror_id);
+  if (copy_plan == plan.copies.end())
+    copy_plan = plan.copies.insert(copy_plan, {copy.mirror_id, get_mirror_geometry(layout, copy.mirror_id)});
+  copy_plan->needs_data = true;
+  if (const auto& parity = copy.layers.front().parity) copy_plan->parity_mirror_id = parity->mirror_id;
 }
 
 // Upgrades the plan for at most one copy, because the verdict for the others depends on its new placement.
@@ -142,16 +156,66 @@ bool plan_rewrite(const FileLayout& layout, const Chunk& chunk, const ClusterMap
         !needs_rewrite(chunk, copy, plan, map)) {
       continue;
     }
-    auto copy_plan = std::ranges::find(plan.copies, copy.mirror_id, &CopyPlan::mirror_id);
-    if (copy_plan == plan.copies.end()) {
-      copy_plan =
-          plan.copies.insert(copy_plan, {copy.mirror_id, get_mirror_geometry(layout, copy.mirror_id)});
-    }
-    copy_plan->needs_data = true;
-    if (const auto& parity = copy.layers.front().parity) copy_plan->parity_mirror_id = parity->mirror_id;
+    add_rewrite(layout, copy, plan);
     return true;
   }
   return false;
+}
+
+// Returns the units of the chunk's generation that `plan` moves or creates, in the groups and the order in
+// which a worker places them. New parity is left out: it fits wherever its stripe does.
+std::vector<std::vector<UnitSlot>> list_planned_slots(const Chunk& chunk, const ResyncPlan& plan) {
+  std::vector<std::vector<UnitSlot>> groups;
+  for (const BlobId blob_id : plan.replaced_blob_ids) {
+    const auto [mirror_id, layer, unit_index] = locate_blob(chunk, blob_id).front();
+    if (layer->generation == chunk.generation)
+      groups.push_back({make_unit_slot(mirror_id, *layer, unit_index)});
+  }
+  for (const CopyPlan& copy : plan.copies) {
+    if (!copy.needs_data) continue;
+    const Layer layer =
+        make_layer_shape(chunk.generation, get_folded_ranges(get_current_copy(chunk)), copy.geometry);
+    std::vector<UnitSlot>& slots = groups.emplace_back();
+    for (size_t index = 0; index < layer.units.size(); ++index)
+      slots.push_back(make_unit_slot(copy.mirror_id, layer, index));
+  }
+  return groups;
+}
+
+// True if the layout fits the writable domains, but the blobs that stay leave no placement for `plan`.
+bool is_plan_blocked(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                     const ResyncPlan& plan) {
+  if (plan.empty() || get_current_copy(chunk).layers.empty()) return false;
+  // The common cases: one data mirror, or a second one beside an unstriped copy.
+  const auto mirror_count = std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind);
+  if (plan.replaced_blob_ids.empty() &&
+      (mirror_count == 1 || (mirror_count == 2 && std::ranges::none_of(chunk.copies, is_copy_striped)))) {
+    return false;
+  }
+  ChunkPlacement placement(chunk, plan, map);
+  const uint32_t required_count = get_required_domain_count(layout);
+  const auto candidates = list_domain_representatives(
+      map, std::max<size_t>(required_count, placement.get_unit_count() + count_planned_blobs(chunk, plan)),
+      is_target_writable);
+  if (candidates.size() < required_count) return false;
+  for (const std::vector<UnitSlot>& slots : list_planned_slots(chunk, plan)) {
+    const auto targets = placement.match_targets(slots, candidates);
+    if (!targets) return true;
+    for (size_t index = 0; index < slots.size(); ++index)
+      placement.add_unit(slots[index], (*targets)[index]->domain_id);
+  }
+  return false;
+}
+
+// Rewrites every current copy, in the order for which get_required_domain_count() guarantees a placement.
+void plan_rearrangement(const FileLayout& layout, const Chunk& chunk, ResyncPlan& plan) {
+  RIDGE_RECORD_BRANCH("all copies rearranged");
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation == chunk.generation && !copy.layers.empty()) add_rewrite(layout, copy, plan);
+  }
+  std::ranges::stable_sort(plan.copies, {},
+                           [](const CopyPlan& copy) { return copy.geometry.data_unit_count; });
+  plan.is_atomic = true;
 }
 
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
@@ -208,6 +272,11 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
   plan_blobs();
   if (is_readable && (is_degraded || !plan.replaced_blob_ids.empty()) &&
       plan_rewrite(layout, chunk, map, plan)) {
+    plan_blobs();
+  }
+  // A rebalance skips a blob that cannot move.
+  if (is_readable && scope.evacuated_target_ids.empty() && is_plan_blocked(layout, chunk, map, plan)) {
+    plan_rearrangement(layout, chunk, plan);
     plan_blobs();
   }
   return plan;

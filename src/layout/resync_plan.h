@@ -36,6 +36,8 @@ struct CopyPlan {
 struct ResyncPlan {
   std::vector<CopyPlan> copies;
   std::vector<BlobId> replaced_blob_ids;  // Each gets an identical blob on another target.
+  // The copies may take each other's domains, so the result must have all of them or none.
+  bool is_atomic = false;
 
   bool empty() const { return copies.empty() && replaced_blob_ids.empty(); }
   bool rewrites_mirror(MirrorId mirror_id) const;

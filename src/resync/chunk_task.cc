@@ -101,7 +101,8 @@ Task<> ChunkTask::write_copies() {
     if (std::optional<CopyJob> job = prepare_copy(plan)) jobs.push_back(std::move(*job));
   }
   if (!reply_.failure_reason.empty())
-    std::erase_if(jobs, [&](const CopyJob& job) { return is_optional_fold(job.result); });
+    std::erase_if(
+        jobs, [&](const CopyJob& job) { return request_.plan.is_atomic || is_optional_fold(job.result); });
   if (jobs.empty()) co_return;
 
   RangeList ranges;
@@ -115,7 +116,9 @@ Task<> ChunkTask::write_copies() {
   }
   co_await writes.join();
   if (!reply_.failure_reason.empty()) {
-    std::erase_if(reply_.result.copies, [&](const CopyResult& result) { return is_optional_fold(result); });
+    std::erase_if(reply_.result.copies, [&](const CopyResult& result) {
+      return request_.plan.is_atomic || is_optional_fold(result);
+    });
   }
 }
 

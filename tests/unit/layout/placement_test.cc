@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "unit/layout/fake_file.h"
+
+namespace ridge {
+namespace {
+
+// Three cells, so that the unit sizes are rounded.
+Cells make_cells(uint32_t value) { return {{0, value}, {1, value}, {2, value}}; }
+
+// Returns a geometry of at most `max_width` units. A third have no parity.
+Geometry draw_geometry(std::mt19937_64& random, uint32_t max_width) {
+  if (random() % 3 == 0) return {};
+  return {static_cast<uint32_t>(1 + random() % (max_width - 1)), 1};
+}
+
+// The change may be refused.
+void apply_random_change(FakeFile& file) {
+  std::mt19937_64& random = file.disks.random;
+  const uint32_t domain_count = count_usable_domains(file.disks.map);
+  const MirrorId mirror_id = file.layout.mirrors[random() % file.layout.mirrors.size()].id;
+  switch (random() % 6) {
+    case 0:
+      std::ignore = file.edit().delete_mirror(mirror_id, {});
+      break;
+    case 1:
+      std::ignore = file.edit().add_parity_mirror(mirror_id, draw_geometry(random, domain_count));
+      break;
+    case 2:
+      EXPECT_TRUE(file.write(make_cells(2), random() % 2 == 0));
+      break;
+    case 3:
+      if (domain_count > std::max(3U, get_required_domain_count(file.layout)) &&
+          file.get_fault_tolerance() > 0)
+        file.set_target_state(TargetId{domain_count}, TargetState::kFailed);
+      break;
+    default:
+      std::ignore = file.edit().add_data_mirrors(1, draw_geometry(random, domain_count));
+  }
+}
+
+TEST(Placement, EveryAcceptedLayoutBecomesSynchronized) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    FakeDisks disks(3 + seed % 10, seed);
+    FakeFile file(disks, {.data_mirror_count = 2});
+    ASSERT_TRUE(file.write(make_cells(1)));
+    for (int step = 0; step < 20; ++step) {
+      file.resync();
+      ASSERT_FALSE(get_queue_class(file.layout)) << "seed " << seed << ", step " << step;
+      apply_random_change(file);
+    }
+  }
+}
+
+TEST(Placement, StripesThatOccupyEveryDomainMoveForAnUnstripedMirror) {
+  FakeDisks disks(11, 1);
+  FakeFile file(disks, {.data_mirror_count = 3, .geometry = {8, 2}});
+  ASSERT_TRUE(file.write(make_cells(1)));
+  file.resync();
+  ASSERT_TRUE(file.edit().add_data_mirrors(3, {}));
+  EXPECT_TRUE(plan_resync(file.layout, file.get_normalized_chunks().front(), disks.map, {}).is_atomic);
+  file.resync();
+  EXPECT_TRUE(is_file_protected(file.layout));
+  EXPECT_EQ(file.read_mirror(MirrorId{7}), make_cells(1));
+}
+
+TEST(Placement, ParityStaysIfItsUnstripedSourceCouldNotBePlaced) {
+  FakeDisks disks(4, 1);
+  FakeFile file(disks, {.data_mirror_count = 3, .geometry = {3, 1}});
+  EXPECT_TRUE(file.edit().delete_mirror(MirrorId{4}, {}));
+  EXPECT_TRUE(file.edit().delete_mirror(MirrorId{5}, {}).has_error_code(ErrorCode::kRefused));
+  EXPECT_TRUE(file.edit().delete_mirror(MirrorId{2}, {}));
+}
+
+}  // namespace
+}  // namespace ridge
