@@ -18,7 +18,7 @@ struct ResyncChunkReply {
 };
 
 // Carries out a plan on a snapshot, and returns the new blobs once they are durable. The worker commits
-// nothing: the leader applies the result. A retry needs new blob ids.
+// nothing: the leader applies the result. A retry needs new blob ids: a duplicate fails with kConflict.
 struct ResyncChunkRequest {
   static constexpr MethodId kMethod = 600;
   static constexpr Role kMinimumRole = Role::kServer;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "resync/chunk_task.h"
 
 namespace ridge {
@@ -43,6 +44,11 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
   RIDGE_CO_TRY(validate_request(request));
   if (auto result = resync_without_data(request.chunk, request.plan))
     co_return ResyncChunkReply{std::move(*result)};
+  if (!duplicate_filter_.try_admit(request.first_blob_id)) {
+    RIDGE_RECORD_BRANCH("duplicate resync request refused");
+    co_return make_error(ErrorCode::kConflict, "the blob ids from {} may have been used already",
+                         request.first_blob_id);
+  }
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
   const auto permit =
       co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));

@@ -2,6 +2,7 @@
 
 #include "cluster/connection.h"
 #include "protocol/resync_messages.h"
+#include "resync/duplicate_filter.h"
 #include "rpc/server.h"
 #include "runtime/synchronization.h"
 #include "transfer/blob_writer.h"
@@ -20,6 +21,7 @@ class ResyncWorker {
   ClusterConnection& connection_;
   TargetMonitor monitor_;
   BlobWriter blob_writer_;
+  DuplicateFilter duplicate_filter_;
   Semaphore memory_budget_;
 };
 

@@ -44,6 +44,7 @@ void Scrubber::begin_pass() {
             .final_segment_id = segments.empty() ? SegmentId{} : segments.rbegin()->first,
             .finish_time = state_.finish_time};
   ++begun_pass_count_;
+  is_superblock_due_ = true;
   next_save_time_ = get_time();
 }
 
@@ -60,7 +61,15 @@ Task<> Scrubber::run_passes() {
         begin_pass();
       continue;
     }
-    if (get_time() >= next_save_time_) co_await save_state();
+    if (std::exchange(is_superblock_due_, false)) {
+      const Status status = co_await engine_.directory->rewrite_superblock();
+      if (!status) spdlog::warn("cannot rewrite the superblock: {}", status.error().message);
+      continue;
+    }
+    if (get_time() >= next_save_time_) {
+      co_await save_state();
+      continue;
+    }
     const auto segment = engine_.index.get_segments().upper_bound(state_.last_segment_id);
     if (segment != engine_.index.get_segments().end() && segment->first <= state_.final_segment_id) {
       co_await scrub_segment(segment->first);

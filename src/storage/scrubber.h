@@ -45,6 +45,7 @@ class Scrubber {
   uint64_t bytes_per_second_;
   ScrubState state_;
   TimePoint next_save_time_;
+  bool is_superblock_due_ = false;
   uint64_t begun_pass_count_ = 0;
   Condition requested_;
   TaskGroup tasks_;

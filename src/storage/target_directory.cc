@@ -74,6 +74,12 @@ Task<Status> TargetDirectory::assign_target_id(TargetId target_id) {
   co_return {};
 }
 
+Task<Status> TargetDirectory::rewrite_superblock() {
+  // While the id is zero, assign_target_id() may be writing the file.
+  if (superblock_.target_id == TargetId{}) co_return {};
+  co_return co_await write_state_file(get_superblock_path(), superblock_);
+}
+
 std::string TargetDirectory::get_segment_path(SegmentId segment_id) const {
   return path_ + "/" + get_segment_name(segment_id);
 }

@@ -27,6 +27,8 @@ class TargetDirectory {
   const std::string& get_path() const { return path_; }
   const Superblock& get_superblock() const { return superblock_; }
   Task<Status> assign_target_id(TargetId target_id);
+  // Restores both copies from memory. A check by reading could be answered from the page cache.
+  Task<Status> rewrite_superblock();
 
   std::string get_segment_path(SegmentId segment_id) const;
   DiskPosition get_position(SegmentId segment_id, uint64_t offset) const;

@@ -1,5 +1,6 @@
 #include "base/checksum.h"
 #include "protocol/file_messages.h"
+#include "protocol/resync_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/files/file_cluster.h"
 
@@ -153,6 +154,33 @@ SIMULATION_TEST_F(Space, TheSnapshotOfATruncatingClientIsKeptUntilItDies) {
   co_await sleep_for(2min);
   EXPECT_EQ((co_await get_status()).counts.stored_bytes, 0);
   EXPECT_EQ((co_await get_disk_totals()).blob_count, 0);
+}
+
+SIMULATION_TEST_F(Space, ADuplicatedResyncRequestStoresNoSecondBlob) {
+  co_await start_cluster();
+  co_await set_paused(true);
+  const TestFile file = co_await put_file("file", 1000, kTwoMirrors);
+  CO_ASSERT_ASSIGN(
+      const GetLayoutReply page,
+      co_await client->get_shard_caller().call_read(
+          kShard, GetLayoutRequest{.inode_id = file.id, .end_chunk_index = 1, .chunk_limit = 1}));
+  const std::shared_ptr<const ClusterMap> map = get_connection().get_map();
+  const GrantId grant_id = co_await acquire_grant(client->get_shard_caller());
+  ResyncChunkRequest request{.chunk = page.chunks.at(0),
+                             .plan = plan_resync(*page.layout, page.chunks.at(0), *map, {}),
+                             .blob_id_count = 1};
+  // More requests than the worker remembers.
+  constexpr uint32_t kRequestCount = 100;
+  for (const bool is_duplicate : {false, true}) {
+    for (uint32_t index = 0; index < kRequestCount; ++index) {
+      // Each pair arrives in reverse order.
+      request.first_blob_id = make_blob_id(grant_id, index ^ 1);
+      const auto reply =
+          co_await get_connection().get_rpc_client().call(map->targets[0].address, kNodeRoute, request);
+      EXPECT_EQ(reply.has_error_code(ErrorCode::kConflict), is_duplicate);
+    }
+    EXPECT_EQ((co_await get_disk_totals()).blob_count, 1 + kRequestCount);
+  }
 }
 
 }  // namespace

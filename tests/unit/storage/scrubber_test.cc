@@ -88,5 +88,15 @@ SIMULATION_TEST_F(Scrub, PeriodicPassIsNotPostponedByRestarts) {
   EXPECT_EQ(store->get_status().damage_sequence, 1);
 }
 
+SIMULATION_TEST_F(Scrub, RestoresADamagedSuperblock) {
+  CO_ASSERT_OK(co_await populate_store());
+  CO_ASSERT_OK(co_await store->get_directory().assign_target_id(TargetId{7}));
+  CO_ASSERT_OK(co_await replace_file("/target/superblock", std::string(1024, 'x')));
+  store->request_scrub(1);
+  CO_ASSERT_TRUE(co_await wait_for_pass(1));
+  CO_ASSERT_OK(co_await reopen_after_power_loss());
+  EXPECT_OK(co_await verify_blobs(blobs));
+}
+
 }  // namespace
 }  // namespace ridge::storage
