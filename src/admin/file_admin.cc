@@ -180,12 +180,13 @@ Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, b
   }
   if (is_dry_run) co_return true;
   RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
-  for (const MirrorChange& removal : plan.removals) {
+  for (MirrorChange& removal : plan.removals) {
     Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, removal);
     for (int attempt_count = 1;
          reply.has_error_code(ErrorCode::kConflict) && attempt_count < kMaxConversionAttemptCount;
          ++attempt_count) {
       RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
+      removal.should_hold_writes = true;
       reply = co_await change_mirrors(inode_id, removal);
     }
     RIDGE_CO_TRY(reply);

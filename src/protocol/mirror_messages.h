@@ -33,6 +33,8 @@ struct MirrorChange {
   bool is_dry_run = false;  // Makes the decision and changes nothing.
   // kDelete only: refuses unless the remaining mirrors are all in sync and placed by the rule.
   bool should_require_synchronized = false;
+  // The shard first resyncs the file, and delays the commits of its writers meanwhile, by at most 2 s.
+  bool should_hold_writes = false;
 };
 
 struct ChangeMirrorsReply {

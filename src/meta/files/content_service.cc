@@ -126,6 +126,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   }
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(blobs));
+  RIDGE_TRY(state_.write_holds.check_write(inode.id));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;
     return status;
@@ -148,6 +149,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
 
 Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                                      SessionId truncating_session_id) {
+  RIDGE_TRY(state_.write_holds.check_write(inode.id));
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
   RIDGE_TRY(run_truncation(editor, inode.contents.layout, truncating_session_id,
@@ -246,6 +248,7 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
       identity, request.header, request.inode_id,
       [&](RequestContext& context) -> Result<ChangeContentsReply> {
         RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+        RIDGE_TRY(state_.write_holds.check_write(inode.id));
         FileEdit edit(state_, context.transaction, inode);
         RIDGE_TRY(edit.get_editor().punch_hole(request.range));
         edit.finish(get_write_queue_update(inode));

@@ -8,6 +8,7 @@
 #include "meta/files/map_tracker.h"
 #include "meta/files/resync_pacer.h"
 #include "meta/files/resync_queue.h"
+#include "meta/files/write_holds.h"
 #include "meta/shard.h"
 
 namespace ridge {
@@ -52,6 +53,7 @@ struct FileState {
   ResyncQueue queue;
   ResyncPacer pacer{options, totals};
   ResyncStatistics statistics;
+  WriteHolds write_holds;
 
  private:
   // Direct-mapped by inode id. The size is a prime, because ids come in aligned runs.

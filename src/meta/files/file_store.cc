@@ -21,7 +21,7 @@ class FileStore::Implementation {
   HealthScanner health_scanner{*state};
   SpaceReclaimer space_reclaimer{*state};
   ContentService content_service{*state, pass_runner, scheduler};
-  MirrorService mirror_service{*state, scheduler};
+  MirrorService mirror_service{*state, scheduler, pass_runner};
   AdminService admin_service{*state, resyncer, scheduler};
 
  private:

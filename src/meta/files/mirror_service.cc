@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
 constexpr Duration kWaitRequestTime = 1s;
+constexpr Duration kMaxWriteHoldTime = 2s;
 
 // Reads a file's chunks and discards changes, for a dry run.
 class ReadOnlyChunkStore final : public ChunkStore {
@@ -228,13 +229,37 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   return reply;
 }
 
+Task<> MirrorService::synchronize_file(InodeId inode_id, TimePoint deadline) {
+  RIDGE_RECORD_BRANCH("writers held for a conversion");
+  const PassOptions options{.deadline = deadline};
+  if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(inode_id))
+    co_await pass_runner_.run_pass(std::move(*inode), options);
+  {
+    const BackgroundTransaction transaction(state_.leadership);
+    std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
+    if (!inode) co_return;
+    FileEdit edit(state_, *transaction, *inode);
+    edit.get_editor().advance_mirrors(options.scope);
+    if (edit.has_changed_layout()) edit.finish_and_store();
+  }
+  // The release of the retained snapshot starts a sweep.
+  co_await pass_runner_.finish_sweeps(inode_id);
+}
+
 Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& identity,
                                                                ChangeMirrorsRequest request) {
   const MirrorChange& change = request.change;
   const AuditScope audit_scope(state_.shard, identity, request);
   Confirmation confirmation;
+  std::optional<WriteHolds::Hold> hold;
   if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
     confirmation = co_await confirm_blobs(identity, request);
+  }
+  // A confirmation is complete only for the file's owner.
+  if (change.should_hold_writes && confirmation.is_complete) {
+    const TimePoint deadline = get_time() + kMaxWriteHoldTime;
+    hold.emplace(state_.write_holds, request.inode_id, deadline);
+    co_await synchronize_file(request.inode_id, deadline);
   }
   if (change.action != MirrorAction::kSplit || change.is_dry_run) {
     co_return co_await state_.shard.run_mutation<ChangeMirrorsReply>(

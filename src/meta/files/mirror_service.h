@@ -10,7 +10,8 @@ namespace ridge {
 // Serves the requests of mirror_messages.h.
 class MirrorService {
  public:
-  MirrorService(FileState& state, ResyncScheduler& scheduler) : state_(state), scheduler_(scheduler) {}
+  MirrorService(FileState& state, ResyncScheduler& scheduler, PassRunner& pass_runner)
+      : state_(state), scheduler_(scheduler), pass_runner_(pass_runner) {}
 
   void add_handlers(RpcService& service, InodeCreator& inode_creator);
 
@@ -20,6 +21,8 @@ class MirrorService {
   Task<Confirmation> confirm_blobs(const Identity& identity, const ChangeMirrorsRequest& request);
   Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation) const;
   Result<Inode> load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id);
+  // The decision that follows reports a failure.
+  Task<> synchronize_file(InodeId inode_id, TimePoint deadline);
   // `new_inode` is set for a split that is not a dry run.
   Result<ChangeMirrorsReply> decide_change(RequestContext& context, const ChangeMirrorsRequest& request,
                                            const Confirmation& confirmation, Inode* new_inode);
@@ -33,6 +36,7 @@ class MirrorService {
 
   FileState& state_;
   ResyncScheduler& scheduler_;
+  PassRunner& pass_runner_;
   InodeCreator* inode_creator_ = nullptr;
   uint64_t restore_count_ = 0;
 };

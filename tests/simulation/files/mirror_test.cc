@@ -320,6 +320,27 @@ SIMULATION_TEST_F(Mirrors, AConversionNeverLeavesTheFileUnprotected) {
   }
 }
 
+// Overwrites 100 bytes at `offset` without a pause.
+Task<> write_until_stopped(FileCluster& cluster, TestFile& file, uint64_t offset, const bool& is_stopped) {
+  while (!is_stopped) co_await cluster.write_range(file, offset, 100);
+}
+
+SIMULATION_TEST_F(Mirrors, AConversionFinishesWhileTheFileIsWrittenContinuously) {
+  co_await start_paused();
+  TestFile file = co_await put_protected_file("file", kFileSize, kTwoMirrors);
+  bool is_stopped = false;
+  TaskGroup writers;
+  for (uint64_t offset = 0; offset < 400; offset += 100)
+    writers.spawn(write_until_stopped(*this, file, offset, is_stopped));
+  for (const Policy& policy : {Policy{.geometry = {4, 2}}, kParityPolicy, kTwoMirrors}) {
+    EXPECT_OK(co_await admin->convert_mirrors(file.id, policy));
+    EXPECT_FALSE((co_await admin->convert_mirrors(file.id, policy, true)).value());
+  }
+  is_stopped = true;
+  co_await writers.join();
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(Mirrors, FiltersSelectByStateServerAndCount) {
   co_await start_paused();
   const TestFile file = co_await put_file("file", 1000, kTwoMirrors);
