@@ -50,4 +50,5 @@ ridge_add_planted_bug_test(resync-ignores-later-writes "stale read|two versions"
 ridge_add_planted_bug_test(retry-applied-twice "already committed|wrong names|duplicate effect" --fault reset-connections)
 ridge_add_planted_bug_test(split-from-cached-layout "stale read|two versions|last copy")
 ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read|fsck")
+ridge_add_planted_bug_test(unordered-operator-commands "late command" --fault duplicate-messages)
 ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)

@@ -4,6 +4,7 @@
 
 #include "admin/cluster_admin.h"
 #include "cluster/health.h"
+#include "cluster/operator_command.h"
 #include "node/meta_directory.h"
 #include "simulation/cluster/faults.h"
 #include "simulation/cluster/hooks.h"
@@ -174,12 +175,12 @@ Task<> FaultInjector::corrupt_meta_log(std::string host_name, Duration duration)
 }
 
 Task<> FaultInjector::change_server(std::string host_name, Duration duration, ServerAction action) {
-  changed_server_names_.insert(host_name);
   ClusterConnection& connection = cluster_.get_connection();
-  std::ignore = co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, action});
+  std::ignore = co_await send_operator_command(connection, ChangeServerRequest{host_name, action});
   co_await sleep_for(duration);
-  std::ignore =
-      co_await connection.call_shard(kRootShard, ChangeServerRequest{host_name, ServerAction::kEnable});
+  // The operator repeats a command that reports a failure, and no other.
+  while (!co_await send_operator_command(connection, ChangeServerRequest{host_name, ServerAction::kEnable}))
+    co_await sleep_for(1s);
 }
 
 Task<> FaultInjector::drain_server(std::string host_name, Duration duration) {
@@ -194,10 +195,9 @@ Task<> FaultInjector::fail_server(std::string host_name, Duration duration) {
 
 Task<> FaultInjector::pause_resync(std::string /*host_name*/, Duration duration) {
   increment_counter("fault: pause-resync");
-  has_paused_resync_ = true;
   std::ignore = co_await set_resync_paused(cluster_.get_connection(), true);
   co_await sleep_for(duration);
-  std::ignore = co_await set_resync_paused(cluster_.get_connection(), false);
+  while (!co_await set_resync_paused(cluster_.get_connection(), false)) co_await sleep_for(1s);
 }
 
 Task<> FaultInjector::rebalance(std::string /*host_name*/, Duration /*duration*/) {
@@ -205,13 +205,15 @@ Task<> FaultInjector::rebalance(std::string /*host_name*/, Duration /*duration*/
   std::ignore = co_await rebalance_targets(cluster_.get_connection());
 }
 
-// A request of an action may have been delayed past the request that undid it.
-Task<Status> FaultInjector::undo_operator_actions() {
-  ClusterConnection& connection = cluster_.get_connection();
-  if (has_paused_resync_) RIDGE_CO_TRY(co_await set_resync_paused(connection, false));
-  for (const std::string& name : changed_server_names_)
-    RIDGE_CO_TRY(
-        co_await connection.call_shard(kRootShard, ChangeServerRequest{name, ServerAction::kEnable}));
+Task<Status> FaultInjector::check_operator_actions_undone() {
+  RIDGE_CO_ASSIGN(const GetClusterStatusReply status,
+                  co_await cluster_.get_connection().call_shard(kRootShard, GetClusterStatusRequest{true}));
+  EXPECT_FALSE(status.settings.is_resync_paused) << "late command: resync is paused";
+  for (const TargetReport& target : status.targets) {
+    EXPECT_FALSE(target.is_reachable && status.map.find_target(target.id)->is_draining &&
+                 target.status.write_failure.empty())
+        << "late command: target " << to_integer(target.id) << " is draining";
+  }
   co_return {};
 }
 
@@ -241,17 +243,13 @@ Task<Status> FaultInjector::recover_cluster() {
         host, [&] { return replace_corrupt_targets(host.get_disk(), cluster_.get_storage_options(name)); });
     cluster_.start_node(name);
   }
-  // The root group does not order operator requests, so an old copy of one must not follow those that undo
-  // it.
-  get_simulator().get_network().reset_connections("test");
-  co_await sleep_for(100ms);
   for (const TimePoint deadline = get_time() + kRecoveryTimeout;; co_await sleep_for(200ms)) {
     for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {
       for (const std::string& name : *names) restart_exited_node(name);
     }
-    Status status = co_await undo_operator_actions();
-    if (status) status = co_await cluster_.wait_until_ready(0s);
-    if (status || get_time() >= deadline || testing::Test::HasFailure()) co_return status;
+    const Status status = co_await cluster_.wait_until_ready(0s);
+    if (status) co_return co_await check_operator_actions_undone();
+    if (get_time() >= deadline || testing::Test::HasFailure()) co_return status;
   }
 }
 

@@ -63,6 +63,7 @@ Task<> FaultInjector::inject_faults() {
   co_await sleep_for(scenario_.duration);
   clients_.request_stop();
   co_await tasks.join();
+  co_await sleep_until(last_arrival_time_);
 }
 
 Task<> FaultInjector::run_fault_sequence(TimePoint deadline) {
@@ -202,12 +203,11 @@ Task<> FaultInjector::delay_messages(std::string /*host_name*/, Duration duratio
   get_simulator().get_network().set_latency({20us, max_latency});
   co_await sleep_for(duration);
   get_simulator().get_network().set_latency(scenario_.network_latency);
-  // The fault lasts until the messages that it delayed have arrived.
-  co_await sleep_for(max_latency);
+  last_arrival_time_ = std::max(last_arrival_time_, get_time() + max_latency);
 }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): list_faults() holds member pointers.
 Task<> FaultInjector::duplicate_messages(std::string /*host_name*/, Duration duration) {
-  has_duplicated_messages_ = true;
   increment_counter("fault: duplicate-messages");
   get_simulator().get_network().set_duplication_probability(0.3);
   co_await sleep_for(duration);

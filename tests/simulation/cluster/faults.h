@@ -22,7 +22,6 @@ class FaultInjector {
   size_t get_damaged_domain_count() const { return damaged_domain_names_.size(); }
   // True if a target may have damage that only a scrub finds.
   bool needs_scrub() const { return needs_scrub_; }
-  bool has_duplicated_messages() const { return has_duplicated_messages_; }
 
  private:
   enum class HostKind : uint8_t { kAny, kMeta, kStorage };
@@ -76,7 +75,7 @@ class FaultInjector {
   Task<> fail_server(std::string host_name, Duration duration);
   Task<> pause_resync(std::string host_name, Duration duration);
   Task<> rebalance(std::string host_name, Duration duration);
-  Task<Status> undo_operator_actions();
+  Task<Status> check_operator_actions_undone();
   void restart_exited_node(const std::string& host_name);
 
   SimulatedCluster& cluster_;
@@ -88,12 +87,10 @@ class FaultInjector {
   // The nodes that may refuse to start, because their disk has bit rot or returns errors.
   std::set<std::string> corrupted_host_names_;
   std::set<std::string> faulty_disk_host_names_;
-  std::set<std::string> changed_server_names_;
   std::string damaged_meta_name_;  // Until its groups are healthy again.
   bool is_replacing_meta_node_ = false;
-  bool has_paused_resync_ = false;
   bool needs_scrub_ = false;
-  bool has_duplicated_messages_ = false;
+  TimePoint last_arrival_time_;  // Of the messages that a fault has delayed.
 };
 
 }  // namespace ridge

@@ -12,22 +12,6 @@ namespace {
 constexpr Duration kConvergenceTimeout = 3min;
 constexpr Duration kCollectionTimeout = 40s;
 
-// Resync never moves one mirror to make room for another. With stripes of different widths, a unit shares
-// bytes with several units of each other mirror, so few domains can leave it without a placement. A mirror
-// whose parity was deleted stays striped.
-bool may_be_unplaceable(const LayoutReport& report, uint32_t domain_count) {
-  std::vector<uint32_t> unit_counts;
-  size_t total_unit_count = 0;
-  for (const MirrorReport& entry : report.mirrors) {
-    if (entry.mirror.kind != MirrorKind::kData) continue;
-    unit_counts.push_back(get_mirror_geometry(report.layout, entry.mirror.id).data_unit_count);
-    total_unit_count += std::max<size_t>({1, unit_counts.back(), entry.server_names.size()});
-  }
-  const bool has_one_geometry =
-      unit_counts.front() > 0 && std::ranges::min(unit_counts) == std::ranges::max(unit_counts);
-  return unit_counts.size() > 2 && !has_one_geometry && total_unit_count > domain_count;
-}
-
 class FinalChecker {
  public:
   explicit FinalChecker(FinishedRun run)
@@ -150,12 +134,9 @@ class FinalChecker {
   Task<> check_layout(const TreeEntry& entry) {
     if (entry.entry.type != FileType::kRegular) co_return;
     CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin_.describe_layout(entry.entry.inode_id));
-    if (!is_file_synchronized(report.layout) || (has_redundancy(report.layout) && !report.is_protected)) {
-      increment_counter("check: unplaceable file");
-      EXPECT_TRUE(unplaceable_file_count_ > 0 &&
-                  may_be_unplaceable(report, count_usable_domains(*connection_.get_map())))
-          << "no convergence: " << entry.path << " is not protected";
-    }
+    EXPECT_TRUE(is_file_synchronized(report.layout) &&
+                (report.is_protected || !has_redundancy(report.layout)))
+        << "no convergence: " << entry.path << " is not protected";
     CO_ASSERT_ASSIGN(const VerifyReport verification, co_await admin_.verify_mirrors(entry.entry.inode_id));
     for (const VerifyFinding& finding : verification.findings) {
       ADD_FAILURE() << "wrong mirror " << to_integer(finding.mirror_id) << " of " << entry.path << ": "
@@ -165,6 +146,7 @@ class FinalChecker {
   }
 
   Task<> check_layouts() {
+    EXPECT_EQ(unplaceable_file_count_, 0) << "no convergence: files stay unplaceable";
     const auto report_error = [](const std::string& path, const Error& error) {
       ADD_FAILURE() << path << ": " << error.message;
     };
@@ -192,19 +174,8 @@ class FinalChecker {
     }
   }
 
-  Task<Status> restart_storage_servers() {
-    for (const std::string& name : run_.cluster.get_storage_names()) {
-      run_.cluster.get_host(name).kill();
-      run_.cluster.start_node(name);
-    }
-    return run_.faults.recover_cluster();
-  }
-
   Task<> check_space_returns() {
     increment_counter("check: space returns");
-    // A duplicate of a resync request can store a live blob id on a second target. Only a full pass of the
-    // collector finds that copy, which a target makes every few hours and when it starts.
-    bool needs_full_pass = run_.faults.has_duplicated_messages();
     for (const auto& [path, fault_tolerance] : fault_tolerances_) {
       CO_ASSERT_ASSIGN(const Link link, co_await client_.resolve_link({}, path));
       CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
@@ -216,8 +187,6 @@ class FinalChecker {
       uint64_t blob_count = 0;
       for (const TargetReport& target : targets) blob_count += target.status.blob_count;
       if (blob_count == 0 && status.counts == FileCounts()) co_return;
-      if (status.counts == FileCounts() && std::exchange(needs_full_pass, false))
-        CO_ASSERT_OK(co_await restart_storage_servers());
       CO_ASSERT_LT(get_time(), deadline)
           << "leak: " << status.counts.file_count << " files remain, with " << status.counts.blob_count
           << " blobs, and the disks hold " << blob_count;
