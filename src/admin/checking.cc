@@ -13,10 +13,8 @@ namespace {
 constexpr size_t kMaxReportedViolationCount = 1000;
 constexpr size_t kMaxConcurrentTargetCount = 64;
 constexpr uint32_t kBlobPageSize = 4096;
-// A target collects its garbage within this time. The longest case is one that returns from failed: its
-// second full pass, after 60 s and one round of up to 15 s, finds the deletions that shards dropped
-// meanwhile.
-constexpr Duration kCollectionTimeout = 90s;
+// Three of the longest rounds of a target's garbage collector.
+constexpr Duration kCollectionTimeout = 45s;
 
 void add_violations(CheckReport& report, uint64_t count, std::vector<std::string> violations) {
   report.violation_count += count;

@@ -36,6 +36,9 @@ struct GetGrantStatesRequest {
   using Reply = GetGrantStatesReply;
 
   std::vector<GrantId> grant_ids;  // At most 4,096.
+  // The shard answers with a map at least this new. It then sends every later deletion to a target that is up
+  // in that map.
+  uint64_t map_epoch = 0;
 };
 
 }  // namespace ridge

@@ -40,7 +40,6 @@ void GarbageCollector::record_put(BlobId blob_id) {
 
 void GarbageCollector::request_full_pass() {
   next_full_pass_time_ = get_time();
-  should_repeat_pass_ = true;
   work_added_.notify_all();
 }
 
@@ -51,10 +50,7 @@ Task<> GarbageCollector::run_rounds() {
     // The jitter spreads the queries of the targets.
     co_await sleep_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
     if (get_time() >= next_full_pass_time_) {
-      next_full_pass_time_ =
-          get_time() + (std::exchange(should_repeat_pass_, false)
-                            ? kRepeatDelay
-                            : get_random_duration(kFullPassInterval / 2, kFullPassInterval));
+      next_full_pass_time_ = get_time() + get_random_duration(kFullPassInterval / 2, kFullPassInterval);
       co_await add_all_grants();
     }
     start_shard_tasks();

@@ -19,8 +19,6 @@ class GarbageCollector {
 
   // The mean time between two requests about an open grant.
   static constexpr Duration kRoundInterval = 10s;
-  // A requested pass is repeated after this time, for blobs that were still within their grace period.
-  static constexpr Duration kRepeatDelay = 60s;
   static constexpr Duration kFullPassInterval = 6h;
 
   // Starts with a full pass, because deletions are not durable.
@@ -44,7 +42,6 @@ class GarbageCollector {
   absl::btree_map<GrantId, TimePoint> pending_grants_;
   absl::flat_hash_set<ShardId> active_shard_ids_;
   TimePoint next_full_pass_time_;
-  bool should_repeat_pass_ = true;
   Condition work_added_;
   // Bounds the memory of the replies.
   Semaphore query_slots_;

@@ -25,6 +25,7 @@ Status authorize_io_class(const Identity& caller, IoClass io_class) {
 
 Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, ShardId shard_id,
                                                GetGrantStatesRequest request) {
+  request.map_epoch = connection.get_map()->epoch;
   co_return co_await connection.call_shard(shard_id, request);
 }
 

@@ -205,6 +205,7 @@ Task<Result<RenewGrantsReply>> ContentService::renew_grants(const Identity& iden
 Task<Result<GetGrantStatesReply>> ContentService::get_grant_states(const Identity& /*identity*/,
                                                                    GetGrantStatesRequest request) {
   RIDGE_CO_TRY(check_grant_count(request.grant_ids.size()));
+  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
   GetGrantStatesReply reply;
   Transaction& transaction = state_.leadership.begin_transaction();
   for (const GrantId grant_id : request.grant_ids) {

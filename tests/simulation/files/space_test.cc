@@ -183,5 +183,26 @@ SIMULATION_TEST_F(Space, ADuplicatedResyncRequestStoresNoSecondBlob) {
   }
 }
 
+// The shard's leader keeps a map in which the target is failed, while the target makes its full pass.
+SIMULATION_TEST_F(Space, AShardWithAnOldMapDropsNoDeletionForAReturnedTarget) {
+  co_await start_cluster({.meta_count = 2, .shard_count = 1, .replica_count = 1});
+  CO_ASSERT_ASSIGN(const std::string root_name, co_await cluster->find_leader_name(kRootShard));
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(kShard));
+  CO_ASSERT_NE(root_name, leader_name);
+  const TestFile file = co_await put_file("file", 1000, kOneMirror);
+  const std::string server_name = co_await get_server(file, 1);
+  co_await change_server(server_name, ServerAction::kFail);
+  co_await sleep_for(5min);
+
+  get_simulator().get_network().block(root_name, leader_name);
+  co_await change_server(server_name, ServerAction::kEnable);
+  co_await sleep_for(2min);
+  co_await remove_file(file);
+  co_await sleep_for(20s);
+  get_simulator().get_network().unblock(root_name, leader_name);
+  co_await expect_clean_check();
+  EXPECT_EQ((co_await get_disk_totals()).blob_count, 0);
+}
+
 }  // namespace
 }  // namespace ridge

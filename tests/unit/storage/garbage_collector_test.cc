@@ -77,16 +77,14 @@ SIMULATION_TEST_F(Collection, DeletedBlobThatReappearsAfterARestartIsDeletedAgai
   EXPECT_TRUE(co_await wait_for_blob_count(31));
 }
 
-SIMULATION_TEST_F(Collection, FullPassFindsMissedDeletionsAlsoAfterTheirGracePeriod) {
+SIMULATION_TEST_F(Collection, FullPassFindsMissedDeletions) {
   CO_ASSERT_OK(co_await start_target());
   closed_grants[first_grant_id] = "\x07";
   co_await put_and_record(make_test_blobs(3, 100));
   co_await sleep_for(5min);
   closed_grants[first_grant_id] = "\x03";
   collector->request_full_pass();
-  CO_ASSERT_TRUE(co_await wait_for_blob_count(2));
-  closed_grants[first_grant_id] = "\x01";
-  EXPECT_TRUE(co_await wait_for_blob_count(1, 2 * GarbageCollector::kRepeatDelay));
+  EXPECT_TRUE(co_await wait_for_blob_count(2));
 }
 
 SIMULATION_TEST_F(Collection, UnavailableShardDelaysOnlyItsOwnGrants) {
