@@ -1,5 +1,6 @@
 #include "meta/shard.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/ancestor_checker.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
@@ -56,8 +57,9 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
     return std::move(*stored);
   }
   is_replay = false;
-  const bool has_lost_lock =
-      header.required_incarnation != 0 && header.required_incarnation != session->incarnation;
+  const bool has_lost_lock = header.required_incarnation != 0 &&
+                             header.required_incarnation != session->incarnation &&
+                             !RIDGE_IS_BUG_PLANTED("no-lock-fence");
   Result<std::string> result = has_lost_lock ? make_lost_lock_error() : body(context);
   if (result || !is_transient_error(result.error().code)) {
     sessions_->store_result(*session, header, result);

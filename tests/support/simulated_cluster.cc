@@ -100,6 +100,17 @@ std::optional<Error> SimulatedCluster::take_exit_error(const std::string& node_n
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
+std::string SimulatedCluster::get_domain_name(const std::string& server_name) const {
+  const std::string& configured_name = storage_options_.at(server_name).failure_domain;
+  return configured_name.empty() ? server_name : configured_name;
+}
+
+std::vector<std::string> SimulatedCluster::list_domain_servers(const std::string& domain_name) const {
+  std::vector<std::string> names = storage_names_;
+  std::erase_if(names, [&](const std::string& name) { return get_domain_name(name) != domain_name; });
+  return names;
+}
+
 Task<Result<std::string>> SimulatedCluster::find_leader_name(ShardId shard_id) {
   const std::vector<Address> seed_addresses;
   NodeRouter router(connection_->get_rpc_client(), connection_->get_map(), seed_addresses);

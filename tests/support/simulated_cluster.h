@@ -49,6 +49,8 @@ class SimulatedCluster {
   std::optional<Error> take_exit_error(const std::string& node_name);
   const std::vector<std::string>& get_meta_names() const { return meta_names_; }
   const std::vector<std::string>& get_storage_names() const { return storage_names_; }
+  std::string get_domain_name(const std::string& server_name) const;
+  std::vector<std::string> list_domain_servers(const std::string& domain_name) const;
   // Returns the name of the node that serves the shard.
   Task<Result<std::string>> find_leader_name(ShardId shard_id);
 

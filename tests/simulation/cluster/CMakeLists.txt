@@ -41,6 +41,7 @@ ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --faul
 ridge_add_planted_bug_test(early-blob-deletion "data loss")
 ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
 ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file references")
+ridge_add_planted_bug_test(no-lock-fence "two lock holders" --fault pause)
 ridge_add_planted_bug_test(no-parity-identity-check "no convergence|wrong mirror|fsck")
 ridge_add_planted_bug_test(no-reconciliation "hidden loss|wrong mirror" --fault old-storage-disk)
 ridge_add_planted_bug_test(participant-aborts-alone "wrong names|stale read|fsck" --fault one-way-partition)

@@ -13,6 +13,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 3min;
+constexpr size_t kMaxAddedNodeCount = 2;  // Of each kind.
 
 // A server with several targets starts without the damaged ones, whose disks an operator then replaces.
 Task<> replace_corrupt_targets(SimulatedDisk& disk, const StorageServerOptions& options) {
@@ -21,6 +22,14 @@ Task<> replace_corrupt_targets(SimulatedDisk& disk, const StorageServerOptions& 
             .has_error_code(ErrorCode::kCorrupt))
       disk.wipe(target.directory);
   }
+}
+
+// A node that has yet to join will make replicas move.
+Task<bool> have_meta_nodes_joined(SimulatedCluster& cluster) {
+  ClusterConnection& connection = cluster.get_connection();
+  if (!co_await connection.refresh_map()) co_return false;
+  co_return std::ranges::count(connection.get_map()->meta_nodes, false, &MetaNodeInfo::is_removed) ==
+      std::ssize(cluster.get_meta_names());
 }
 
 }  // namespace
@@ -65,8 +74,7 @@ Task<> FaultInjector::inject_disk_errors(std::string host_name, Duration duratio
 }
 
 bool FaultInjector::try_reserve_damage(const std::string& host_name) {
-  const std::string& configured_name = cluster_.get_storage_options(host_name).failure_domain;
-  const std::string& domain_name = configured_name.empty() ? host_name : configured_name;
+  const std::string domain_name = cluster_.get_domain_name(host_name);
   if (damaged_domain_names_.size() < scenario_.max_damaged_domain_count)
     damaged_domain_names_.insert(domain_name);
   return damaged_domain_names_.contains(domain_name);
@@ -105,7 +113,9 @@ Task<> FaultInjector::corrupt_storage_disk(std::string host_name, Duration durat
 
 Task<bool> FaultInjector::wait_for_metadata_health(Duration timeout) {
   for (const TimePoint deadline = get_time() + timeout; get_time() < deadline; co_await sleep_for(200ms)) {
-    if (co_await check_metadata_health(cluster_.get_connection())) co_return true;
+    if (co_await have_meta_nodes_joined(cluster_) &&
+        co_await check_metadata_health(cluster_.get_connection()))
+      co_return true;
     restart_exited_node(damaged_meta_name_);
   }
   co_return false;
@@ -138,12 +148,29 @@ Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) 
   co_await end_meta_damage();
 }
 
+Task<bool> FaultInjector::may_have_new_replica(std::string host_name,
+                                               std::shared_ptr<const ClusterMap> old_map) {
+  const auto is_on_host = [&](MetaNodeId id) {
+    return old_map->meta_nodes[to_integer(id) - 1].name == host_name;
+  };
+  ClusterConnection& connection = cluster_.get_connection();
+  for (const ShardInfo& shard : old_map->shards) {
+    if (std::ranges::any_of(shard.replicas, is_on_host)) continue;
+    const std::optional<Status> status = co_await with_timeout(100ms, connection.refresh_map());
+    if (!status || !*status || connection.get_map()->shards[to_integer(shard.id)].epoch != shard.epoch)
+      co_return true;
+  }
+  co_return false;
+}
+
 // Another node may miss the same entries and a third may then crash, so that the old disk decides an
 // election.
 Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration duration) {
   // With a spare node replicas move, so an old disk may lack one, and is an empty disk for that group.
-  if (!co_await begin_meta_damage(host_name, scenario_.cluster.meta_count == 4)) co_return;
-  increment_counter("fault: old-meta-disk");
+  const std::vector<MetaNodeId>& replicas = cluster_.get_connection().get_map()->shards.front().replicas;
+  const bool may_lack_replica = cluster_.get_meta_names().size() > replicas.size() && draw_boolean(0.3);
+  if (!co_await begin_meta_damage(host_name, may_lack_replica)) co_return;
+  const std::shared_ptr<const ClusterMap> old_map = cluster_.get_connection().get_map();
   std::vector<std::string> other_names = cluster_.get_meta_names();
   std::erase(other_names, host_name);
   std::ranges::shuffle(other_names, get_runtime().get_random());
@@ -152,9 +179,13 @@ Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration durati
   TaskGroup other_faults;
   if (draw_boolean(0.7)) other_faults.spawn(kill_process(other_names[0], duration));
   co_await sleep_for(duration);
-  spdlog::info("fault: {} gets its old disk", host_name);
   host.crash();
-  host.get_disk().restore_snapshot(snapshot);
+  if (may_lack_replica || !co_await may_have_new_replica(host_name, old_map)) {
+    spdlog::info("fault: {} gets its old disk", host_name);
+    increment_counter("fault: old-meta-disk");
+    host.crash();  // Another fault may have restarted it.
+    host.get_disk().restore_snapshot(snapshot);
+  }
   restart_host(host_name);
   if (draw_boolean(0.7)) co_await crash_host(other_names[1], get_random_duration(0s, 4s));
   co_await other_faults.join();
@@ -191,6 +222,33 @@ Task<> FaultInjector::drain_server(std::string host_name, Duration duration) {
 Task<> FaultInjector::fail_server(std::string host_name, Duration duration) {
   increment_counter("fault: fail-server");
   return change_server(std::move(host_name), duration, ServerAction::kFail);
+}
+
+Task<> FaultInjector::add_server(std::string /*host_name*/, Duration /*duration*/) {
+  const size_t server_count = cluster_.get_storage_names().size();
+  if (server_count == scenario_.cluster.storage_count + kMaxAddedNodeCount) co_return;
+  increment_counter("fault: add-server");
+  cluster_.start_node(fmt::format("storage-{}", server_count));
+}
+
+// Adds a node, removes `host_name` as the runbook does, and lets it join again with an empty disk. Any node
+// may restart while the replicas move.
+Task<> FaultInjector::replace_meta_node(std::string host_name, Duration duration) {
+  if (!co_await begin_meta_damage(host_name, false)) co_return;
+  const size_t node_count = cluster_.get_meta_names().size();
+  if (node_count < scenario_.cluster.meta_count + kMaxAddedNodeCount) {
+    increment_counter("fault: add-meta-node");
+    cluster_.start_node(fmt::format("meta-{}", node_count));
+  }
+  co_await sleep_for(duration);
+  Result<MapEpochReply> reply = Error{ErrorCode::kTimeout};
+  while (!reply && !reply.has_error_code(ErrorCode::kRefused))
+    reply = co_await send_operator_command(cluster_.get_connection(), RemoveMetaNodeRequest{host_name});
+  if (reply && co_await wait_for_metadata_health(kRecoveryTimeout)) {
+    increment_counter("fault: remove-meta-node");
+    cluster_.wipe_node(host_name);
+  }
+  co_await end_meta_damage();
 }
 
 Task<> FaultInjector::pause_resync(std::string /*host_name*/, Duration duration) {

@@ -22,6 +22,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"crash", kAny, &FaultInjector::crash_host},
                                       {"kill", kAny, &FaultInjector::kill_process},
                                       {"crash-all", kAny, &FaultInjector::crash_all_servers},
+                                      {"crash-domain", kStorage, &FaultInjector::crash_domain},
                                       {"pause", kAny, &FaultInjector::pause_process},
                                       {"isolate", kAny, &FaultInjector::isolate_host},
                                       {"isolate-leader", kMeta, &FaultInjector::isolate_leader},
@@ -41,6 +42,8 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"meta-bit-rot", kMeta, &FaultInjector::corrupt_meta_log},
                                       {"drain-server", kStorage, &FaultInjector::drain_server},
                                       {"fail-server", kStorage, &FaultInjector::fail_server},
+                                      {"add-server", kStorage, &FaultInjector::add_server},
+                                      {"replace-meta-node", kMeta, &FaultInjector::replace_meta_node},
                                       {"pause-resync", kAny, &FaultInjector::pause_resync},
                                       {"rebalance", kAny, &FaultInjector::rebalance}};
   return kFaults;
@@ -140,6 +143,14 @@ Task<> FaultInjector::crash_all_servers(std::string /*host_name*/, Duration dura
   for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {
     for (const std::string& name : *names) tasks.spawn(crash_host(name, get_random_duration(0s, duration)));
   }
+  co_await tasks.join();
+}
+
+Task<> FaultInjector::crash_domain(std::string host_name, Duration duration) {
+  const std::vector<std::string> names = cluster_.list_domain_servers(cluster_.get_domain_name(host_name));
+  if (names.size() > 1) increment_counter("fault: crash-domain");
+  TaskGroup tasks;
+  for (const std::string& name : names) tasks.spawn(crash_host(name, duration));
   co_await tasks.join();
 }
 

@@ -44,6 +44,7 @@ class FaultInjector {
   Task<> crash_host(std::string host_name, Duration duration);
   Task<> kill_process(std::string host_name, Duration duration);
   Task<> crash_all_servers(std::string host_name, Duration duration);
+  Task<> crash_domain(std::string host_name, Duration duration);
   Task<> pause_process(std::string host_name, Duration duration);
   Task<> isolate_host(std::string host_name, Duration duration);
   Task<> isolate_leader(std::string host_name, Duration duration);
@@ -65,6 +66,8 @@ class FaultInjector {
   Task<> corrupt_storage_disk(std::string host_name, Duration duration);
   Task<bool> wait_for_metadata_health(Duration timeout);
   Task<> empty_meta_disk(std::string host_name, Duration duration);
+  // True unless it is certain that the node has joined no group since `old_map`.
+  Task<bool> may_have_new_replica(std::string host_name, std::shared_ptr<const ClusterMap> old_map);
   Task<> roll_back_meta_disk(std::string host_name, Duration duration);
   Task<> corrupt_meta_log(std::string host_name, Duration duration);
   // Returns false if the metadata service could not tolerate the damage now.
@@ -73,6 +76,8 @@ class FaultInjector {
   Task<> change_server(std::string host_name, Duration duration, ServerAction action);
   Task<> drain_server(std::string host_name, Duration duration);
   Task<> fail_server(std::string host_name, Duration duration);
+  Task<> add_server(std::string host_name, Duration duration);
+  Task<> replace_meta_node(std::string host_name, Duration duration);
   Task<> pause_resync(std::string host_name, Duration duration);
   Task<> rebalance(std::string host_name, Duration duration);
   Task<Status> check_operator_actions_undone();

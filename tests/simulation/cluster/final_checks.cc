@@ -165,10 +165,14 @@ class FinalChecker {
     std::vector<std::string> names = run_.cluster.get_storage_names();
     std::ranges::shuffle(names, get_runtime().get_random());
     for (uint32_t killed_count = 1; killed_count <= 2; ++killed_count) {
-      run_.cluster.get_host(names[killed_count]).kill();
+      for (const std::string& name :
+           run_.cluster.list_domain_servers(run_.cluster.get_domain_name(names.front()))) {
+        run_.cluster.get_host(name).kill();
+        std::erase(names, name);
+      }
       for (const auto& [path, fault_tolerance] : fault_tolerances_) {
         if (fault_tolerance < killed_count) continue;
-        increment_counter("check: read after a server loss");
+        increment_counter("check: read after the loss of a domain");
         EXPECT_OK(co_await client_.get_file({}, path)) << "data loss within tolerance";
       }
     }

@@ -33,7 +33,10 @@ SimulatedClusterOptions draw_cluster_options() {
                                   .thread_count = draw_boolean(0.1) ? 2U : 1U,
                                   .shard_count = draw_value({1U, 2U, 2U, 3U}),
                                   .meta = draw_meta_options()};
-  if (cluster.storage_count == 6 && draw_boolean(0.3)) cluster.servers_per_domain = 2;
+  if (draw_boolean(0.15)) {
+    cluster.servers_per_domain = 2;
+    cluster.storage_count = draw_value({6, 8});
+  }
   cluster.target.cache_bytes = draw_value({uint64_t{0}, 16 * kMiB});
   return cluster;
 }

@@ -264,5 +264,33 @@ SIMULATION_TEST_F(Resync, ALongBacklogSlowsWritersUnlessPaused) {
   EXPECT_EQ((co_await get_status()).statistics.throttled_write_count, throttled_count);
 }
 
+SIMULATION_TEST_F(Resync, AFailedEncodeLeavesParityStaleUntilItsRetrySucceeds) {
+  co_await start_cluster({.storage_count = 4});
+  TestFile file = co_await put_protected_file("file", 100'000, {.geometry = {2, 2}});
+  co_await set_paused(true);
+  co_await overwrite_file(file, 100'000);
+  const std::vector<std::string> data_names = (co_await describe_layout(file)).mirrors.at(0).server_names;
+  // One of the two parity units is stored, and the other is not.
+  const std::string faulty_name = *std::ranges::find_if(
+      cluster->get_storage_names(),
+      [&](const std::string& name) { return std::ranges::count(data_names, name) == 0; });
+  SimulatedHost& faulty_host = cluster->get_host(faulty_name);
+  faulty_host.get_disk().set_conditions({.write_error_probability = 1});
+  EXPECT_FALSE(co_await admin->resync_mirrors(file.id));
+  co_await set_paused(false);
+  co_await sleep_for(10s);
+  EXPECT_EQ(co_await get_states(file), "in-sync stale");
+  EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 0);
+
+  faulty_host.kill();
+  faulty_host.get_disk().set_conditions({});
+  cluster->start_node(faulty_name);
+  co_await sleep_for(1min);
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
+  co_await expect_clean_check();
+  for (const std::string& name : data_names) cluster->wipe_node(name);
+  co_await expect_contents(file);
+}
+
 }  // namespace
 }  // namespace ridge

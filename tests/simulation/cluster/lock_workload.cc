@@ -1,0 +1,91 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
+#include "simulation/cluster/workload.h"
+
+namespace ridge {
+namespace {
+
+// The size of the file is the counter. Two saved increments of one value show two holders of the lock, or a
+// holder that could write after it had lost the lock.
+class LockWorkload final : public Workload {
+ public:
+  explicit LockWorkload(const Scenario& scenario) : policy_(draw_policy(scenario)) {}
+
+  Task<Status> create_files(Client& client) override {
+    RIDGE_CO_ASSIGN(link_.directory_id, co_await create_directory(client, "lock", policy_));
+    RIDGE_CO_ASSIGN(const Attributes attributes, co_await client.put_file({}, link_, ByteChain()));
+    inode_id_ = attributes.inode_id;
+    co_return {};
+  }
+
+  Task<> run_operation(Client& client) override {
+    const Status status = co_await increment_with_lock(client);
+    if (status.has_error_code(ErrorCode::kWouldBlock))
+      increment_counter("refusal: locked increment");
+    else
+      record_outcome("locked increment", status);
+  }
+
+  // The locks of closed and crashed clients must be released.
+  Task<> check_files(Client& client, const std::set<InodeId>& /*lost_inode_ids*/) override {
+    const FileLock lock{.mode = LockMode::kExclusive};
+    const std::optional<Status> status =
+        co_await with_timeout(1min, client.get_namespace().set_lock({}, inode_id_, lock, true));
+    CO_ASSERT_TRUE(status.has_value()) << "no convergence: a lock outlives its client";
+    EXPECT_OK(*status);
+    EXPECT_OK(co_await client.get_namespace().set_lock({}, inode_id_, {}));
+  }
+
+ private:
+  Task<Status> increment_size(Client& client, OpenFile& file) {
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id_));
+    const uint64_t size = reply.attributes.size;
+    RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
+    RIDGE_CO_TRY(co_await file.sync());
+    EXPECT_TRUE(incremented_sizes_.insert(size).second) << "two lock holders: both incremented " << size;
+    co_return {};
+  }
+
+  Task<Status> release_locks(Client& client) {
+    std::set<uint64_t>& owner_ids = finished_owner_ids_[client.get_shard_caller().get_session_id()];
+    while (!owner_ids.empty()) {
+      const uint64_t owner_id = *owner_ids.begin();
+      RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id_, {.owner_id = owner_id}));
+      owner_ids.erase(owner_id);
+    }
+    co_return {};
+  }
+
+  // Each call is a new owner, because a release that failed may still take effect.
+  Task<Status> increment_with_lock(Client& client) {
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, inode_id_, O_RDWR));
+    RIDGE_CO_TRY(co_await release_locks(client));
+    {
+      const FileLock lock{.mode = LockMode::kExclusive, .owner_id = ++owner_count_};
+      std::set<uint64_t>& owner_ids = finished_owner_ids_[client.get_shard_caller().get_session_id()];
+      const absl::Cleanup finish_owner = [&] { owner_ids.insert(lock.owner_id); };
+      const std::optional<Status> status = co_await with_timeout(
+          300ms, client.get_namespace().set_lock({}, inode_id_, lock, draw_boolean(0.5)));
+      RIDGE_CO_TRY(status.value_or(Error{ErrorCode::kWouldBlock}));
+      RIDGE_CO_TRY(co_await increment_size(client, file));
+    }
+    co_return co_await release_locks(client);
+  }
+
+  Policy policy_;
+  Link link_{.name = "counter"};
+  InodeId inode_id_{};
+  uint64_t owner_count_ = 0;
+  std::map<SessionId, std::set<uint64_t>> finished_owner_ids_;  // They may still hold the lock.
+  std::set<uint64_t> incremented_sizes_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_lock_workload(const Scenario& scenario) {
+  return std::make_unique<LockWorkload>(scenario);
+}
+
+}  // namespace ridge
