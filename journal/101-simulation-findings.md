@@ -26,7 +26,7 @@ refused for a closed grant, in 115 seeds. In 358 of them a file is lost and list
 ## An independent review of the harness changes
 
 A second reader, who had not written them, read the changes that followed failing seeds. None can mask a wrong read.
-None of the remedies is built yet.
+All of the remedies were built later: see journals 102, 103 and 105.
 
 | Change | Verdict | Remedy |
 | --- | --- | --- |

@@ -24,12 +24,13 @@ Task<> replace_corrupt_targets(SimulatedDisk& disk, const StorageServerOptions& 
   }
 }
 
-// A node that has yet to join will make replicas move.
+// A new node that has yet to join will make replicas move.
 Task<bool> have_meta_nodes_joined(SimulatedCluster& cluster) {
   ClusterConnection& connection = cluster.get_connection();
   if (!co_await connection.refresh_map()) co_return false;
-  co_return std::ranges::count(connection.get_map()->meta_nodes, false, &MetaNodeInfo::is_removed) ==
-      std::ssize(cluster.get_meta_names());
+  co_return std::ranges::all_of(cluster.get_meta_names(), [&](const std::string& name) {
+    return std::ranges::count(connection.get_map()->meta_nodes, name, &MetaNodeInfo::name) > 0;
+  });
 }
 
 }  // namespace
@@ -246,7 +247,12 @@ Task<> FaultInjector::replace_meta_node(std::string host_name, Duration duration
     reply = co_await send_operator_command(cluster_.get_connection(), RemoveMetaNodeRequest{host_name});
   if (reply && co_await wait_for_metadata_health(kRecoveryTimeout)) {
     increment_counter("fault: remove-meta-node");
+    const auto get_id_count = [&] { return cluster_.get_connection().get_map()->meta_nodes.size(); };
+    const size_t old_id_count = get_id_count();
     cluster_.wipe_node(host_name);
+    cluster_.start_node(host_name);
+    EXPECT_TRUE(co_await wait_until([&] { return get_id_count() > old_id_count; }, kRecoveryTimeout))
+        << "no convergence: " << host_name << " does not join";
   }
   co_await end_meta_damage();
 }

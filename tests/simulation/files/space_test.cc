@@ -169,14 +169,15 @@ SIMULATION_TEST_F(Space, ADuplicatedResyncRequestStoresNoSecondBlob) {
   ResyncChunkRequest request{.chunk = page.chunks.at(0),
                              .plan = plan_resync(*page.layout, page.chunks.at(0), *map, {}),
                              .blob_id_count = 1};
+  CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                          cluster->get_connection_options({.role = Role::kServer})));
   // More requests than the worker remembers.
   constexpr uint32_t kRequestCount = 100;
   for (const bool is_duplicate : {false, true}) {
     for (uint32_t index = 0; index < kRequestCount; ++index) {
       // Each pair arrives in reverse order.
       request.first_blob_id = make_blob_id(grant_id, index ^ 1);
-      const auto reply =
-          co_await get_connection().get_rpc_client().call(map->targets[0].address, kNodeRoute, request);
+      const auto reply = co_await server->get_rpc_client().call(map->targets[0].address, kNodeRoute, request);
       EXPECT_EQ(reply.has_error_code(ErrorCode::kConflict), is_duplicate);
     }
     EXPECT_EQ((co_await get_disk_totals()).blob_count, 1 + kRequestCount);
