@@ -17,6 +17,10 @@ constexpr uint32_t kMagic = 0x474c4452;  // "RDLG"
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kSuffix[] = ".log";
 constexpr uint64_t kMaxAllocationStepBytes = 16 * kMiB;
+// The first write to an allocated block also syncs file system metadata. A small batch that must pay for this
+// writes zeros after itself, so that the next ones do not. See journal/041-log-and-batching.md.
+constexpr uint64_t kMaxSmallBatchBytes = 32 * kKiB;
+constexpr uint64_t kMaxZeroedBytes = 256 * kKiB;
 
 struct BatchHeader {
   uint32_t magic = kMagic;
@@ -188,6 +192,7 @@ Task<Status> LogFile::start_segment(std::vector<GroupLogRecord> checkpoint) {
   if (sequence_ != 0) old_sequences_.push_back(sequence_);
   const std::string path = make_path(++sequence_);
   RIDGE_CO_ASSIGN(file_, co_await file_system.open(path, {.should_create = true, .is_direct = true}));
+  written_bytes_ = 0;
   allocated_bytes_ = 0;
   const uint64_t previous_segment_bytes = std::exchange(end_offset_, 0);
   RIDGE_CO_TRY(co_await write_batch(std::move(checkpoint), previous_segment_bytes));
@@ -202,7 +207,11 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
                      .offset = end_offset_,
                      .fields_bytes = fields.size(),
                      .data_bytes = data.size()};
-  const Buffer buffer = get_runtime().get_file_system().allocate_buffer(get_batch_bytes(header));
+  const uint64_t batch_bytes = get_batch_bytes(header);
+  end_offset_ += batch_bytes;
+  const bool should_write_zeros = batch_bytes <= kMaxSmallBatchBytes && end_offset_ > written_bytes_;
+  const uint64_t zeroed_bytes = should_write_zeros ? std::min(header.offset, kMaxZeroedBytes) : 0;
+  const Buffer buffer = get_runtime().get_file_system().allocate_buffer(batch_bytes + zeroed_bytes);
   char* const payload = buffer.data() + sizeof(header);
   const size_t payload_bytes = fields.size() + data.size();
   data.copy_to(std::ranges::copy(fields, payload).out);
@@ -211,9 +220,9 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
   header.header_checksum = compute_header_checksum(header);
   std::memcpy(buffer.data(), &header, sizeof(header));
 
-  end_offset_ += buffer.size();
-  if (end_offset_ > allocated_bytes_) {
-    allocated_bytes_ = end_offset_ + std::min(end_offset_, kMaxAllocationStepBytes);
+  written_bytes_ = std::max(written_bytes_, header.offset + buffer.size());
+  if (written_bytes_ > allocated_bytes_) {
+    allocated_bytes_ = written_bytes_ + std::min(written_bytes_, kMaxAllocationStepBytes);
     RIDGE_CO_TRY(co_await file_->allocate(allocated_bytes_));
   }
   co_return co_await file_->write_durably(header.offset, buffer.share());

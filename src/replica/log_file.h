@@ -46,6 +46,7 @@ class LogFile {
   uint64_t sequence_ = 0;
   std::unique_ptr<DiskFile> file_;
   uint64_t end_offset_ = 0;
+  uint64_t written_bytes_ = 0;  // With the zeros after the last batch.
   uint64_t allocated_bytes_ = 0;
   uint64_t checkpoint_bytes_ = 0;
 };
