@@ -138,7 +138,9 @@ class ReplicaHost::Implementation {
                                                                 RaftMessagesRequest request) {
     RIDGE_CO_TRY(check_receiver(request.receiver_id));
     std::vector<ShardId> heartbeat_shards;
+    bool has_entries = false;
     for (const auto& [shard_id, message] : request.messages) {
+      has_entries |= !message.entries.empty();
       if (message.type == raft::MessageType::kAppend && message.entries.empty()) {
         heartbeat_shards.push_back(shard_id);
       }
@@ -157,6 +159,7 @@ class ReplicaHost::Implementation {
       }
       outbox_.clear();
     }
+    if (has_entries && reply.messages.empty()) reply.messages = co_await sender_.take_acknowledgements(request.sender.id);
     co_return reply;
   }
 

@@ -18,7 +18,7 @@ struct RaftMessagesRequest {
   static constexpr MethodId kMethod = 100;
   static constexpr Role kMinimumRole = Role::kServer;
   struct Reply {
-    std::vector<GroupMessage> messages;  // The answers that need no disk write.
+    std::vector<GroupMessage> messages;  // Acknowledgements, of this request or of others.
   };
 
   raft::Member sender;

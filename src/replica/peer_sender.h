@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
+#include <map>
 
 #include "replica/messages.h"
 #include "rpc/client.h"
@@ -25,6 +24,9 @@ class PeerSender {
   void add_message(const raft::Member& receiver, GroupMessage message);
   // Sends the messages that were added.
   void flush();
+  // Waits briefly for this node's next acknowledgements to `peer_id`, which are then not sent. The caller puts them
+  // in its reply to that peer, which saves a request and its reply.
+  Task<std::vector<GroupMessage>> take_acknowledgements(MetaNodeId peer_id);
 
  private:
   struct Peer {
@@ -33,6 +35,11 @@ class PeerSender {
     uint64_t queued_bytes = 0;
     size_t call_count = 0;
     TimePoint retry_time;
+    // Calls of take_acknowledgements() are numbered from one, and end in that order.
+    uint64_t held_reply_count = 0;
+    uint64_t released_reply_count = 0;
+    Condition reply_released;
+    std::vector<GroupMessage> acknowledgements;
   };
 
   void flush_peer(Peer& peer);
@@ -41,7 +48,7 @@ class PeerSender {
   raft::Member self_;
   RpcClient& client_;
   Callbacks callbacks_;
-  absl::btree_map<MetaNodeId, Peer> peers_;
+  std::map<MetaNodeId, Peer> peers_;
   TaskGroup tasks_;
 };
 
