@@ -159,7 +159,8 @@ class ReplicaHost::Implementation {
       }
       outbox_.clear();
     }
-    if (has_entries && reply.messages.empty()) reply.messages = co_await sender_.take_acknowledgements(request.sender.id);
+    if (has_entries && reply.messages.empty())
+      reply.messages = co_await sender_.take_acknowledgements(request.sender.id);
     co_return reply;
   }
 

@@ -37,14 +37,16 @@ Task<std::vector<GroupMessage>> PeerSender::take_acknowledgements(MetaNodeId pee
   const uint64_t reply_number = ++peer.held_reply_count;
   const TimePoint deadline = get_time() + kMaxReplyHoldTime;
   while (peer.released_reply_count < reply_number) {
-    if (!co_await peer.reply_released.wait_until(deadline)) peer.released_reply_count = std::max(peer.released_reply_count, reply_number);
+    if (!co_await peer.reply_released.wait_until(deadline))
+      peer.released_reply_count = std::max(peer.released_reply_count, reply_number);
   }
   co_return std::exchange(peer.acknowledgements, {});
 }
 
 void PeerSender::flush_peer(Peer& peer) {
   if (!peer.acknowledgements.empty() && peer.reply_released.has_waiters()) {
-    // The newest of several replies stays, because its entries probably missed the log write that has just ended.
+    // The newest of several replies stays, because its entries probably missed the log write that has just
+    // ended.
     peer.released_reply_count = std::max(peer.released_reply_count + 1, peer.held_reply_count - 1);
     peer.reply_released.notify_all();
   }

@@ -24,8 +24,8 @@ class PeerSender {
   void add_message(const raft::Member& receiver, GroupMessage message);
   // Sends the messages that were added.
   void flush();
-  // Waits briefly for this node's next acknowledgements to `peer_id`, which are then not sent. The caller puts them
-  // in its reply to that peer, which saves a request and its reply.
+  // Waits briefly for this node's next acknowledgements to `peer_id`, which are then not sent. The caller
+  // puts them in its reply to that peer, which saves a request and its reply.
   Task<std::vector<GroupMessage>> take_acknowledgements(MetaNodeId peer_id);
 
  private:

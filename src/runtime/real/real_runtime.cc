@@ -1,14 +1,13 @@
 #include "runtime/real/real_runtime.h"
 
+#include <sys/eventfd.h>
 #include <sys/random.h>
+#include <sys/timerfd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <atomic>
 #include <csignal>
+#include <mutex>
+#include <system_error>
 
 #include "base/assertion.h"
 #include "runtime/real/real_file_system.h"
@@ -16,8 +15,6 @@
 
 namespace ridge {
 namespace {
-
-namespace asio = boost::asio;
 
 // Coroutines that wake each other run for this long before the loop polls the descriptors again.
 constexpr Duration kMaxTimeWithoutPoll = 200us;
@@ -37,37 +34,71 @@ uint64_t generate_seed() {
   return seed;
 }
 
+// The state of the signal handler.
+std::atomic<int> signal_wakeup_descriptor = -1;
+std::atomic<int> pending_signal_number = 0;
+
+void handle_termination_signal(int signal_number) {
+  pending_signal_number = signal_number;
+  ::eventfd_write(signal_wakeup_descriptor, 1);
+}
+
+void set_termination_handler(void (*handler)(int)) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  for (const int signal_number : {SIGTERM, SIGINT}) ::sigaction(signal_number, &action, nullptr);
+}
+
+// Calls `function` whenever the counter of an eventfd or a timerfd was not zero, after resetting it.
+Task<> watch_counter(int descriptor, absl::AnyInvocable<void()> function) {
+  Result<DescriptorWatcher> watcher = DescriptorWatcher::create(descriptor);
+  RIDGE_ASSERT(watcher.has_value(), "{}", watcher.error().message);
+  while (true) {
+    co_await watcher->wait_readable();
+    if (eventfd_t count = 0; ::eventfd_read(descriptor, &count) == 0) function();
+  }
+}
+
 }  // namespace
 
 struct RealRuntime::Implementation {
   explicit Implementation(RealRuntimeOptions options)
-      : file_system(std::in_place, *thread_pool, options.is_io_uring_enabled) {}
+      : file_system(std::in_place, *thread_pool, options.is_io_uring_enabled) {
+    if (!alarm.is_valid() || !wakeup.is_valid()) {
+      throw std::system_error(errno, std::generic_category(), "cannot create the event loop's descriptors");
+    }
+  }
+
+  ~Implementation() {
+    if (signal_wakeup_descriptor != wakeup.get()) return;
+    set_termination_handler(SIG_DFL);
+    signal_wakeup_descriptor = -1;
+  }
 
   // Leaves an earlier alarm in place: a spurious wake-up costs less than a system call for each change.
   void set_alarm(TimePoint deadline) {
     if (deadline >= alarm_deadline) return;
     alarm_deadline = deadline;
-    alarm.expires_at(deadline);
-    alarm.async_wait([this](boost::system::error_code error) {
-      if (!error) alarm_deadline = TimePoint::max();
-    });
+    // A time of zero would disarm the timer.
+    const Duration time = std::max<Duration>(deadline.time_since_epoch(), 1ns);
+    const itimerspec setting{.it_value = {time / 1s, time % 1s / 1ns}};
+    ::timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
-  void receive_next_signal() {
-    signals->async_wait([this](boost::system::error_code error, int signal_number) {
-      if (error) return;
-      pending_signal_number = signal_number;
-      signal_received.notify_all();
-      receive_next_signal();
-    });
+  void handle_wakeup() {
+    if (pending_signal_number != 0) signal_received.notify_all();
+    std::unique_lock lock(mutex);
+    std::vector<absl::AnyInvocable<void()>> functions = std::exchange(posted_functions, {});
+    lock.unlock();
+    for (auto& function : functions) std::exchange(function, nullptr)();
   }
 
-  asio::io_context context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
-  asio::steady_timer alarm{context};
+  Poller poller;
+  UniqueDescriptor alarm{::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
   TimePoint alarm_deadline = TimePoint::max();
-  std::optional<asio::signal_set> signals;
-  int pending_signal_number = 0;
+  UniqueDescriptor wakeup{::eventfd(0, EFD_CLOEXEC)};
+  std::mutex mutex;  // Guards `posted_functions`.
+  std::vector<absl::AnyInvocable<void()>> posted_functions;
   Condition signal_received;
   RealNetwork network;
   std::optional<ThreadPool> thread_pool{kHelperThreadCount};
@@ -87,16 +118,19 @@ RealRuntime::~RealRuntime() {
 
 void RealRuntime::run_loop(Task<> task) {
   const Scope scope(*this);
+  TaskGroup watchers;
+  watchers.spawn(watch_counter(implementation_->wakeup.get(), [this] { implementation_->handle_wakeup(); }));
+  watchers.spawn(watch_counter(implementation_->alarm.get(),
+                               [this] { implementation_->alarm_deadline = TimePoint::max(); }));
   TaskGroup group;
   group.spawn(std::move(task));
   while (group.size() > 0) {
     if (!has_ready_waiters()) {
       implementation_->file_system->submit_queued_operations();
       if (const auto deadline = get_next_deadline()) implementation_->set_alarm(*deadline);
-      if (!has_ready_waiters()) implementation_->context.run_one();
     }
     // Input is delivered before timeouts, so that a reply that arrived during a pause wins over its deadline.
-    implementation_->context.poll();
+    implementation_->poller.poll_descriptors(!has_ready_waiters());
     expire_timers();
     const TimePoint poll_deadline = get_time() + kMaxTimeWithoutPoll;
     do {
@@ -107,19 +141,23 @@ void RealRuntime::run_loop(Task<> task) {
 }
 
 void RealRuntime::post(absl::AnyInvocable<void()> function) {
-  asio::post(implementation_->context, std::move(function));
+  // The lock also covers the wake-up, because `function` may cause the runtime's destruction.
+  const std::lock_guard lock(implementation_->mutex);
+  if (implementation_->posted_functions.empty()) ::eventfd_write(implementation_->wakeup.get(), 1);
+  implementation_->posted_functions.push_back(std::move(function));
 }
 
 Task<int> RealRuntime::wait_for_termination_signal() {
-  if (!implementation_->signals) {
-    implementation_->signals.emplace(implementation_->context, SIGTERM, SIGINT);
-    implementation_->receive_next_signal();
+  if (signal_wakeup_descriptor.exchange(implementation_->wakeup.get()) < 0) {
+    pending_signal_number = 0;
+    set_termination_handler(handle_termination_signal);
   }
-  while (implementation_->pending_signal_number == 0) co_await implementation_->signal_received.wait();
-  co_return std::exchange(implementation_->pending_signal_number, 0);
+  while (pending_signal_number == 0) co_await implementation_->signal_received.wait();
+  co_return pending_signal_number.exchange(0);
 }
 
 ThreadPool& RealRuntime::get_thread_pool() { return *implementation_->thread_pool; }
+Poller& RealRuntime::get_poller() { return implementation_->poller; }
 TimePoint RealRuntime::get_time() const { return std::chrono::steady_clock::now(); }
 WallTime RealRuntime::get_wall_time() const { return std::chrono::system_clock::now(); }
 Network& RealRuntime::get_network() { return implementation_->network; }
@@ -131,48 +169,5 @@ RealRuntime& get_real_runtime() {
   RIDGE_ASSERT(runtime != nullptr, "the active runtime is not a RealRuntime");
   return *runtime;
 }
-
-// Shared with the pending Asio handlers, which outlive a cancelled wait.
-struct DescriptorWatcher::State : std::enable_shared_from_this<State> {
-  using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
-
-  struct Direction {
-    Descriptor::wait_type type;
-    bool is_armed = false;
-    Condition ready;
-  };
-
-  explicit State(asio::io_context& context) : descriptor(context) {}
-
-  Condition::Awaiter wait(Direction& direction) {
-    if (!std::exchange(direction.is_armed, true)) {
-      descriptor.async_wait(direction.type,
-                            [owner = shared_from_this(), &direction](boost::system::error_code) {
-                              direction.is_armed = false;
-                              direction.ready.notify_all();
-                            });
-    }
-    return direction.ready.wait();
-  }
-
-  Descriptor descriptor;
-  Direction input{Descriptor::wait_read};
-  Direction output{Descriptor::wait_write};
-};
-
-Result<DescriptorWatcher> DescriptorWatcher::create(int descriptor) {
-  auto state = std::make_shared<State>(get_real_runtime().implementation_->context);
-  boost::system::error_code error;
-  std::ignore = state->descriptor.assign(descriptor, error);
-  if (error) return make_system_error(error.value(), fmt::format("cannot poll descriptor {}", descriptor));
-  return DescriptorWatcher(std::move(state));
-}
-
-DescriptorWatcher::~DescriptorWatcher() {
-  if (state_) std::ignore = state_->descriptor.release();
-}
-
-Condition::Awaiter DescriptorWatcher::wait_readable() { return state_->wait(state_->input); }
-Condition::Awaiter DescriptorWatcher::wait_writable() { return state_->wait(state_->output); }
 
 }  // namespace ridge

@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "base/result.h"
+#include "runtime/real/poller.h"
 #include "runtime/real/thread_pool.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
@@ -42,12 +43,13 @@ class RealRuntime final : public Runtime {
   // are still queued when the runtime is destroyed are destroyed without being called.
   void post(absl::AnyInvocable<void()> function);
 
-  // Returns the number of the next SIGTERM or SIGINT. Once this task has started, these signals no longer
-  // end the process.
+  // Returns the number of the next SIGTERM or SIGINT. From the start of this task until the runtime is
+  // destroyed, these signals do not end the process. Only one runtime at a time may use it.
   Task<int> wait_for_termination_signal();
 
   // The pool of run_blocking().
   ThreadPool& get_thread_pool();
+  Poller& get_poller();
 
   TimePoint get_time() const override;
   WallTime get_wall_time() const override;
@@ -56,7 +58,6 @@ class RealRuntime final : public Runtime {
   void fill_secure_random(std::span<char> output) override;
 
  private:
-  friend class DescriptorWatcher;
   struct Implementation;
 
   void run_loop(Task<> task);
@@ -72,24 +73,5 @@ template <typename Function>
 Task<std::invoke_result_t<Function&>> run_blocking(Function function) {
   return get_real_runtime().get_thread_pool().run(std::move(function));
 }
-
-// Waits for a file descriptor on the calling thread's runtime. A wait ends at once if the descriptor is
-// ready, and may end spuriously. The first wait sets O_NONBLOCK. Destroy the watcher before closing the
-// descriptor.
-class DescriptorWatcher {
- public:
-  static Result<DescriptorWatcher> create(int descriptor);
-  DescriptorWatcher(DescriptorWatcher&&) noexcept = default;
-  ~DescriptorWatcher();
-
-  Condition::Awaiter wait_readable();
-  Condition::Awaiter wait_writable();
-
- private:
-  struct State;
-  explicit DescriptorWatcher(std::shared_ptr<State> state) : state_(std::move(state)) {}
-
-  std::shared_ptr<State> state_;
-};
 
 }  // namespace ridge
