@@ -11,10 +11,10 @@ still uses its buffer.
 | Option | Outcome |
 | --- | --- |
 | Asio's `async_read_some` and `async_write` | Rejected by reasoning. Asio reads into the caller's buffer before the handler runs, so a cancellation in between loses bytes. Its sockets are also not close-on-exec. |
-| Asio's `async_wait`, then our own `recv` and `sendmsg` | Chosen. The kernel holds no pointer across a suspension, so cancellation needs no code. A short read marks the socket as drained, which saves the `recv` that would return EAGAIN. |
-| epoll directly | Not built. It would save one `epoll_ctl` and one `epoll_wait` for each wake-up. The bound on its gain is below. |
+| Asio's `async_wait`, then our own `recv` and `sendmsg` | The first version. The kernel holds no pointer across a suspension, so cancellation needs no code. A short read marks the socket as drained, which saves the `recv` that would return EAGAIN. |
+| The same on level-triggered epoll, with a descriptor removed only when an event finds no waiter | Chosen. It saves one `epoll_ctl` and one `epoll_wait` for each wake-up. Client and server CPU of an unbatched call, both versions at once on one core: 24.9, 25.2 and 32.1 us with Asio, 22.0, 22.3 and 28.5 us with epoll. Batched calls do not change. |
 
-One unbatched call, with both threads pinned to one core of a busy 32-core virtual machine (load average over 100),
+One unbatched call of the first version, with both threads pinned to one core of a busy 32-core virtual machine (load average over 100),
 three alternating runs, CPU time on the client:
 
 | Program | CPU time |

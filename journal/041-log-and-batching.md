@@ -38,7 +38,24 @@ the previous entry commits. CPU of a transaction over all replicas, alternating 
 
 The second is kept for its CPU. The latencies are too noisy to rank.
 
-## Not tried
+## The cost of one round
 
-Segments are preallocated but not zeroed, so on ext4 each sync also writes extent metadata (8% of the CPU in the run
-above). Zeroing ahead would double the log's writes, and recycling helps only after the first 128 MiB of a thread.
+A mount's `fsync` waits for one round, and with small batches the rounds are most of the metadata CPU. Two changes:
+
+1. **Zeros ahead.** Segments are preallocated but not written, so on ext4 each sync also wrote extent metadata. Zeroing
+   whole segments would double the log's writes. Now only a batch of at most 32 KiB that reaches unwritten blocks adds up
+   to 256 KiB of zeros, and large batches add none.
+2. **Acknowledgements in replies.** A follower answered an append at once, and acknowledged it after its sync with a request
+   of its own: four messages. It now holds the reply until it has acknowledgements, for at most 200 ms: two messages.
+
+`replica_benchmark --nodes 5 --groups 1 --concurrency 1`, all versions running at the same time on a busy machine, three times:
+
+| Version | Latency, µs | CPU of a round, µs |
+| --- | --- | --- |
+| Before | 1592, 1612, 1577 | 776, 733, 757 |
+| 1 | 1201, 1332, 1036 | 650, 800, 523 |
+| 1 and 2 | 1031, 1166, 1073 | 530, 528, 492 |
+
+Wrong guess: that this would cut the CPU of a transaction at 4,800 a second too. It was 133, 153 and 130 µs before, and 142,
+156 and 129 µs after, while latency fell from 3.3 to 3.6 ms to 2.2 to 3.0 ms. A group starts its next round as soon as the last
+one ends, so cheaper rounds become more rounds.
