@@ -10,7 +10,7 @@ import posixpath
 import shutil
 import stat
 from collections.abc import Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 Info = dict[str, Any]
 Path = str | os.PathLike[str]
+AnyPath = TypeVar("AnyPath", bound=Path)
 
 _MISSING_ERRORS = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
 _MAX_FILE_BYTES = 1 << 60
@@ -193,11 +194,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def rm_file(self, path: Path) -> None:
         self._execute_on_path(_native.REMOVE, path)
 
-    def _expand_patterns(self, path: Path | list[Path], recursive: bool = False) -> list[str]:
-        paths: list[str] = self.expand_path(path if isinstance(path, list) else [path], recursive=recursive)
+    def _expand_patterns(self, path: Path | list[AnyPath], recursive: bool = False) -> list[str]:
+        patterns: list[Path] = [*path] if isinstance(path, list) else [path]
+        paths: list[str] = self.expand_path(patterns, recursive=recursive)
         return paths
 
-    def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
+    def rm(self, path: Path | list[AnyPath], recursive: bool = False, maxdepth: int | None = None) -> None:
         if maxdepth is not None:
             raise NotImplementedError("rm does not support maxdepth")
         if path == []:
@@ -208,7 +210,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         flags = _native.RECURSIVE if recursive else 0
         raise_first_error(self._execute_on_paths(_native.REMOVE, paths, flags))
 
-    def mv(self, path1: Path | list[Path], path2: Path | list[Path], recursive: bool = False,
+    def mv(self, path1: Path | list[AnyPath], path2: Path | list[AnyPath], recursive: bool = False,
            maxdepth: int | None = None, **options: Any) -> None:
         """Renames atomically. As with mv(1), an existing directory receives the sources."""
         if isinstance(path2, list):
@@ -259,14 +261,14 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         data: bytes = raise_first_error(self._read_ranges([path], [start], [end]))[0]
         return data
 
-    def cat_ranges(self, paths: list[Path], starts: list[int | None] | int | None,
+    def cat_ranges(self, paths: list[AnyPath], starts: list[int | None] | int | None,
                    ends: list[int | None] | int | None, max_gap: int | None = None, on_error: str = "raise",
                    **options: Any) -> list[Any]:
         values = self._read_ranges(paths, starts if isinstance(starts, list) else [starts] * len(paths),
                                    ends if isinstance(ends, list) else [ends] * len(paths))
         return raise_first_error(values) if on_error == "raise" else values
 
-    def cat(self, path: Path | list[Path], recursive: bool = False, on_error: str = "raise",
+    def cat(self, path: Path | list[AnyPath], recursive: bool = False, on_error: str = "raise",
             start: int | None = None, end: int | None = None, **options: Any) -> Any:
         """`on_error` applies only to absent files. Any other failure raises ReadError."""
         if path == []:
@@ -291,13 +293,13 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def pipe_file(self, path: Path, value: ReadableBuffer, mode: str = "overwrite", **options: Any) -> None:
         self.pipe({path: value}, mode=mode)
 
-    def pipe(self, path: Path | Mapping[Path, ReadableBuffer], value: ReadableBuffer | None = None,
+    def pipe(self, path: Path | Mapping[AnyPath, ReadableBuffer], value: ReadableBuffer | None = None,
              mode: str = "overwrite", **options: Any) -> None:
         """Stores each file atomically and durably. With mode "create", an existing file is an error."""
         if not isinstance(path, Mapping):
             if value is None:
                 raise TypeError("value is required with a single path")
-            path = {path: value}
+            return self.pipe({path: value}, mode=mode)
         if self._intrans:
             for name, data in path.items():
                 self.open(name, "xb" if mode == "create" else "wb").write(data)
