@@ -84,7 +84,8 @@ Task<Result<ExitCode>> FileBatch::create_and_run(const GlobalOptions& global, co
 Task<Status> FileBatch::connect_and_run(const Body& body) {
   RIDGE_CO_ASSIGN(const std::optional<Operand> first_operand, co_await operands_.peek_operand());
   if (!first_operand) co_return {};
-  RIDGE_CO_ASSIGN(session_, co_await Session::connect(select_config_path(global_, *first_operand)));
+  RIDGE_CO_ASSIGN(session_,
+                  co_await Session::connect(select_config_path(global_, *first_operand), options_.timeout));
   resolver_.emplace(*session_);
   co_return co_await body(*this);
 }

@@ -15,8 +15,10 @@ Credentials get_command_credentials(Role role) {
 }
 
 Task<Result<ExitCode>> connect_and_run(const GlobalOptions& global, const ClusterCommand& command,
-                                       Output& output, TimePoint deadline) {
-  RIDGE_CO_ASSIGN(const std::unique_ptr<Session> session, co_await Session::connect(global.config_path));
+                                       Output& output, std::optional<Duration> timeout) {
+  const TimePoint deadline = timeout ? get_time() + *timeout : TimePoint::max();
+  RIDGE_CO_ASSIGN(const std::unique_ptr<Session> session,
+                  co_await Session::connect(global.config_path, timeout));
   Result<ExitCode> result = co_await command({*session, output, global.is_json, deadline});
   RIDGE_CO_TRY(co_await session->get_client().close());
   co_return result;
@@ -25,8 +27,7 @@ Task<Result<ExitCode>> connect_and_run(const GlobalOptions& global, const Cluste
 Task<Result<ExitCode>> run_with_output(const GlobalOptions& global, const ClusterCommand& command,
                                        std::optional<Duration> timeout) {
   Output output;
-  Task<Result<ExitCode>> task =
-      connect_and_run(global, command, output, timeout ? get_time() + *timeout : TimePoint::max());
+  Task<Result<ExitCode>> task = connect_and_run(global, command, output, timeout);
   const std::optional<Result<ExitCode>> result =
       timeout ? co_await with_timeout(*timeout + kTimeoutGracePeriod, std::move(task)) : co_await task;
   co_await output.flush();
@@ -41,8 +42,10 @@ Task<Result<ExitCode>> run_with_output(const GlobalOptions& global, const Cluste
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path) {
-  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_client_config(config_path));
+Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path,
+                                                        std::optional<Duration> timeout) {
+  RIDGE_CO_ASSIGN(ConnectionOptions options, load_client_config(config_path));
+  if (timeout) options.connect_timeout = std::max(options.connect_timeout, *timeout);
   RIDGE_CO_ASSIGN(std::unique_ptr<Client> client, co_await Client::connect({.connection = options}));
   co_return std::unique_ptr<Session>(new Session(std::move(client), options));
 }

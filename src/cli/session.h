@@ -15,8 +15,10 @@ namespace ridge {
 // checked.
 class Session {
  public:
-  // `config_path` is an argument of load_client_config().
-  static Task<Result<std::unique_ptr<Session>>> connect(std::string config_path);
+  // `config_path` is an argument of load_client_config(). A command with a `timeout` waits that long for a
+  // leader.
+  static Task<Result<std::unique_ptr<Session>>> connect(std::string config_path,
+                                                        std::optional<Duration> timeout);
 
   Client& get_client() { return *client_; }
   NamespaceClient& get_namespace() { return client_->get_namespace(); }

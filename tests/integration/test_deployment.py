@@ -4,7 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, run_ridge
+from harness import COMMAND_TIMEOUT_S, Cluster, run_ridge
 
 
 def test_rolling_restart_keeps_files_available(start_cluster: Callable[..., Cluster]) -> None:
@@ -26,6 +26,19 @@ def test_wait_to_stop_waits_for_stopped_peer(start_cluster: Callable[..., Cluste
     assert b"timeout" in cluster.run("wait-to-stop", f"{role}-0", "--timeout", "1s", exit_code=1).stderr
     cluster.run_local("start", f"{role}-1")
     cluster.run("wait-to-stop", f"{role}-0", "--timeout", "2m")
+
+
+def test_wait_commands_outlast_the_connect_timeout(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=2)
+    cluster.run_local("kill", "meta-0")
+    with cluster.config_path.open("a") as file:
+        file.write("connect_timeout = '1s'\n")
+    processes = [cluster.spawn(*command_line.split(), "--timeout", "2m")
+                 for command_line in ("metadata wait", "resync wait ridge:/")]
+    for _ in range(3):
+        cluster.run("status", exit_code=1)
+    cluster.run_local("start", "meta-0")
+    assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 0]
 
 
 def test_wait_to_stop_protects_only_copies(start_cluster: Callable[..., Cluster]) -> None:
