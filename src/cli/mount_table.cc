@@ -43,15 +43,19 @@ MountTable MountTable::parse(std::string_view text) {
     table.mounts_.push_back({.mount_point = decode_path(fields[kMountPointIndex]),
                              .root = decode_path(fields[kRootIndex]),
                              .source = decode_path(separator[2]),
-                             .is_ridge = separator[1] == "fuse.ridge"});
+                             .is_ridge = separator[1] == "fuse.ridge",
+                             .is_automount = separator[1] == "autofs"});
   }
   return table;
 }
 
-bool MountTable::has_ridge_mount() const { return std::ranges::any_of(mounts_, &Mount::is_ridge); }
+bool MountTable::has_ridge_mount_or_automount() const {
+  return std::ranges::any_of(mounts_,
+                             [](const Mount& mount) { return mount.is_ridge || mount.is_automount; });
+}
 
-std::optional<MountedPath> MountTable::translate_path(std::string_view canonical_path) const {
-  if (canonical_path.empty()) return std::nullopt;
+const MountTable::Mount* MountTable::find_mount(std::string_view canonical_path) const {
+  if (canonical_path.empty()) return nullptr;
   const Mount* innermost = nullptr;
   for (const Mount& mount : mounts_) {
     const size_t length = mount.mount_point.size();
@@ -61,6 +65,16 @@ std::optional<MountedPath> MountTable::translate_path(std::string_view canonical
     if (contains_path && (innermost == nullptr || length >= innermost->mount_point.size()))
       innermost = &mount;
   }
+  return innermost;
+}
+
+bool MountTable::is_automount(std::string_view canonical_path) const {
+  const Mount* innermost = find_mount(canonical_path);
+  return innermost != nullptr && innermost->is_automount;
+}
+
+std::optional<MountedPath> MountTable::translate_path(std::string_view canonical_path) const {
+  const Mount* innermost = find_mount(canonical_path);
   if (innermost == nullptr || !innermost->is_ridge) return std::nullopt;
   std::string store_path = innermost->root;
   store_path += canonical_path.substr(innermost->mount_point.size());

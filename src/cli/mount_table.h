@@ -26,7 +26,9 @@ class MountTable {
   // `canonical_path` is absolute and has no symbolic link, "." or "..". Returns nullopt if it is on another
   // file system.
   std::optional<MountedPath> translate_path(std::string_view canonical_path) const;
-  bool has_ridge_mount() const;
+  // True if an access to `canonical_path` would mount a file system that the table does not have yet.
+  bool is_automount(std::string_view canonical_path) const;
+  bool has_ridge_mount_or_automount() const;
 
  private:
   struct Mount {
@@ -34,7 +36,10 @@ class MountTable {
     std::string root;         // The directory of the file system at the mount point, in the same form.
     std::string source;
     bool is_ridge = false;
+    bool is_automount = false;
   };
+
+  const Mount* find_mount(std::string_view canonical_path) const;
 
   std::vector<Mount> mounts_;
 };

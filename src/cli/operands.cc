@@ -85,22 +85,33 @@ class OperandReader::BlockingReader {
     return size == 0;
   }
 
-  std::optional<MountedPath> translate_local_path(const std::string& path) {
-    if (!mount_table_) {
-      Result<MountTable> table = MountTable::load();
-      mount_table_ = table ? std::move(*table) : MountTable();
+  void load_mount_table() {
+    Result<MountTable> table = MountTable::load();
+    mount_table_ = table ? std::move(*table) : MountTable();
+  }
+
+  std::optional<MountedPath> translate_canonical_path(const std::string& path) {
+    if (mount_table_->is_automount(path)) {
+      // Any lookup below the mount point triggers the mount, even one that fails.
+      std::ignore = ::access((path + "/.").c_str(), F_OK);
+      load_mount_table();
     }
-    if (path.empty() || !mount_table_->has_ridge_mount()) return std::nullopt;
+    return mount_table_->translate_path(path);
+  }
+
+  std::optional<MountedPath> translate_local_path(const std::string& path) {
+    if (!mount_table_) load_mount_table();
+    if (path.empty() || !mount_table_->has_ridge_mount_or_automount()) return std::nullopt;
     // The last component may be missing, or a symbolic link that the command must not follow.
     const std::string name = get_base_name(path);
     if (!name.empty() && name != "." && name != "..") {
       const std::string directory = get_parent_prefix(path) + ".";
       const std::string& canonical_directory = resolve_local_path(directory);
       if (canonical_directory.empty()) return std::nullopt;
-      auto mounted = mount_table_->translate_path(join_path(canonical_directory, name));
+      auto mounted = translate_canonical_path(join_path(canonical_directory, name));
       if (mounted) return mounted;
     }
-    return mount_table_->translate_path(resolve_local_path(path));
+    return translate_canonical_path(resolve_local_path(path));
   }
 
   // Returns an empty string after an error. Each lookup inside a mount is a round trip, so results are
