@@ -20,6 +20,12 @@ const std::string& get_domain_name(const StorageServerOptions& options) {
   return options.failure_domain.empty() ? options.node.name : options.failure_domain;
 }
 
+// A disk that is not mounted gives kPermissionDenied, because root owns its mount point.
+bool is_disk_failure(ErrorCode code) {
+  return code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kPermissionDenied ||
+         code == ErrorCode::kNoSpace;
+}
+
 class StorageThread {
  public:
   StorageThread(const StorageServerOptions& options, std::unique_ptr<Listener> listener)
@@ -67,8 +73,7 @@ class StorageThread {
       if (target) {
         registration_.targets.push_back({directory, (*target)->get_disk_id(), (*target)->get_id()});
         targets_.push_back(std::move(*target));
-      } else if (options_.targets.size() > 1 &&
-                 (target.has_error_code(ErrorCode::kIo) || target.has_error_code(ErrorCode::kCorrupt))) {
+      } else if (options_.targets.size() > 1 && is_disk_failure(target.error().code)) {
         spdlog::error("running without the target {}: {}", directory, target.error().message);
       } else {
         co_return target.error();
