@@ -3,11 +3,12 @@
 import contextlib
 import os
 import re
+import runpy
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, RIDGE, SOURCE_DIRECTORY, Cluster
 
 PAGES = sorted([*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md")])
 
@@ -39,6 +40,31 @@ def test_runbook(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster.wait_for_resync()
     run_page("runbook.md", tmp_path, cluster.environment)
     assert cluster.read_file("/file") == b"contents"
+
+
+def test_mirror_and_monitoring_pages(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster()
+    cluster.run("mkdir", "-p", "ridge:/run7/step-120")
+    cluster.write_file("/run7/step-120/a.nc", b"contents")
+    for name in ("monitoring.md", "mirrors.md"):
+        run_page(name, tmp_path, cluster.environment)
+    assert [mirror["kind"] for mirror in cluster.get_layout("/run7/step-120/a.nc")["mirrors"]] == ["data"] * 2
+
+
+def test_documented_commands_and_options_exist() -> None:
+    root = runpy.run_path(str(SOURCE_DIRECTORY / "packaging/generate_manual.py"))["read_command"](RIDGE)
+    commands = {command.name: command for command in root.list_commands()}
+    pattern = re.compile(r"(?:`|^ *|build/)(ridge [a-z][^`|#&\n]*)", re.MULTILINE)
+    lines = [(page, line) for page in PAGES for line in pattern.findall(page.read_text())]
+    assert len(lines) > 100
+    invalid_lines = []
+    for page, line in lines:
+        words = line.split()
+        command = commands.get(" ".join(words[:3])) or commands.get(" ".join(words[:2]))
+        if (command is None or (command.subcommands and len(words) > 2)
+                or not set(re.findall(r"--[a-z-]+", line)) <= set(command.list_options())):
+            invalid_lines.append(f"{page.name}: {line}")
+    assert invalid_lines == []
 
 
 def test_relative_links_resolve() -> None:
