@@ -35,8 +35,8 @@ test: configure
 
 test-deployment: package
 	@scripts/install-packages deployment
-	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) /usr/bin/python3 -B -m pytest -q -p no:cacheprovider \
-	  -o pythonpath=$(CURDIR)/tests/integration tests/deployment
+	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) PYTHONPATH=tests/integration \
+	  /usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/deployment
 
 simulate: configure
 	$(BUILD) --target cluster_simulation

@@ -20,7 +20,8 @@ def run_program(*arguments: str | Path) -> None:
 def create_image(image: Path, package: Path) -> None:
     run_program("debootstrap", "--variant=minbase", "--include=systemd-sysv,dbus,man-db", "bookworm", image)
     shutil.copy(package, image / "ridgefs.deb")
-    run_program("chroot", image, "apt-get", "install", "--yes", "/ridgefs.deb")
+    run_program("chroot", image, "apt-get", "install", "--yes", "--no-install-recommends", "/ridgefs.deb",
+                "python3-fsspec")
 
 
 @contextlib.contextmanager
@@ -84,7 +85,8 @@ def boot_hosts(image: Path, directory: Path, names: list[str]) -> Iterator[dict[
             run_program("ip", "-n", switch, "link", "add", "name", name, "up", "master", "br0",
                         "type", "veth", "peer", "name", "eth0", "netns", namespace)
             run_program("ip", "-n", namespace, "address", "add", f"{address}/24", "dev", "eth0")
-            run_program("ip", "-n", namespace, "link", "set", "eth0", "up")
+            for device in ("lo", "eth0"):
+                run_program("ip", "-n", namespace, "link", "set", device, "up")
 
             root, upper, work = (directory / name / part for part in ("root", "upper", "work"))
             for path in (root, upper, work):

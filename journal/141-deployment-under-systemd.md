@@ -1,0 +1,26 @@
+# The deployment page under systemd
+
+## Problem
+
+The package test only unpacked the files. The units, the maintainer scripts, `/etc/fstab` and host names had never run.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `systemd-analyze verify` | Checks syntax only. It could find none of the defects below |
+| systemd-nspawn containers on overlays of one debootstrap image, each with a network namespace | Chosen. The test extracts its commands from `docs/deployment.md`, so the page cannot drift |
+
+It is `make test-deployment`, apart from `make test`, because it needs root and a Debian mirror.
+
+## Findings
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| `apt install` grew a minimal image to 2.8 GB: the package recommended `python3-fsspec`, whose own recommendations follow | The run | It is only suggested |
+| `ridge metadata wait --timeout 5m` failed after the 10 s of `connect_timeout` while there was no leader. So did a job script's `resync wait` | The run, through a mistake in the test's network | `--timeout` also covers connecting |
+| After a reboot with an automount, commands said that `/mnt/ridge/a` was in no mount, because they read the mount table without touching the path | The run | A path below an autofs mount triggers it |
+| One disk that does not mount kept the whole server from starting: the root-owned mount point that the page prescribes gives EACCES, and only EIO and corruption were tolerated | Reading, while writing the test | The server runs without that target |
+| A host with both services could set neither `address` nor `http_address`: both read one file, and an address needed a port | The same | An omitted port is the role's default |
+
+The units themselves needed no change.
