@@ -11,7 +11,8 @@ namespace {
 // holder that could write after it had lost the lock.
 class LockWorkload final : public Workload {
  public:
-  explicit LockWorkload(const Scenario& scenario) : policy_(draw_policy(scenario)) {}
+  explicit LockWorkload(const Scenario& scenario)
+      : policy_(draw_policy(scenario)), session_timeout_(scenario.cluster.meta.shard.session_timeout) {}
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(link_.directory_id, co_await create_directory(client, "lock", policy_));
@@ -39,9 +40,20 @@ class LockWorkload final : public Workload {
   }
 
  private:
+  // The injector's faults seldom hit the holder of the lock for this long.
+  Task<> outlast_session() const {
+    increment_counter("fault: isolated lock holder");
+    const std::string host_name = dynamic_cast<SimulatedProcess&>(get_runtime()).get_host().get_name();
+    SimulatedNetwork& network = get_simulator().get_network();
+    network.block(host_name, "*");
+    const absl::Cleanup unblock = [&] { network.unblock(host_name, "*"); };
+    co_await sleep_for(get_random_duration(session_timeout_ / 2, 2 * session_timeout_));
+  }
+
   Task<Status> increment_size(Client& client, OpenFile& file) {
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id_));
     const uint64_t size = reply.attributes.size;
+    if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_)) co_await outlast_session();
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
     RIDGE_CO_TRY(co_await file.sync());
     EXPECT_TRUE(incremented_sizes_.insert(size).second) << "two lock holders: both incremented " << size;
@@ -75,6 +87,8 @@ class LockWorkload final : public Workload {
   }
 
   Policy policy_;
+  Duration session_timeout_;
+  double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
   Link link_{.name = "counter"};
   InodeId inode_id_{};
   uint64_t owner_count_ = 0;
