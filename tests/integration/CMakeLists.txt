@@ -1,6 +1,6 @@
 # conftest.py chooses the number of workers. CTest lowers PROCESSORS to its own job count.
 add_test(NAME integration
-         COMMAND /usr/bin/python3 -m pytest --numprocesses auto --durations 10 -q -p no:cacheprovider
+         COMMAND ${test_interpreter} -m pytest --numprocesses auto --durations 10 -q -p no:cacheprovider
                  ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(integration PROPERTIES
                      ENVIRONMENT "RIDGE_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONDONTWRITEBYTECODE=1"
