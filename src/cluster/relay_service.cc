@@ -12,10 +12,12 @@ constexpr Duration kMaxTimeout = 2min;
 // A call that reaches its silence timeout closes a connection that the relay's own calls share.
 constexpr Duration kMinSilenceTimeout = 1s;
 
-Task<Result<RelayedMessage>> relay_request(ClusterConnection* connection, const Identity& caller,
-                                           RelayRequest request) {
+Task<Result<RelayedMessage>> relay_request(const std::unique_ptr<ClusterConnection>& connection,
+                                           const Identity& caller, RelayRequest request) {
   if (request.method == RelayRequest::kMethod)
     co_return make_error(ErrorCode::kInvalidArgument, "a request cannot pass through two relays");
+  if (connection == nullptr)
+    co_return make_error(ErrorCode::kUnreachable, "the relay has no cluster map yet");
   if (find_meta_node(*connection->get_map(), request.destination) == nullptr) {
     co_return make_error(ErrorCode::kUnreachable, "{} is not a metadata node in the relay's map of epoch {}",
                          format_address(request.destination), connection->get_map()->epoch);
@@ -37,8 +39,9 @@ Task<Result<RelayedMessage>> run_delegated_request(RpcServer* server, const Iden
 
 }  // namespace
 
-void add_relay_handlers(RpcService& node_service, RpcServer& server, ClusterConnection& connection) {
-  node_service.add_handler<RelayRequest>(std::bind_front(relay_request, &connection));
+void add_relay_handlers(RpcService& node_service, RpcServer& server,
+                        const std::unique_ptr<ClusterConnection>& connection) {
+  node_service.add_handler<RelayRequest>(std::bind_front(relay_request, std::cref(connection)));
   node_service.add_handler<DelegatedRequest>(std::bind_front(run_delegated_request, &server));
 }
 

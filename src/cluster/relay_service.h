@@ -7,6 +7,8 @@ namespace ridge {
 
 // Makes a metadata thread a relay, and a destination of other relays. `server` and `connection` outlive
 // `node_service`.
-void add_relay_handlers(RpcService& node_service, RpcServer& server, ClusterConnection& connection);
+// While `connection` is null, because the thread is starting, a RelayRequest fails with kUnreachable.
+void add_relay_handlers(RpcService& node_service, RpcServer& server,
+                        const std::unique_ptr<ClusterConnection>& connection);
 
 }  // namespace ridge

@@ -39,12 +39,12 @@ class MetaThread {
     node_service.add_handler<FindLeaderRequest>(this, &MetaThread::find_leader);
     node_service.add_handler<GetReplicaStatusRequest>(this, &MetaThread::get_replica_status);
     node_service.add_handler<OverrideReplicaRequest>(this, &MetaThread::override_replica);
+    add_relay_handlers(node_service, server_, connection_);
 
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(get_connection_options()));
     connection_->get_rpc_client().set_local_server(address_, server_);
     revocations_.emplace(server_, *connection_);
     node_service.add_handler(&*revocations_, &RevocationFollower::apply_revocations);
-    add_relay_handlers(node_service, server_, *connection_);
     shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
     connected_.set();
     TaskGroup tasks;

@@ -32,7 +32,8 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
   if (request.id != MetaNodeId{}) displaced_ids.push_back(request.id);
   for (const MetaNodeId id : displaced_ids) {
     const MetaNodeInfo node = state_.get_meta_node(id).info;
-    if (node.address == request.address || !co_await probe_node(id)) continue;
+    // A delayed request of a replaced node must not displace its successor at the same address.
+    if ((id == request.id && node.address == request.address) || !co_await probe_node(id)) continue;
     co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}",
                          node.name, format_address(node.address));
   }

@@ -70,6 +70,18 @@ SIMULATION_TEST_F(Connection, RelayCarriesRequestsOnlyToMetadataNodesAndOnlyOnce
   EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kUnreachable);
 }
 
+SIMULATION_TEST_F(Connection, ARelayWithoutAMapIsUnreachable) {
+  CO_ASSERT_OK(co_await start_cluster());
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).kill();
+  cluster->start_node("meta-0");
+  co_await sleep_for(5s);
+  RpcClient& client = cluster->get_connection().get_rpc_client();
+  const Address relay_address = get_map().meta_nodes[0].address;
+  CO_ASSERT_OK(co_await client.call(relay_address, kNodeRoute, FindLeaderRequest{}));
+  const RelayRequest request{.destination = get_map().meta_nodes[1].address};
+  EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kUnreachable);
+}
+
 Task<> connect_to_cluster(ConnectionOptions options, Status* status) {
   if (const auto connection = co_await ClusterConnection::connect(std::move(options)); !connection)
     *status = connection.error();

@@ -147,5 +147,17 @@ SIMULATION_TEST(MetaDirectory, CannotBeFormattedTwiceOrOpenedTwice) {
   EXPECT_ERROR(co_await open_meta_directory(options), ErrorCode::kWouldBlock);
 }
 
+SIMULATION_TEST_F(MetaMembership, ADelayedRegistrationDoesNotDisplaceTheSuccessor) {
+  CO_ASSERT_OK(co_await start_cluster());
+  const MetaNodeInfo old_node = get_map().meta_nodes[2];
+  cluster->wipe_node(old_node.name);
+  cluster->start_node(old_node.name);
+  CO_ASSERT_OK(co_await wait_for_node(4));
+  CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                          cluster->get_connection_options({.role = Role::kServer})));
+  const RegisterMetaNodeRequest request{old_node.name, old_node.address, old_node.id};
+  EXPECT_ERROR(co_await server->call_shard(kRootShard, request), ErrorCode::kAlreadyExists);
+}
+
 }  // namespace
 }  // namespace ridge
