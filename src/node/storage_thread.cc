@@ -47,7 +47,7 @@ class StorageThread {
     RIDGE_CO_TRY(co_await start_targets());
 
     node_service_.emplace(server_, kNodeRoute);
-    resync_worker_.emplace(*connection_, *node_service_);
+    resync_worker_.emplace(*connection_, *node_service_, [this] { return get_writer_idle_time(); });
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
     node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);
     node_service_->add_handler(&*revocations_, &RevocationFollower::apply_revocations);
@@ -97,6 +97,13 @@ class StorageThread {
       targets_[index]->start(server_, *connection_);
     }
     co_return {};
+  }
+
+  Duration get_writer_idle_time() const {
+    Duration idle_time = Duration::max();
+    for (const std::unique_ptr<Target>& target : targets_)
+      idle_time = std::min(idle_time, target->get_writer_idle_time());
+    return idle_time;
   }
 
   Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest /*request*/) {

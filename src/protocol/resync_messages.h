@@ -15,6 +15,8 @@ struct ResyncChunkReply {
   // Why part of the plan is not in `result`. Empty if all of it is.
   std::string failure_reason;
   ErrorCode failure_code = ErrorCode::kInternal;
+  // The time since a client of any shard last stored a blob on a target of the worker's thread.
+  Duration writer_idle_time = Duration::max();
 };
 
 // Carries out a plan on a snapshot, and returns the new blobs once they are durable. The worker commits

@@ -34,8 +34,12 @@ Status validate_request(const ResyncChunkRequest& request) {
 
 }  // namespace
 
-ResyncWorker::ResyncWorker(ClusterConnection& connection, RpcService& node_service)
-    : connection_(connection), blob_writer_(connection), memory_budget_(kMemoryBudgetBytes) {
+ResyncWorker::ResyncWorker(ClusterConnection& connection, RpcService& node_service,
+                           std::function<Duration()> get_writer_idle_time)
+    : connection_(connection),
+      get_writer_idle_time_(std::move(get_writer_idle_time)),
+      blob_writer_(connection),
+      memory_budget_(kMemoryBudgetBytes) {
   node_service.add_handler(this, &ResyncWorker::resync_chunk);
 }
 
@@ -52,7 +56,9 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
   const auto permit =
       co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));
-  co_return co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
+  ResyncChunkReply reply = co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
+  reply.writer_idle_time = get_writer_idle_time_();
+  co_return reply;
 }
 
 }  // namespace ridge

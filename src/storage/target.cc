@@ -47,6 +47,10 @@ class TargetService {
     tasks_.spawn(watch_reconcile_sequence(target_id));
   }
 
+  Duration get_writer_idle_time() const {
+    return last_client_put_time_ ? get_time() - *last_client_put_time_ : Duration::max();
+  }
+
  private:
   Task<Result<EmptyReply>> put_blob(const Identity& caller, PutBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
@@ -58,6 +62,7 @@ class TargetService {
       co_return make_error(ErrorCode::kInvalidArgument, "blob {} names shard {}, which holds no files",
                            blob_id, shard_id);
     }
+    if (request.io_class == IoClass::kClient) last_client_put_time_ = get_time();
     RIDGE_CO_TRY(co_await store_.put_blob(std::move(request)));
     collector_.record_put(blob_id);
     co_return EmptyReply{};
@@ -104,6 +109,7 @@ class TargetService {
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
   storage::GarbageCollector collector_;
+  std::optional<TimePoint> last_client_put_time_;
   RpcService service_;
   TaskGroup tasks_;
 };
@@ -142,6 +148,8 @@ void Target::start(RpcServer& server, ClusterConnection& connection) {
 }
 
 TargetStatus Target::get_status() { return implementation_->store->get_status(); }
+
+Duration Target::get_writer_idle_time() const { return implementation_->service->get_writer_idle_time(); }
 
 void Target::request_scrub(uint64_t sequence) { implementation_->store->request_scrub(sequence); }
 

@@ -52,6 +52,8 @@ class Target {
 
   // Cheap enough for each heartbeat.
   TargetStatus get_status();
+  // Returns the time since a client last sent a blob, or Duration::max() if none has. Requires start().
+  Duration get_writer_idle_time() const;
   // Starts a new scrub pass, unless one was already started for `sequence` or a higher one.
   void request_scrub(uint64_t sequence);
 

@@ -7,8 +7,9 @@
 namespace ridge {
 
 // Lets writers go first on contended disks. Client commits earn credit, and resync tasks spend it. Background
-// resync waits for credit only while clients write, tasks are slow, no file has waited long, and nothing
-// needs repair. Even then one task may run, which keeps the measurements fresh.
+// resync waits for credit only while clients of any shard write, tasks are slow, no file has waited long, and
+// nothing needs repair. Even then one task may run, which keeps the measurements fresh. When the contention
+// ends, that limit rises exponentially, so that a gap in the measurements releases few tasks.
 class ResyncPacer {
  public:
   // How often to ask should_wait() again.
@@ -28,19 +29,23 @@ class ResyncPacer {
   ResyncPacer(const FileOptions& options, const FileTotals& totals) : options_(options), totals_(totals) {}
 
   void record_commit(uint64_t byte_count);
-  // The time that a worker took.
-  void record_task_time(Duration duration);
+  // `task_time` is the time that a worker took, and `writer_idle_time` is from its reply.
+  void record_task(Duration task_time, Duration writer_idle_time);
   // How long the file at the front of the queue had waited.
   void record_queue_age(Duration age) { queue_age_ = age; }
 
   bool should_wait() const;
 
  private:
+  void update_contention();
+  uint64_t get_task_limit() const;
+
   const FileOptions& options_;
   const FileTotals& totals_;
   int64_t credit_bytes_ = 0;
   uint64_t task_count_ = 0;
-  TimePoint last_commit_time_;
+  TimePoint last_write_time_;
+  TimePoint contention_end_time_;  // In the future while the disks are contended.
   Duration mean_task_time_{};
   Duration queue_age_{};
 };

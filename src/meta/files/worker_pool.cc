@@ -106,7 +106,7 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
     co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
                          format_address(worker.address), reply.error().message);
   }
-  state_.pacer.record_task_time(now - start_time);
+  state_.pacer.record_task(now - start_time, reply->writer_idle_time);
   if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
   co_return reply;
 }
