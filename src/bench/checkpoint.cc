@@ -11,6 +11,7 @@
 #include "bench/cluster_directory.h"
 #include "bench/disk_probe.h"
 #include "config/quantities.h"
+#include "config/small_file.h"
 
 namespace ridge {
 namespace {
@@ -57,6 +58,12 @@ Status check_free_space(const CheckpointOptions& options, const WorkloadPlan& pl
                     format_size(needed_bytes), options.directory, format_size(available_bytes));
 }
 
+Status append_client_settings(const CheckpointOptions& options) {
+  RIDGE_ASSIGN(std::string text, read_text_file(options.config_path));
+  for (const std::string& setting : options.client_settings) text += setting + "\n";
+  return replace_private_file(options.config_path, text);
+}
+
 Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan, const Policy& policy,
                             nlohmann::ordered_json& result) {
   RIDGE_TRY(validate_policy(policy, options.storage_count));
@@ -76,8 +83,10 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
       LocalCluster cluster,
       LocalCluster::start(cluster_directory, {.storage_count = options.storage_count,
                                               .meta_count = options.meta_count,
+                                              .target_cache_bytes = options.target_cache_bytes,
                                               .resync_share_percent = options.resync_share_percent}));
   options.config_path = cluster.get_config_path();
+  RIDGE_TRY(append_client_settings(options));
   RIDGE_TRY(CheckpointRun(options, plan, policy, &cluster, result).run());
 
   // A disk's speed varies over time, and a slow probe would overstate the result.

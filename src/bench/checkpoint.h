@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -29,6 +30,8 @@ struct CheckpointOptions {
   std::string directory = ".";
   uint32_t storage_count = 0;
   std::optional<uint32_t> resync_share_percent;  // Of the cluster that the benchmark starts.
+  std::optional<uint64_t> target_cache_bytes;
+  std::vector<std::string> client_settings;  // Further lines of its ridge.toml.
   uint32_t meta_count = 0;
   Fault fault = Fault::kNone;
   Duration fault_delay = 2s;

@@ -46,6 +46,12 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
   if (options.fault != Fault::kNone && !options.config_path.empty()) {
     return report_usage_error("--fault applies only to a cluster that the benchmark starts; omit --config");
   }
+  if (!options.config_path.empty() &&
+      (options.target_cache_bytes || options.resync_share_percent || !options.client_settings.empty())) {
+    return report_usage_error(
+        "--cache, --resync-share and --client-setting apply only to a cluster that the benchmark starts; "
+        "omit --config");
+  }
   if (options.keeps_files && options.config_path.empty())
     return report_usage_error("--keep-files needs --config");
   if (options.workload.record_size == 0 || options.max_byte_count == 0) {
@@ -111,6 +117,10 @@ void add_bench_command(CommandLine& command_line) {
       .add_option("--resync-share", options.resync_share_percent,
                   "Percent of the clients' bytes that resync may write during a burst; 0 puts resync first")
       ->check(CLI::Range(0, 10000));
+  add_parsed_option(command, "--cache", options.target_cache_bytes, parse_size,
+                    "Memory of each target for blobs that await resync");
+  command.add_option("--client-setting", options.client_settings,
+                     "A line for the clients' ridge.toml, such as 'immediate_above=\"1MiB\"'; repeatable");
   command.add_flag("--single-directory", options.workload.is_single_directory,
                    "Put all files of a burst in one directory");
   add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,
