@@ -32,7 +32,7 @@ struct ClientContext {
   const std::unique_ptr<ClusterConnection> connection;
   ShardCaller caller{*connection};
   NamespaceClient names{caller};
-  ChunkWriter chunk_writer{*connection};
+  ChunkWriter chunk_writer{*connection, options.connection.write_shape};
   ChunkReader chunk_reader{*connection};
   absl::btree_map<ShardId, std::unique_ptr<GrantPool>> grant_pools;
   WriteBudget write_budget{options.write_buffer_bytes};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "layout/cluster_map.h"
+#include "layout/write_shape.h"
 #include "protocol/root_messages.h"
 #include "rpc/client.h"
 #include "runtime/task.h"
@@ -18,6 +19,7 @@ struct ConnectionOptions {
   Duration connect_timeout = 10s;
   // How long call_shard() waits for a shard's leader.
   Duration shard_timeout = 60s;
+  WriteShapeOptions write_shape;
 };
 
 // Routes requests to shard leaders and targets, and keeps a copy of the cluster map up to date. Clients,

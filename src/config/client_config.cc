@@ -38,6 +38,9 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   reader.read_flag("tls", options.transport.is_tls_enabled);
   reader.read_duration("connect_timeout", options.connect_timeout);
   reader.read_duration("request_timeout", options.shard_timeout);
+  reader.read_size("unstriped_below", options.write_shape.unstriped_below_bytes);
+  reader.read_size("immediate_below", options.write_shape.immediate_below_bytes);
+  reader.read_size("immediate_above", options.write_shape.immediate_above_bytes);
   if (reader.has_key("key") == reader.has_key("key_file")) {
     reader.reject_value("key", "exactly one of key and key_file is required");
   }

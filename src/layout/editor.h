@@ -28,7 +28,7 @@ class ChunkStore {
 struct ChunkWrite {
   ChunkIndex index = 0;
   Layer layer;
-  // With SyncMode::kImmediate, the same bytes for each further data mirror without nosync, in id order. They
+  // With immediate sync, the same bytes for each further data mirror without nosync, in id order. They
   // and any parity are attached if they replace the whole chunk, and are otherwise left to garbage
   // collection.
   std::vector<Layer> extra_layers;

@@ -179,7 +179,11 @@ Status LayoutEditor::apply_write(FileWrite write) {
   // The truncation has its own generation, so that its sweep can tell the new chunks from the old ones.
   if (initial_size != layout_.size) zero_range({0, kMaxFileSize}, 0);
   if (!write.chunks.empty() || new_size != layout_.size) begin_generation(new_size);
+  const bool carries_redundancy = std::ranges::any_of(write.chunks, [](const ChunkWrite& chunk_write) {
+    return chunk_write.layer.parity || !chunk_write.extra_layers.empty();
+  });
   for (ChunkWrite& chunk_write : write.chunks) write_chunk(std::move(chunk_write));
+  if (carries_redundancy) advance_current_mirrors({});
   if (layout_.data_generation != old_generation) finish_content_change();
   return {};
 }

@@ -24,19 +24,23 @@ std::vector<MirrorId> list_written_mirrors(const FileLayout& layout, bool is_imm
 
 Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data,
                                                   BlobIdSource& blob_ids) {
-  const bool is_immediate = layout.sync_mode == SyncMode::kImmediate && chunk_data.is_whole_chunk;
+  const uint64_t byte_count = chunk_data.data.size();
+  const bool is_immediate = chunk_data.is_whole_chunk && (layout.sync_mode == SyncMode::kImmediate ||
+                                                          byte_count < shape_.immediate_below_bytes ||
+                                                          byte_count > shape_.immediate_above_bytes);
+  // A patch is one blob, because resync will fold it.
+  const bool is_striped =
+      is_immediate || (chunk_data.is_whole_chunk && byte_count >= shape_.unstriped_below_bytes);
   const std::vector<MirrorId> mirror_ids = list_written_mirrors(layout, is_immediate);
-  const StoreOptions options{
-      .redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, chunk_data.data.size()),
-      .allows_weak_placement = true,
-      .retry_period = kRetryPeriod};
+  const StoreOptions options{.redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, byte_count),
+                             .allows_weak_placement = true,
+                             .retry_period = kRetryPeriod};
   ChunkWrite write{.index = chunk_data.index, .extra_layers = std::vector<Layer>(mirror_ids.size() - 1)};
   ChunkPlacement placement;
   std::vector<Task<Status>> stores;
   for (const MirrorId mirror_id : mirror_ids) {
     Layer& layer = stores.empty() ? write.layer : write.extra_layers[stores.size() - 1];
-    // A patch is one blob, because resync will fold it.
-    const Geometry geometry = chunk_data.is_whole_chunk ? get_mirror_geometry(layout, mirror_id) : Geometry{};
+    const Geometry geometry = is_striped ? get_mirror_geometry(layout, mirror_id) : Geometry{};
     layer = make_layer_shape(0, chunk_data.ranges, geometry);
     if (is_immediate && geometry.has_parity()) {
       add_parity_shape(layer, find_parity_mirror(layout, mirror_id)->id, geometry.parity_unit_count);

@@ -19,15 +19,17 @@ struct ChunkData {
 // A process uses one, so that its placement is sticky.
 class ChunkWriter {
  public:
-  explicit ChunkWriter(ClusterConnection& connection) : blob_writer_(connection) {}
+  explicit ChunkWriter(ClusterConnection& connection, WriteShapeOptions shape = {})
+      : blob_writer_(connection), shape_(shape) {}
 
   // Returns once the blobs are durable. `layout` may be out of date: it only decides their shape, and with
-  // SyncMode::kImmediate the further copies and parity of a whole chunk.
+  // immediate sync the further copies and parity of a whole chunk.
   Task<Result<ChunkWrite>> write_chunk(const FileLayout& layout, ChunkData chunk_data,
                                        BlobIdSource& blob_ids);
 
  private:
   BlobWriter blob_writer_;
+  WriteShapeOptions shape_;
 };
 
 }  // namespace ridge

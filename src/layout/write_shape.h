@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace ridge {
+
+// What a client stores before it commits a write to a file with SyncMode::kDelayed. Each threshold is
+// compared with the bytes written to one chunk. The defaults store the data units of one mirror, striped.
+struct WriteShapeOptions {
+  // A smaller chunk is one blob, which resync stripes. A server loss then damages fewer unprotected files,
+  // and small files become durable sooner. Off because the data is written twice; set it if losses during a
+  // burst matter more than the time to protected (journal/073-striped-first-writes.md).
+  uint64_t unstriped_below_bytes = 0;
+  // A chunk below the first size or above the second is committed with its copies and parity. It is never
+  // exposed and needs no resync task, which saves CPU time. Off because writers wait for the extra bytes; set
+  // them if the time to durable has slack (journal/075-immediate-sync-by-size.md).
+  uint64_t immediate_below_bytes = 0;
+  uint64_t immediate_above_bytes = UINT64_MAX;
+};
+
+}  // namespace ridge
