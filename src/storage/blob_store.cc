@@ -166,8 +166,11 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
     reply.data = cached_data->slice(request.offset, request.length);
   } else {
     const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientRead);
-    RIDGE_CO_ASSIGN(Record record,
-                    co_await engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length));
+    const bool is_coalesced = request.io_class == IoClass::kResync && request.length == blob_size &&
+                              blob_size <= ReadCoalescer::kMaxCoalescedBlobSize;
+    auto read = is_coalesced ? read_coalescer_.read_blob(blob_id)
+                             : engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length);
+    RIDGE_CO_ASSIGN(Record record, co_await read);
     // The id may have been deleted and written again meanwhile.
     if (record.header.get_blob_checksum() != request.expected_checksum ||
         record.header.blob_size != blob_size)
