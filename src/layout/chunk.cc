@@ -75,6 +75,28 @@ bool is_copy_folded(const ChunkCopy& copy) {
          (copy.layers.size() == 1 && copy.layers.front().generation == copy.generation);
 }
 
+bool is_copy_filled_once(const ChunkCopy& copy) {
+  if (count_bytes(copy.data_ranges) != kChunkSize) return false;
+  uint64_t written_bytes = 0;
+  for (const Layer& layer : copy.layers) written_bytes += count_bytes(layer.ranges);
+  return written_bytes == kChunkSize;
+}
+
+bool is_copy_tiled(const ChunkCopy& copy) {
+  static constexpr size_t kMaxRangesPerTile = 8;
+  // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
+  return copy.layers.size() <= kMaxTileCount && is_copy_filled_once(copy) &&
+         copy.layers.back().generation == copy.generation &&
+         std::ranges::adjacent_find(copy.layers, {}, &Layer::generation) == copy.layers.end() &&
+         std::ranges::all_of(copy.layers,
+                             [](const Layer& layer) { return layer.ranges.size() <= kMaxRangesPerTile; });
+}
+
+bool has_complete_parity(const ChunkCopy& copy) {
+  return std::ranges::all_of(copy.layers, [](const Layer& layer) { return layer.parity.has_value(); }) &&
+         (is_copy_folded(copy) || is_copy_tiled(copy));
+}
+
 void prune_layers(ChunkCopy& copy) {
   RangeList unresolved_ranges = copy.data_ranges;
   for (Layer& layer : copy.layers | std::views::reverse) {

@@ -19,6 +19,8 @@ namespace ridge {
 inline constexpr uint64_t kChunkSize = 8 * kMiB;
 // The most ranges in one layer that a client may commit.
 inline constexpr size_t kMaxLayerRangeCount = 4096;
+// The most layers of a tiled copy.
+inline constexpr size_t kMaxTileCount = 15;
 
 using ChunkIndex = uint64_t;
 // A value of a file's data_generation.
@@ -145,6 +147,16 @@ RangeList get_folded_ranges(const ChunkCopy& copy);
 
 // True if the copy is one layer written at the copy's generation, or is empty.
 bool is_copy_folded(const ChunkCopy& copy);
+
+// True if the chunk is full and each byte is in exactly one layer.
+bool is_copy_filled_once(const ChunkCopy& copy);
+
+// True if the copy is filled once by a few large writes, the last of them at the copy's generation. Each of
+// its layers can then have its own parity, which saves the fold.
+bool is_copy_tiled(const ChunkCopy& copy);
+
+// True if the copy is folded or tiled, and each layer has parity.
+bool has_complete_parity(const ChunkCopy& copy);
 
 // Removes the layers that supply no byte.
 void prune_layers(ChunkCopy& copy);

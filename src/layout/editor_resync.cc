@@ -40,6 +40,7 @@ bool fold_layers(ChunkCopy& copy, Generation generation, Layer layer) {
   // A late duplicate must not remove the parity that an earlier result added.
   const Layer& base = copy.layers.front();
   if (base.generation == generation && base.parity && !layer.parity) return false;
+  if (has_complete_parity(copy) && (!layer.parity || generation < copy.generation)) return false;
   if (copy.generation == generation) copy.data_ranges = layer.ranges;
   copy.layers.insert(copy.layers.erase(copy.layers.begin(), first_newer), std::move(layer));
   prune_layers(copy);
@@ -82,7 +83,8 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
   for (const CopyResult& copy : result.copies) {
     if (!copy.layer) continue;
     RIDGE_TRY(check_targets(*copy.layer));
-    if (copy.layer->generation != result.chunk_generation) {
+    // The existing layers of a tiled copy are older than their chunk.
+    if (copy.has_new_data && copy.layer->generation != result.chunk_generation) {
       return make_error(ErrorCode::kInvalidArgument, "a resync of generation {} has a layer of generation {}",
                         result.chunk_generation, copy.layer->generation);
     }

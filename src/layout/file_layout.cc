@@ -151,6 +151,10 @@ std::optional<QueueClass> get_queue_class(const FileLayout& layout) {
   return std::nullopt;
 }
 
+bool allows_tiled_copies(const FileLayout& layout) {
+  return layout.mirrors.size() == 2 && layout.mirrors.back().kind == MirrorKind::kParity;
+}
+
 uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
   uint64_t total_bytes = 0;
   for (const Mirror& mirror : layout.mirrors) {

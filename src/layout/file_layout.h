@@ -121,6 +121,9 @@ const Mirror& get_primary_mirror(const FileLayout& layout);
 bool has_stale_mirror(const FileLayout& layout);
 // True if the mirrors without nosync, once in sync, survive the loss of a server.
 bool has_redundancy(const FileLayout& layout);
+
+// True for one data mirror with parity. With more data mirrors, the placement rule needs folded copies.
+bool allows_tiled_copies(const FileLayout& layout);
 // True if every mirror without nosync is in sync and correctly placed. `ridge resync wait` waits for this.
 bool is_file_synchronized(const FileLayout& layout);
 // True if the file is synchronized, has no lost bytes, and has redundancy or no data.

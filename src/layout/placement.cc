@@ -116,7 +116,7 @@ std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& p
   std::vector<BlobId> blob_ids;
   ChunkPlacement placement;
   for (const ChunkCopy& copy : chunk.copies) {
-    if (copy.generation != chunk.generation || !is_copy_folded(copy) ||
+    if (copy.generation != chunk.generation || !(is_copy_folded(copy) || is_copy_tiled(copy)) ||
         plan.rewrites_mirror(copy.mirror_id)) {
       continue;
     }

@@ -20,6 +20,8 @@ bool has_lost_current_blob(const Chunk& chunk, const ClusterMap& map) {
   });
 }
 
+bool lacks_parity(const Layer& layer) { return !layer.parity; }
+
 bool is_copy_current(const Chunk& chunk, const ChunkCopy* copy) {
   return copy != nullptr && copy->generation == chunk.generation;
 }
@@ -31,8 +33,7 @@ bool is_copy_striped(const ChunkCopy& copy) {
 bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
   if (mirror.kind == MirrorKind::kData) return is_copy_current(chunk, find_copy(chunk, mirror.id));
   const ChunkCopy* source = find_copy(chunk, mirror.source_mirror_id);
-  return is_copy_current(chunk, source) && is_copy_folded(*source) &&
-         (source->layers.empty() || source->layers.front().parity);
+  return is_copy_current(chunk, source) && has_complete_parity(*source);
 }
 
 // Returns nullopt if the data mirror and its parity need no work, or are out of scope.
@@ -45,14 +46,19 @@ std::optional<CopyPlan> plan_copy(const FileLayout& layout, const Chunk& chunk, 
   if (!is_mirror_in_scope(layout, mirror, scope) && !(is_parity_in_scope && is_copy_current(chunk, copy))) {
     return std::nullopt;
   }
-  CopyPlan plan{.mirror_id = mirror.id,
-                .geometry = get_mirror_geometry(layout, mirror.id),
-                .needs_data = !is_copy_current(chunk, copy) || !is_copy_folded(*copy)};
+  CopyPlan plan{
+      .mirror_id = mirror.id,
+      .geometry = get_mirror_geometry(layout, mirror.id),
+      .needs_data = !is_copy_current(chunk, copy) ||
+                    !(is_copy_folded(*copy) || (allows_tiled_copies(layout) && is_copy_tiled(*copy)))};
   if (is_parity_in_scope && !is_current_in_chunk(chunk, *parity_mirror)) {
     plan.parity_mirror_id = parity_mirror->id;
-    plan.needs_data =
-        plan.needs_data || copy->layers.front().units.size() !=
-                               get_unit_count(count_bytes(copy->layers.front().ranges), plan.geometry);
+    plan.needs_data = plan.needs_data || std::ranges::any_of(copy->layers, [&](const Layer& layer) {
+                        return layer.units.size() != get_unit_count(count_bytes(layer.ranges), plan.geometry);
+                      });
+  } else if (plan.needs_data && parity_mirror != nullptr && is_current_in_chunk(chunk, *parity_mirror)) {
+    // The fold of a tiled copy must keep its parity current.
+    plan.parity_mirror_id = parity_mirror->id;
   }
   if (!plan.needs_data && plan.parity_mirror_id == MirrorId{}) return std::nullopt;
   return plan;
@@ -298,12 +304,26 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   return flags;
 }
 
+absl::InlinedVector<Layer, 1> list_planned_layers(const Chunk& chunk, const CopyPlan& plan) {
+  absl::InlinedVector<Layer, 1> layers;
+  if (plan.needs_data) {
+    layers.push_back(
+        make_layer_shape(chunk.generation, get_folded_ranges(get_current_copy(chunk)), plan.geometry));
+  } else {
+    std::ranges::copy_if(find_copy(chunk, plan.mirror_id)->layers, std::back_inserter(layers), lacks_parity);
+  }
+  return layers;
+}
+
 uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan) {
   const uint64_t byte_count = count_bytes(get_folded_ranges(get_current_copy(chunk)));
   auto blob_count = static_cast<uint32_t>(plan.replaced_blob_ids.size());
   for (const CopyPlan& copy : plan.copies) {
     if (copy.needs_data) blob_count += get_unit_count(byte_count, copy.geometry);
-    if (copy.parity_mirror_id != MirrorId{}) blob_count += copy.geometry.parity_unit_count;
+    if (copy.parity_mirror_id == MirrorId{}) continue;
+    const auto layer_count =
+        copy.needs_data ? 1 : std::ranges::count_if(find_copy(chunk, copy.mirror_id)->layers, lacks_parity);
+    blob_count += static_cast<uint32_t>(layer_count) * copy.geometry.parity_unit_count;
   }
   return blob_count;
 }

@@ -30,7 +30,7 @@ struct CopyPlan {
   MirrorId mirror_id{};
   Geometry geometry;            // Gives the shape of new data units.
   bool needs_data = false;      // Write the current contents as one new layer.
-  MirrorId parity_mirror_id{};  // If set, compute parity for the new layer or the one existing layer.
+  MirrorId parity_mirror_id{};  // If set, compute parity for each of list_planned_layers().
 };
 
 struct ResyncPlan {
@@ -50,12 +50,15 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
 
 ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
+// Returns the shape of the plan's new layer, or else the existing layers that have no parity.
+absl::InlinedVector<Layer, 1> list_planned_layers(const Chunk& chunk, const CopyPlan& plan);
+
 // Returns the number of blobs that the plan writes.
 uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan);
 
 struct CopyResult {
   MirrorId mirror_id{};
-  // The whole contents at the result's generation, or nullopt if they are all zeros.
+  // With new data, the whole contents at the result's generation, or nullopt if they are all zeros.
   std::optional<Layer> layer;
   // If false, the data units of `layer` are existing ones, and only its parity is new.
   bool has_new_data = false;

@@ -10,14 +10,14 @@ namespace {
 
 // With this many layers a copy is folded even if that cannot protect it, so that writers are not held back.
 constexpr size_t kUrgentFoldLayerCount = 16;
+static_assert(kUrgentFoldLayerCount > kMaxTileCount, "an urgent fold would drop the parity of a tiled copy");
 
 // Returns the bytes of `subset`, given the bytes of `ranges`.
 ByteChain extract_ranges(const ByteChain& contents, const RangeList& ranges, const RangeList& subset) {
   if (subset == ranges) return contents;
-  const Bytes flat_contents = contents.flatten();
   ByteChain result;
   for (const ByteRange range : pack_ranges(ranges, subset))
-    result.append(flat_contents.slice(range.begin, range.size()));
+    result.append(contents.slice(range.begin, range.size()));
   return result;
 }
 
@@ -66,13 +66,10 @@ Status ChunkTask::check_placement(const CopyResult& result) {
   return blob_writer_.check_placement(slots, placement_);
 }
 
-std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan) {
+std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan, Layer planned_layer) {
   const ChunkCopy* copy = find_copy(chunk_, plan.mirror_id);
   CopyJob job{.result = {.mirror_id = plan.mirror_id, .has_new_data = plan.needs_data}};
-  Layer& layer = job.result.layer.emplace(
-      plan.needs_data
-          ? make_layer_shape(chunk_.generation, get_folded_ranges(get_current_copy(chunk_)), plan.geometry)
-          : copy->layers.front());
+  Layer& layer = job.result.layer.emplace(std::move(planned_layer));
   if (plan.parity_mirror_id != MirrorId{})
     add_parity_shape(layer, plan.parity_mirror_id, plan.geometry.parity_unit_count);
   const Status status = check_placement(job.result);
@@ -98,7 +95,9 @@ bool ChunkTask::is_optional_fold(const CopyResult& result) const {
 Task<> ChunkTask::write_copies() {
   std::vector<CopyJob> jobs;
   for (const CopyPlan& plan : request_.plan.copies) {
-    if (std::optional<CopyJob> job = prepare_copy(plan)) jobs.push_back(std::move(*job));
+    for (Layer& layer : list_planned_layers(chunk_, plan)) {
+      if (std::optional<CopyJob> job = prepare_copy(plan, std::move(layer))) jobs.push_back(std::move(*job));
+    }
   }
   if (!reply_.failure_reason.empty())
     std::erase_if(
@@ -124,9 +123,9 @@ Task<> ChunkTask::write_copies() {
 
 Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
   CopyResult& result = job.result;
+  const BlobList planned_units = result.layer->units;
   std::vector<PendingUnit> units = encode_layer(result.mirror_id, *result.layer, contents);
-  if (!result.has_new_data &&
-      result.layer->units != find_copy(chunk_, result.mirror_id)->layers.front().units) {
+  if (!result.has_new_data && result.layer->units != planned_units) {
     co_return record_failure(make_error(
         ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}", result.mirror_id));
   }

@@ -23,7 +23,7 @@ class ChunkTask : private BlobIdSource {
 
   Task<Result<BlobId>> allocate_blob_id() override;
 
-  std::optional<CopyJob> prepare_copy(const CopyPlan& plan);
+  std::optional<CopyJob> prepare_copy(const CopyPlan& plan, Layer planned_layer);
   Status check_placement(const CopyResult& result);
   bool is_optional_fold(const CopyResult& result) const;
   Task<> write_copies();

@@ -24,9 +24,10 @@ Status validate_request(const ResyncChunkRequest& request) {
   for (const CopyPlan& plan : request.plan.copies) {
     RIDGE_TRY(validate_geometry(plan.geometry));
     const ChunkCopy* copy = find_copy(chunk, plan.mirror_id);
-    if (!plan.needs_data && (copy == nullptr || copy->layers.size() != 1 || !plan.geometry.has_parity())) {
-      return make_error(ErrorCode::kInvalidArgument, "mirror {} has no single layer to compute parity for",
-                        plan.mirror_id);
+    if (!plan.needs_data && (copy == nullptr || copy->layers.empty() || copy->layers.size() > kMaxTileCount ||
+                             !plan.geometry.has_parity())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "mirror {} has no folded or tiled copy to compute parity for", plan.mirror_id);
     }
   }
   return status;

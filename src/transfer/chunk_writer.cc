@@ -20,6 +20,13 @@ std::vector<MirrorId> list_written_mirrors(const FileLayout& layout, bool is_imm
   return mirror_ids;
 }
 
+// True for a large record, and for the part of a record that a chunk boundary has cut off.
+bool is_likely_tile(const FileLayout& layout, const ChunkData& chunk_data) {
+  return allows_tiled_copies(layout) && (chunk_data.data.size() >= kChunkSize / kMaxTileCount ||
+                                         (chunk_data.index > 0 && chunk_data.ranges.front().begin == 0) ||
+                                         chunk_data.ranges.back().end == kChunkSize);
+}
+
 }  // namespace
 
 Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data,
@@ -28,9 +35,9 @@ Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, Chun
   const bool is_immediate = chunk_data.is_whole_chunk && (layout.sync_mode == SyncMode::kImmediate ||
                                                           byte_count < shape_.immediate_below_bytes ||
                                                           byte_count > shape_.immediate_above_bytes);
-  // A patch is one blob, because resync will fold it.
-  const bool is_striped =
-      is_immediate || (chunk_data.is_whole_chunk && byte_count >= shape_.unstriped_below_bytes);
+  // Any other patch is one blob, because resync will fold it.
+  const bool is_striped = is_immediate || (byte_count >= shape_.unstriped_below_bytes &&
+                                           (chunk_data.is_whole_chunk || is_likely_tile(layout, chunk_data)));
   const std::vector<MirrorId> mirror_ids = list_written_mirrors(layout, is_immediate);
   const StoreOptions options{.redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, byte_count),
                              .allows_weak_placement = true,

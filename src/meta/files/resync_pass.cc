@@ -24,10 +24,7 @@ bool DeferralRule::should_defer(const FileLayout& layout, const Chunk& chunk,
   // A single write with small gaps, such as an HDF5 file, is complete.
   const bool is_one_dense_write = copy.layers.size() == 1 && 4 * count_bytes(copy.data_ranges) >= 3 * length;
   if (copy.data_ranges != RangeList{{0, length}} && !is_one_dense_write) return !is_file_idle;
-  uint64_t written_bytes = 0;
-  for (const Layer& layer : copy.layers) written_bytes += count_bytes(layer.ranges);
-  const bool is_filled_once = length == kChunkSize && written_bytes == length;
-  return !is_filled_once && chunk.generation > settled_generation &&
+  return !is_copy_filled_once(copy) && chunk.generation > settled_generation &&
          copy.layers.size() < kMaxSettlingLayerCount;
 }
 

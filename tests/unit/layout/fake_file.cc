@@ -78,16 +78,18 @@ ResyncResult FakeDisks::run_plan(const Chunk& chunk, const ResyncPlan& plan) {
   }
   const ChunkCopy& source = get_current_copy(chunk);
   for (const CopyPlan& copy : plan.copies) {
-    Layer layer = copy.needs_data ? make_layer(chunk.generation, get_folded_ranges(source), copy.geometry,
-                                               read_copy(chunk.index, source))
-                                  : find_copy(chunk, copy.mirror_id)->layers.front();
-    if (copy.parity_mirror_id != MirrorId{}) {
-      layer.parity = {copy.parity_mirror_id, get_unit_set_id(layer),
-                      BlobList(copy.geometry.parity_unit_count, {.checksum = layer.units.front().checksum})};
-    }
-    if (place_units(copy.mirror_id, layer, copy.needs_data ? 0 : layer.units.size(),
-                    get_stripe_width(layer))) {
-      result.copies.push_back({copy.mirror_id, std::move(layer), copy.needs_data});
+    for (Layer& layer : list_planned_layers(chunk, copy)) {
+      if (copy.needs_data)
+        layer = make_layer(layer.generation, layer.ranges, copy.geometry, read_copy(chunk.index, source));
+      if (copy.parity_mirror_id != MirrorId{}) {
+        layer.parity = {
+            copy.parity_mirror_id, get_unit_set_id(layer),
+            BlobList(copy.geometry.parity_unit_count, {.checksum = layer.units.front().checksum})};
+      }
+      if (place_units(copy.mirror_id, layer, copy.needs_data ? 0 : layer.units.size(),
+                      get_stripe_width(layer))) {
+        result.copies.push_back({copy.mirror_id, std::move(layer), copy.needs_data});
+      }
     }
   }
   return result;
