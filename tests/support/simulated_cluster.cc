@@ -124,7 +124,8 @@ Task<Result<std::string>> SimulatedCluster::find_leader_name(ShardId shard_id) {
 ConnectionOptions SimulatedCluster::get_connection_options(Identity identity) const {
   return {.meta_addresses = make_node_options("").meta_addresses,
           .key = derive_key(cluster_secret_, std::move(identity)),
-          .transport = kTransport};
+          .transport = kTransport,
+          .write_shape = options_.write_shape};
 }
 
 MetaNodeOptions& SimulatedCluster::get_meta_options(const std::string& node_name) {

@@ -25,6 +25,7 @@ struct SimulatedClusterOptions {
   // Each node gets a copy, with its own name, addresses and directory.
   MetaNodeOptions meta{.root = {.failure_delay = 60s, .meta_failure_delay = 60s}};
   TargetOptions target{.capacity_bytes = kGiB};
+  WriteShapeOptions write_shape;  // Of the clients.
 };
 
 // Node "meta-N" or "storage-N" runs on the host of that name, with its data below /data: a storage server's

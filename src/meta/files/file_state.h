@@ -51,7 +51,7 @@ struct FileState {
   ChunkTable chunks;
   MapTracker map_tracker;
   ResyncQueue queue;
-  ResyncPacer pacer{options, totals};
+  ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;
 

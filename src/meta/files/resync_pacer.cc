@@ -44,7 +44,7 @@ uint64_t ResyncPacer::get_task_limit() const {
 
 bool ResyncPacer::should_wait() const {
   return options_.resync_share_percent > 0 && credit_bytes_ <= 0 && task_count_ >= get_task_limit() &&
-         queue_age_ < options_.max_paced_age && totals_.get().counts.repairing_file_count == 0;
+         queue_age_ < options_.max_paced_age && counts_.repairing_file_count == 0;
 }
 
 }  // namespace ridge

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meta/files/file_options.h"
-#include "meta/files/totals.h"
+#include "protocol/shard_admin_messages.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -26,7 +26,7 @@ class ResyncPacer {
     ResyncPacer& pacer_;
   };
 
-  ResyncPacer(const FileOptions& options, const FileTotals& totals) : options_(options), totals_(totals) {}
+  ResyncPacer(const FileOptions& options, const FileCounts& counts) : options_(options), counts_(counts) {}
 
   void record_commit(uint64_t byte_count);
   // `task_time` is the time that a worker took, and `writer_idle_time` is from its reply.
@@ -41,7 +41,7 @@ class ResyncPacer {
   uint64_t get_task_limit() const;
 
   const FileOptions& options_;
-  const FileTotals& totals_;
+  const FileCounts& counts_;
   int64_t credit_bytes_ = 0;
   uint64_t task_count_ = 0;
   TimePoint last_write_time_;
