@@ -59,6 +59,7 @@ class ModelRun {
 
   void run_step() {
     const uint32_t choice = draw_index(100);
+    if (choice < 4) return write_tiles();
     if (choice < 22) return write_cells();
     if (choice < 28) return truncate_file();
     if (choice < 34) return punch_hole();
@@ -82,6 +83,19 @@ class ModelRun {
     for (uint32_t count = draw_index(4) == 0 ? cell_count_ : 1 + draw_index(3); count > 0; --count) {
       cells[(first_cell + count) % cell_count_] = ++last_value_;
     }
+    apply_write(cells, should_truncate);
+  }
+
+  // Leaves chunk 0 tiled, with resync results of its earlier states pending.
+  void write_tiles() {
+    for (uint64_t cell = 0; cell < kChunkSize / kCellSize; ++cell) {
+      apply_write({{cell, ++last_value_}}, false);
+      history_[file_.layout.data_generation] = current_;
+      if (draw_index(4) == 0) start_resync();
+    }
+  }
+
+  void apply_write(const Cells& cells, bool should_truncate) {
     ASSERT_TRUE(file_.write(cells, should_truncate));
     for (const auto& [cell, value] : cells) current_.cells[cell] = value;
     current_.size = std::max(current_.size, (cells.rbegin()->first + 1) * kCellSize);

@@ -56,7 +56,9 @@ class Transfer : public BlobIdSource {
     const ResyncChunkRequest request{get_map().epoch, get_chunk(), plan,
                                      BlobId{std::exchange(next_blob_id, next_blob_id + id_count)}, id_count};
     const Address address =
-        std::ranges::find(get_map().targets, TargetState::kUp, &TargetInfo::state)->address;
+        std::ranges::find_if(get_map().targets, [this](const TargetInfo& target) {
+          return target.state == TargetState::kUp && get_host({.target_id = target.id}).has_running_process();
+        })->address;
     RpcClient server_client(cluster->get_connection_options({.role = Role::kServer}).key);
     RIDGE_CO_ASSIGN(ResyncChunkReply reply, co_await server_client.call(address, kNodeRoute, request));
     RIDGE_CO_TRY(LayoutEditor(layout, store, get_map()).apply_resync(FileLayout(layout), {}, reply.result));
