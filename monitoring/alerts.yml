@@ -62,6 +62,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} storage servers are down. Run 'ridge server list'."
+      - alert: RidgeServersAreSlow
+        expr: max(max_over_time(ridge_cluster_slow_servers[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} storage servers have a slow target. Run 'ridge server list --targets'."
+      - alert: RidgeServersAreHalfConnected
+        expr: max(ridge_cluster_half_connected_servers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only part of the cluster reaches {{ $value }} storage servers. Run 'ridge server list --targets'."
       - alert: RidgeMetadataNodesAreDown
         expr: max(ridge_cluster_down_meta_nodes) > 0
         for: 5m

@@ -35,12 +35,17 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
   Json object = {{"server_count", cluster.map.servers.size()},
                  {"down_servers", Json::array()},
                  {"failed_servers", Json::array()},
+                 {"slow_servers", Json::array()},
+                 {"half_connected_servers", Json::array()},
                  {"down_meta_nodes", Json::array()},
                  {"mass_outage", cluster.is_mass_outage}};
   const std::vector<StorageSummary> servers = summarize_servers(cluster);
   for (size_t index = 0; index < servers.size(); ++index) {
+    const std::string& name = cluster.map.servers[index].name;
     const std::string_view state = servers[index].get_state();
-    if (state != "up") object[fmt::format("{}_servers", state)].push_back(cluster.map.servers[index].name);
+    if (state != "up") object[fmt::format("{}_servers", state)].push_back(name);
+    if (servers[index].health == TargetHealth::kSlow) object["slow_servers"].push_back(name);
+    if (servers[index].health == TargetHealth::kHalfConnected) object["half_connected_servers"].push_back(name);
   }
   for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
     if (!node.is_up && !node.is_removed) object["down_meta_nodes"].push_back(node.name);
@@ -50,6 +55,7 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
 
 Json describe_storage(Json row, const StorageSummary& summary) {
   row.update({{"state", summary.get_state()},
+              {"health", summary.up_target_count > 0 ? Json(get_health_name(summary.health)) : Json()},
               {"draining", summary.is_draining},
               {"blob_count", summary.blob_count},
               {"stored_bytes", summary.stored_bytes},
@@ -127,6 +133,7 @@ std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
                                 summary);
     row.update({{"address", format_address(target.address)},
                 {"directory", report.directory},
+                {"health_reason", report.health_reason.empty() ? Json() : Json(report.health_reason)},
                 {"write_failure",
                  report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
     rows.push_back(std::move(row));

@@ -8,6 +8,7 @@ void StorageSummary::add_target(const TargetInfo& target, const TargetReport& re
     return;
   }
   ++(target.state == TargetState::kUp && report.is_reachable ? up_target_count : down_target_count);
+  health = std::max(health, target.health);
   is_draining |= target.is_draining;
   capacity_bytes += report.status.capacity_bytes;
   if (is_target_writable(target)) available_bytes += report.status.available_bytes;

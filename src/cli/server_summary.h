@@ -13,6 +13,7 @@ struct StorageSummary {
   uint32_t down_target_count = 0;
   uint32_t failed_target_count = 0;
   bool is_draining = false;
+  TargetHealth health = TargetHealth::kHealthy;  // The worst of the targets.
   // These exclude failed targets.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include "cluster/leader_locator.h"
 #include "cluster/map_changes.h"
+#include "cluster/reachability_reporter.h"
 #include "cluster/running_clock.h"
 
 namespace ridge {
@@ -118,6 +119,7 @@ class ClusterConnection::Implementation {
     }
     if (reply) co_return reply;
     Error error = reply.error();
+    if (error.code == ErrorCode::kUnreachable && reporter_) reporter_->record_failure(target_id);
     if (error.code == ErrorCode::kNotLeader)
       error = make_error(ErrorCode::kUnreachable, "the server does not have target {}", target_id);
     co_return add_context(std::move(error), get_server_name(*map_, target_id));
@@ -139,7 +141,8 @@ class ClusterConnection::Implementation {
   // Spares the calls to the node's other shards a silence timeout each.
   void forget_leaders_on_node(const Address& thread_address) {
     const MetaNodeInfo* node = find_meta_node(*map_, thread_address);
-    for (const std::unique_ptr<LeaderLocator>& locator : locators_) {
+    // The root group is exempt, because has_root_leader() must not be false while no search runs.
+    for (const std::unique_ptr<LeaderLocator>& locator : std::span(locators_).subspan(1)) {
       if (locator && locator->get_leader() && find_meta_node(*map_, *locator->get_leader()) == node)
         locator->forget_leader(*locator->get_leader());
     }
@@ -211,6 +214,7 @@ class ClusterConnection::Implementation {
   Status last_fetch_status_;
   Condition fetch_finished_;
 
+  std::optional<ReachabilityReporter> reporter_;
   TaskGroup tasks_;
 };
 
@@ -224,7 +228,10 @@ Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect(Conn
 }
 
 ClusterConnection::ClusterConnection(std::unique_ptr<Implementation> implementation)
-    : implementation_(std::move(implementation)) {}
+    : implementation_(std::move(implementation)) {
+  if (implementation_->options_.key.identity.role >= ReportUnreachableRequest::kMinimumRole)
+    implementation_->reporter_.emplace(*this);
+}
 
 ClusterConnection::~ClusterConnection() = default;
 
@@ -232,6 +239,9 @@ const std::shared_ptr<const ClusterMap>& ClusterConnection::get_map() const { re
 const ClusterSettings& ClusterConnection::get_settings() const { return implementation_->settings_; }
 const std::vector<uint64_t>& ClusterConnection::get_revoked_key_ids() const {
   return implementation_->revoked_key_ids_;
+}
+bool ClusterConnection::has_root_leader() const {
+  return implementation_->get_locator(kRootShard).get_leader().has_value();
 }
 RpcClient& ClusterConnection::get_rpc_client() { return implementation_->client_; }
 Task<Status> ClusterConnection::refresh_map() { return implementation_->refresh_map(); }

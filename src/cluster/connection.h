@@ -36,6 +36,8 @@ class ClusterConnection {
   const ClusterSettings& get_settings() const;
   // For servers. It only grows at its end, and may have duplicates.
   const std::vector<uint64_t>& get_revoked_key_ids() const;
+  // False from a failed call to the root group until its leader answers again.
+  bool has_root_leader() const;
   // Returns once the map is at least at `minimum_epoch`. Concurrent calls share one request.
   Task<Status> require_map_epoch(uint64_t minimum_epoch);
   // Returns once the map is as new as the root group's was at the time of the call.

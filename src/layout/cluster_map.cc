@@ -12,6 +12,11 @@ std::string get_server_name(const ClusterMap& map, TargetId target_id) {
   return map.servers[to_integer(target->server_id) - 1].name;
 }
 
+std::string_view get_health_name(TargetHealth health) {
+  if (health == TargetHealth::kHealthy) return "healthy";
+  return health == TargetHealth::kSlow ? "slow" : "half-connected";
+}
+
 bool is_target_writable(const TargetInfo& target) {
   return target.state == TargetState::kUp && !target.is_draining;
 }

@@ -15,6 +15,10 @@ enum class TargetState : uint8_t {
   kFailed,  // Its blobs count as lost and are rebuilt. It becomes kUp again if it returns.
 };
 
+// The root group's verdict on a target that is kUp. One that is not healthy is the last choice for new blobs
+// and for reads.
+enum class TargetHealth : uint8_t { kHealthy = 0, kSlow, kHalfConnected };
+
 // In each entry below, `epoch` is the map epoch of its last change.
 
 struct TargetInfo {
@@ -30,6 +34,7 @@ struct TargetInfo {
   // Rises when the target may have lost blobs: it restarted, or it found corruption. Each shard then checks
   // the blobs that it expects there.
   uint64_t reconcile_sequence = 0;
+  TargetHealth health = TargetHealth::kHealthy;
 };
 
 struct ServerInfo {
@@ -77,6 +82,9 @@ struct ClusterMap {
 
 // Returns the name of the target's server, such as "storage-4".
 std::string get_server_name(const ClusterMap& map, TargetId target_id);
+
+// Returns "healthy", "slow" or "half-connected".
+std::string_view get_health_name(TargetHealth health);
 
 // True if the target is up and not draining.
 bool is_target_writable(const TargetInfo& target);

@@ -108,7 +108,7 @@ class StorageThread {
 
   Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest /*request*/) {
     last_probe_time_ = get_time();
-    ProbeTargetsReply reply{.incarnation = incarnation_};
+    ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};
     for (const std::unique_ptr<Target>& target : targets_) {
       target->request_scrub(connection_->get_settings().scrub_sequence);
       reply.targets.push_back({target->get_id(), target->get_status()});

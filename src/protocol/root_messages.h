@@ -94,6 +94,7 @@ struct TargetReport {
   Duration down_duration{};   // The part of the failure delay that has passed, while it is kDown.
   // From the last answer in this term of the root group. Empty for a target that is kFailed.
   TargetStatus status;
+  std::string health_reason;  // Why TargetInfo::health is not kHealthy.
 };
 
 struct GetClusterStatusReply {
@@ -174,6 +175,16 @@ struct RemoveMetaNodeRequest {
   uint64_t observed_epoch = 0;
 };
 
+// Reports that the sender keeps failing to reach a target that is kUp. Safe to retry.
+struct ReportUnreachableRequest {
+  static constexpr MethodId kMethod = 215;
+  static constexpr Role kMinimumRole = Role::kMount;
+  using Reply = EmptyReply;
+
+  TargetId target_id{};
+  uint64_t reporter_id = 0;  // Random for each ClusterConnection.
+};
+
 struct ProbedTarget {
   TargetId id{};
   TargetStatus status;
@@ -182,6 +193,7 @@ struct ProbedTarget {
 struct ProbeTargetsReply {
   uint64_t incarnation = 0;  // Random for each start of the thread.
   std::vector<ProbedTarget> targets;
+  bool has_lost_root = false;  // The thread is searching for the leader of the root group.
 };
 
 // The heartbeat, from the root group to one thread of a storage server. Safe to retry.

@@ -57,6 +57,7 @@ class RootService final : public LeaderService {
     service_.add_handler<RegisterMetaNodeRequest>(&membership_, &MetaMembership::register_node);
     add_audited_handler(&membership_, &MetaMembership::remove_node);
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);
+    service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
     service_.add_handler(&keys_, &KeyRegistry::list_keys);
     service_.add_handler(&audit_log_, &AuditLog::read_page);
   }

@@ -13,15 +13,16 @@ namespace {
 // Bounds the probes that status requests can cause.
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kFailureTimerInterval = 250ms;
+constexpr Duration kHealthRoundInterval = 1s;
 // TargetRecord::down_duration is saved this many times within the failure delay.
 constexpr int kDownDurationStepCount = 8;
 // A mass outage is more likely a switch or a power feed than lost disks, and its repair would overload the
 // survivors, so the failure delay runs this much slower. It still ends, so that repair needs no operator.
 constexpr int kMassOutageDelayFactor = 12;
 
-const char* get_state_name(TargetState state) {
-  if (state == TargetState::kUp) return "up";
-  return state == TargetState::kDown ? "down" : "failed";
+std::string_view get_state_name(const TargetInfo& target) {
+  if (target.state == TargetState::kUp) return target.health == TargetHealth::kHealthy ? "up" : get_health_name(target.health);
+  return target.state == TargetState::kDown ? "down" : "failed";
 }
 
 Result<TargetStatus> find_answer(const Result<ProbeTargetsReply>& reply, TargetId id, Duration disk_timeout) {
@@ -43,6 +44,7 @@ StorageMonitor::StorageMonitor(RootState& state, RpcClient& client, const RootOp
     if (needs_probes(target.info.id, target.info.address)) watch_target(target.info.id);
   }
   tasks_.spawn(run_failure_timer());
+  tasks_.spawn(run_health_rounds());
 }
 
 void StorageMonitor::watch_target(TargetId id) {
@@ -80,8 +82,14 @@ TargetReport StorageMonitor::get_report(TargetId id) {
   if (target.info.state != TargetState::kFailed) {
     report.is_reachable = observation.is_reachable;
     report.status = observation.status;
+    report.health_reason = health_detector_.get_verdict(id).reason;
   }
   return report;
+}
+
+Task<Result<EmptyReply>> StorageMonitor::report_unreachable(const Identity& /*caller*/, ReportUnreachableRequest request) {
+  health_detector_.add_report(request.target_id, request.reporter_id);
+  co_return EmptyReply{};
 }
 
 Task<> StorageMonitor::probe_endpoint(Address address) {
@@ -97,7 +105,7 @@ Task<> StorageMonitor::probe_endpoint(Address address) {
     // A registration during the probe may be newer than its answer.
     const bool is_requested_again = endpoint.requested_probe_count > endpoint.started_probe_count;
     for (const TargetId id : probed_ids) {
-      if (state_.get_target(id).info.address == address) record_probe(id, reply);
+      if (state_.get_target(id).info.address == address) record_probe(id, reply, get_time() - start_time);
       if (!is_requested_again && !needs_probes(id, address)) endpoint.target_ids.erase(id);
     }
     state_.commit_without_waiting();
@@ -111,14 +119,20 @@ Task<> StorageMonitor::probe_endpoint(Address address) {
   endpoints_.erase(address);
 }
 
-void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& reply) {
+void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& reply, Duration latency) {
   // An overloaded server is alive.
   if (reply.has_error_code(ErrorCode::kBusy)) return;
   TargetRecord target = state_.get_target(id);
   Observation& observation = get_observation(id);
   const Result<TargetStatus> status = find_answer(reply, id, options_.disk_timeout);
   if (status) {
-    observation = {.is_reachable = true, .status = *status};
+    const HealthSample sample{
+        .probe_latency = latency,
+        .disk_latency = status->oldest_io_age,
+        .is_disk_active = status->oldest_io_age > 0s ||
+                          (observation.is_reachable && status->live_bytes > observation.status.live_bytes),
+        .has_lost_root = reply->has_lost_root};
+    observation = {.is_reachable = true, .status = *status, .health_sample = sample};
     apply_probe_answer(target, reply->incarnation, *status);
     put_target(std::move(target), "it answers");
     return;
@@ -139,11 +153,12 @@ bool StorageMonitor::needs_probes(TargetId id, const Address& address) const {
 
 void StorageMonitor::put_target(TargetRecord target, std::string_view reason) {
   const TargetInfo& info = target.info;
-  if (info.state != state_.get_target(info.id).info.state) {
-    spdlog::log(info.state == TargetState::kUp ? spdlog::level::info : spdlog::level::warn,
+  const std::string_view state_name = get_state_name(info);
+  if (state_name != get_state_name(state_.get_target(info.id).info)) {
+    spdlog::log(state_name == "up" ? spdlog::level::info : spdlog::level::warn,
                 "target {} of {} is {}: {}", info.id,
                 state_.get_records<ServerRecord>()[to_integer(info.server_id) - 1].info.name,
-                get_state_name(info.state), reason);
+                state_name, reason);
   }
   state_.put_record(std::move(target));
 }
@@ -165,6 +180,29 @@ Task<> StorageMonitor::run_failure_timer() {
       target.down_duration += std::exchange(observation.unsaved_down_duration, {});
       if (target.down_duration >= options_.failure_delay) mark_target_failed(target);
       put_target(std::move(target), "it was down for the failure delay");
+    }
+    state_.commit_without_waiting();
+  }
+}
+
+Task<> StorageMonitor::run_health_rounds() {
+  for (;;) {
+    co_await sleep_for(kHealthRoundInterval);
+    const std::vector<TargetRecord>& targets = state_.get_records<TargetRecord>();
+    for (const TargetRecord& target : targets) {
+      const Observation& observation = get_observation(target.info.id);
+      if (target.info.state != TargetState::kUp)
+        health_detector_.remove_target(target.info.id);
+      else
+        health_detector_.add_sample(target.info.id, target.info.health, observation.health_sample);
+    }
+    health_detector_.finish_round();
+    for (const TargetRecord& current_target : targets) {
+      const HealthVerdict verdict = health_detector_.get_verdict(current_target.info.id);
+      if (verdict.health == current_target.info.health) continue;
+      TargetRecord target = current_target;
+      target.info.health = verdict.health;
+      put_target(std::move(target), verdict.reason.empty() ? "the verdict has expired" : verdict.reason);
     }
     state_.commit_without_waiting();
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "root/health_detector.h"
 #include "root/options.h"
 #include "root/state.h"
 #include "runtime/task_group.h"
@@ -11,6 +12,7 @@ namespace ridge {
 
 // Probes each thread of each storage server, keeps the reported figures in memory, and moves targets between
 // kUp, kDown and kFailed. It does not probe a thread whose targets are all kFailed: that one registers again.
+// It also keeps TargetInfo::health up to date.
 class StorageMonitor {
  public:
   StorageMonitor(RootState& state, RpcClient& client, const RootOptions& options);
@@ -20,6 +22,7 @@ class StorageMonitor {
   // Returns once each of the targets has had a probe that began after this call.
   Task<> refresh_targets(std::vector<TargetId> ids);
   TargetReport get_report(TargetId id);
+  Task<Result<EmptyReply>> report_unreachable(const Identity& caller, ReportUnreachableRequest request);
   bool was_probed(TargetId id) {
     return get_observation(id).is_reachable || get_observation(id).failed_probe_count > 0;
   }
@@ -41,13 +44,15 @@ class StorageMonitor {
     // Not yet added to TargetRecord::down_duration.
     Duration unsaved_down_duration{};
     TargetStatus status;
+    HealthSample health_sample;
   };
 
   Task<> probe_endpoint(Address address);
-  void record_probe(TargetId id, const Result<ProbeTargetsReply>& reply);
+  void record_probe(TargetId id, const Result<ProbeTargetsReply>& reply, Duration latency);
   bool needs_probes(TargetId id, const Address& address) const;
   void put_target(TargetRecord target, std::string_view reason);
   Task<> run_failure_timer();
+  Task<> run_health_rounds();
   Observation& get_observation(TargetId id);
 
   RootState& state_;
@@ -55,6 +60,7 @@ class StorageMonitor {
   RootOptions options_;
   std::map<Address, Endpoint> endpoints_;
   std::vector<Observation> observations_;
+  HealthDetector health_detector_;
   Condition probe_finished_;
   TaskGroup tasks_;
 };

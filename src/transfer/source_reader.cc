@@ -192,7 +192,9 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
 }
 
 bool SourceReader::is_healthy(const BlobRef& blob) const {
-  return is_blob_available(blob, *connection_.get_map()) && !monitor_.is_suspect(blob.target_id);
+  const ClusterMap& map = *connection_.get_map();
+  const TargetInfo* target = map.find_target(blob.target_id);
+  return is_blob_available(blob, map) && (target == nullptr || target->health == TargetHealth::kHealthy) && !monitor_.is_suspect(blob.target_id);
 }
 
 Duration SourceReader::get_hedge_delay(uint64_t byte_count) const {

@@ -2,12 +2,16 @@
 // Text from the cluster enters the page only through textContent and attributes, so it stays text.
 
 const REFRESH_INTERVAL_MS = 5000;
-const STATE_SYMBOLS = { up: "", draining: "d", down: "!", failed: "\u00d7" };
+const STATE_SYMBOLS = { up: "", draining: "d", slow: "s", "half-connected": "h", down: "!", failed: "\u00d7" };
 const CHART = { left: 70, right: 1190, top: 12, bottom: 145 };
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
-const getServerState = (server) => (server.state === "up" && server.draining ? "draining" : server.state);
+function getServerState(server) {
+  if (server.state !== "up") return server.state;
+  if (server.draining) return "draining";
+  return server.health === "healthy" ? "up" : server.health;
+}
 
 function formatSize(byteCount) {
   const exponent = Math.max(0, Math.floor(Math.log2(byteCount) / 10));
