@@ -37,3 +37,4 @@ the wrong backup would then destroy data for good. Shards therefore answer "keep
 The restore makes every shard check its blobs, so a file whose old blobs are gone is listed as lost. A file that changed
 while its old blobs survive, such as one with a fresh patch, silently returns to its old contents. Blobs do not name
 their inode, so the newer blobs cannot be attributed. Naming the inode in each blob's header would allow a full report.
+(It would not; journal/114 has the change log that does.)

@@ -1,7 +1,9 @@
 #include "backup/comparison.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include "backup/change_log_reader.h"
 #include "meta/inode.h"
 #include "meta/records.h"
 #include "replica/write_list.h"
@@ -12,10 +14,12 @@ namespace {
 struct InodeSummary {
   Link link;
   uint64_t data_generation = 0;
+  uint64_t link_sequence = 0;  // The batch of the change log that `link` is from.
 };
 
 struct BackupInodes {
   absl::btree_map<InodeId, InodeSummary> summaries;  // Of the inodes that have a name.
+  absl::btree_map<ShardId, uint64_t> change_log_sequences;  // The first batch after the backup.
   Status status;
 };
 
@@ -24,11 +28,14 @@ Task<> add_inodes(BackupInodes& inodes, ShardId shard_id, Bytes write_list) {
   const std::string prefix = make_key(KeyPrefix::kInode);
   const Status status =
       visit_writes(write_list.view(), [&](std::string_view key, std::optional<std::string_view> value) {
+        if (value && key == make_key(KeyPrefix::kChangeLogState)) {
+          if (const auto state = decode<ChangeLogState>(*value)) inodes.change_log_sequences[shard_id] = state->end_sequence;
+        }
         if (!value || !key.starts_with(prefix)) return;
         const Result<Inode> inode = decode<Inode>(*value);
         if (!inode) {
           inodes.status = inode.error();
-        } else if (!inode->links.empty()) {
+        } else if (!inode->links.empty() && get_shard_id(inode->id) == shard_id) {
           inodes.summaries[inode->id] = {inode->links.front(), inode->contents.layout.data_generation};
         }
       });
@@ -54,17 +61,7 @@ std::string make_path(const BackupInodes& inodes, InodeId inode_id) {
   return path;
 }
 
-}  // namespace
-
-Task<Status> compare_backups(std::string older_path, std::string newer_path, FileChangeVisitor visitor) {
-  BackupInodes older;
-  BackupInodes newer;
-  RIDGE_CO_ASSIGN(const BackupHeader older_header, co_await load_inodes(older_path, older));
-  RIDGE_CO_ASSIGN(const BackupHeader newer_header, co_await load_inodes(newer_path, newer));
-  if (older_header.cluster_id != newer_header.cluster_id) {
-    co_return make_error(ErrorCode::kInvalidArgument, "{} and {} are backups of different clusters",
-                         older_path, newer_path);
-  }
+void visit_differences(const BackupInodes& older, const BackupInodes& newer, const FileChangeVisitor& visitor) {
   for (const auto& [inode_id, summary] : older.summaries) {
     const auto entry = newer.summaries.find(inode_id);
     if (entry == newer.summaries.end()) {
@@ -78,7 +75,59 @@ Task<Status> compare_backups(std::string older_path, std::string newer_path, Fil
   for (const auto& [inode_id, summary] : newer.summaries) {
     if (!older.summaries.contains(inode_id)) visitor(make_path(newer, inode_id), "created");
   }
+}
+
+// A value that equals the backup's is ignored, so a change after a restore cannot hide one from before it.
+void merge_change(uint64_t sequence, const InodeChange& change, const BackupInodes& older, BackupInodes& newer) {
+  const auto entry = older.summaries.find(change.inode_id);
+  const InodeSummary original = entry == older.summaries.end() ? InodeSummary() : entry->second;
+  InodeSummary& summary = newer.summaries[change.inode_id];
+  if (change.data_generation != original.data_generation) summary.data_generation = change.data_generation;
+  if (change.link != original.link && sequence >= summary.link_sequence) {
+    summary.link = *change.link;
+    summary.link_sequence = sequence;
+  }
+}
+
+}  // namespace
+
+Task<Status> compare_backups(std::string older_path, std::string newer_path, FileChangeVisitor visitor) {
+  BackupInodes older;
+  BackupInodes newer;
+  RIDGE_CO_ASSIGN(const BackupHeader older_header, co_await load_inodes(older_path, older));
+  RIDGE_CO_ASSIGN(const BackupHeader newer_header, co_await load_inodes(newer_path, newer));
+  if (older_header.cluster_id != newer_header.cluster_id) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} and {} are backups of different clusters",
+                         older_path, newer_path);
+  }
+  visit_differences(older, newer, visitor);
   co_return {};
+}
+
+Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path, FileChangeVisitor visitor) {
+  BackupInodes older;
+  RIDGE_CO_ASSIGN(const BackupHeader header, co_await load_inodes(path, older));
+  RIDGE_CO_TRY(co_await connection.refresh_map());
+  if (header.cluster_id != connection.get_map()->cluster_id)
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster", path);
+  if (older.change_log_sequences.size() != connection.get_map()->get_shard_count())
+    co_return make_error(ErrorCode::kInvalidArgument, "{} has no position in the change log of some shard", path);
+  BackupInodes newer = older;
+  absl::btree_set<InodeId> deleted_ids;
+  const auto apply_change = [&](uint64_t sequence, const InodeChange& change) {
+    if (change.link)
+      merge_change(sequence, change, older, newer);
+    else
+      deleted_ids.insert(change.inode_id);
+  };
+  Status result;
+  for (const auto& [shard_id, sequence] : older.change_log_sequences) {
+    const Status status = co_await read_change_log(connection, shard_id, sequence, header.creation_time, apply_change);
+    if (!status) result = add_context(status.error(), "the list of changes is incomplete");
+  }
+  for (const InodeId inode_id : deleted_ids) newer.summaries.erase(inode_id);
+  visit_differences(older, newer, visitor);
+  co_return result;
 }
 
 }  // namespace ridge

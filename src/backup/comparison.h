@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/backup_file.h"
+#include "cluster/connection.h"
 
 namespace ridge {
 
@@ -11,5 +12,10 @@ using FileChangeVisitor = std::function<void(const std::string& path, std::strin
 // Visits each inode that differs between two backups of one cluster, under its first name. It does not
 // compare attributes or layouts. It keeps the name of every inode of both backups in memory.
 Task<Status> compare_backups(std::string older_path, std::string newer_path, FileChangeVisitor visitor);
+
+// The same for the inodes that have changed since a backup, according to the change log on the targets. It
+// works before and after a restore. If part of the log is missing, it visits the rest and then fails with
+// kDataUnavailable.
+Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path, FileChangeVisitor visitor);
 
 }  // namespace ridge

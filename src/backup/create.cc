@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
+#include "protocol/change_log.h"
 #include "protocol/root_messages.h"
 #include "replica/export_messages.h"
 #include "replica/host.h"
@@ -75,6 +76,9 @@ class BackupJob {
       RIDGE_CO_TRY(group);
       exports_.push_back(std::move(*group));
     }
+
+    for (const ShardInfo& shard : std::span(map->shards).subspan(1))
+      RIDGE_CO_TRY(co_await connection_.call_shard(shard.id, StartChangeLogRequest{}));
 
     export_id_ = get_runtime().get_random()();
     const auto pauses = co_await call_all_leaders<PauseGroupRequest>();

@@ -5,6 +5,7 @@
 #include "meta/files/totals.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/records.h"
+#include "protocol/change_log.h"
 #include "replica/group_store.h"
 #include "replica/write_list.h"
 #include "root/records.h"
@@ -26,6 +27,7 @@ constexpr raft::Position kPositionGap{.term = uint64_t{1} << 32, .index = uint64
 // Bounds on what one group consumes each second, on average.
 constexpr uint64_t kMaxInodesPerSecond = uint64_t{1} << 21;
 constexpr uint64_t kMaxGrantsPerSecond = uint64_t{1} << 9;
+constexpr uint64_t kMaxChangeBatchesPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxEpochsPerSecond = uint64_t{1} << 10;
 static_assert(kMaxInodesPerSecond % kInodeRunLength == 0);
 
@@ -79,6 +81,13 @@ void complete_shard_restore(Transaction& transaction, const Marker& marker) {
   if (std::optional<ShardHeader> header = load_record<ShardHeader>(transaction, header_key)) {
     header->next_run_sequence = skip_used_values(header->next_run_sequence, kMaxInodesPerSecond, marker);
     transaction.put(header_key, encode(*header));
+  }
+
+  const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
+  if (const auto state = load_record<ChangeLogState>(transaction, change_log_key)) {
+    erase_prefix(transaction, make_key(KeyPrefix::kChangeBatch));
+    const uint64_t sequence = skip_used_values(state->end_sequence, kMaxChangeBatchesPerSecond, marker);
+    transaction.put(change_log_key, encode(ChangeLogState{sequence, sequence, true}));
   }
 
   erase_prefix(transaction, make_key(FileKey::kOpenGrant));

@@ -57,6 +57,12 @@ Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& 
   return print_summary(global, arguments.restore.backup_path, summary);
 }
 
+Task<Status> connect_and_compare(std::string config_path, std::string path, FileChangeVisitor visitor) {
+  RIDGE_CO_ASSIGN(ConnectionOptions options, load_client_config(config_path));
+  RIDGE_CO_ASSIGN(const auto connection, co_await ClusterConnection::connect(std::move(options)));
+  co_return co_await compare_with_change_log(*connection, std::move(path), std::move(visitor));
+}
+
 Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& arguments) {
   std::string text;
   const auto add_line = [&](const std::string& path, std::string_view change) {
@@ -64,9 +70,12 @@ Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& ar
                            : escape_for_terminal(fmt::format("{} ridge:{}", change, path));
     text += '\n';
   };
-  RIDGE_TRY(RealRuntime().run(
-      compare_backups(arguments.restore.backup_path, arguments.newer_backup_path, add_line)));
+  const std::string& path = arguments.restore.backup_path;
+  const Status status = RealRuntime().run(arguments.newer_backup_path.empty()
+      ? connect_and_compare(global.config_path, path, add_line)
+      : compare_backups(path, arguments.newer_backup_path, add_line));
   RIDGE_TRY(print_text(text));
+  RIDGE_TRY(status);
   return ExitCode::kSuccess;
 }
 
@@ -82,14 +91,10 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
   if (global.is_json) return ExitCode::kSuccess;
   RIDGE_TRY(print_text(
-      "\nRestore the same file on each other initial metadata node, and start them all. Every "
-      "file is then as it\n"
-      "was at creation_time. 'ridge repair wait' followed by 'ridge lost list' names those whose "
-      "contents were\n"
-      "overwritten or deleted since and no longer exist. It cannot name files that were created since, which "
-      "are\n"
-      "absent, or changed files whose old blobs still exist, which have their old contents "
-      "again.\n"));
+      "\nRestore the same file on each other initial metadata node, and start them all.\n"
+      "Every file is then as it was at creation_time. 'ridge backup diff FILE' names those\n"
+      "that had changed since. 'ridge repair wait' followed by 'ridge lost list' names those\n"
+      "whose old contents no longer exist.\n"));
   return ExitCode::kSuccess;
 }
 
@@ -108,8 +113,7 @@ void add_backup_command(CommandLine& command_line) {
   add_command("backup verify", "Check a backup's checksums and describe it", run_verify);
   add_command("backup diff", "List the files that were created, deleted, changed or renamed after a backup",
               run_diff)
-      .add_option("NEWER_FILE", arguments->newer_backup_path, "A later backup of the same cluster")
-      ->required();
+      .add_option("NEWER_FILE", arguments->newer_backup_path, "A later backup (default: the change log of the running cluster)");
   CLI::App& restore = add_command(
       "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
   describe_node_config_option(restore);

@@ -44,8 +44,13 @@ Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId dire
   return &(directories_[directory_id] = {std::move(inode), ++version_}).inode;
 }
 
-void InodeTable::store(Transaction& transaction, const Inode& inode) {
+void InodeTable::store_layout(Transaction& transaction, const Inode& inode) {
   transaction.put(make_inode_key(inode.id), encode(inode));
+}
+
+void InodeTable::store(Transaction& transaction, const Inode& inode) {
+  if (change_observer_) change_observer_(inode.id, &inode);
+  store_layout(transaction, inode);
   if (!inode.directory) return;
   changed_directory_ids_.erase(inode.id);
   if (const auto cached = directories_.find(inode.id); cached != directories_.end()) {
@@ -54,6 +59,7 @@ void InodeTable::store(Transaction& transaction, const Inode& inode) {
 }
 
 void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
+  if (change_observer_) change_observer_(inode_id, nullptr);
   transaction.erase(make_inode_key(inode_id));
   if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
 }

@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "meta/inode.h"
@@ -18,11 +19,18 @@ inline constexpr uint64_t kInodeRunLength = 1024;
 // The inodes of one shard. Directories are cached, and are written once for each log entry.
 class InodeTable {
  public:
+  // `inode` is null if it was erased.
+  using ChangeObserver = std::function<void(InodeId inode_id, const Inode* inode)>;
+
+  void set_change_observer(ChangeObserver observer) { change_observer_ = std::move(observer); }
+
   // Returns kStaleHandle if the inode does not exist on this shard.
   Result<Inode> load(Transaction& transaction, InodeId inode_id);
   // Also returns kIsDirectory or kInvalidArgument if it is not a regular file.
   Result<Inode> load_file(Transaction& transaction, InodeId inode_id);
   void store(Transaction& transaction, const Inode& inode);
+  // store() for a file whose names and contents are unchanged. It does not call the observer.
+  static void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
   // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order.
   std::vector<Inode> scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);
@@ -49,6 +57,7 @@ class InodeTable {
 
   Inode* find_cached_directory(Transaction& transaction, InodeId directory_id);
 
+  ChangeObserver change_observer_;
   uint64_t version_ = 0;
   uint64_t committed_version_ = 0;
   absl::node_hash_map<InodeId, CachedDirectory> directories_;

@@ -20,6 +20,8 @@ enum class KeyPrefix : uint8_t {
   kSession = 's',
   kWatch = 'w',
   kXattr = 'x',
+  kChangeBatch = 'y',
+  kChangeLogState = 'z',
 };
 
 }  // namespace ridge

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "meta/change_logger.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
 #include "meta/watch_table.h"
@@ -29,6 +30,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(&shard_.get_watches(), &WatchTable::watch_files);
     service_.add_handler(&shard_.get_watches(), &WatchTable::notify_watchers);
+    service_.add_handler(&change_logger_, &ChangeLogger::start_logging);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     leaders_[shard_.get_id()] = this;
@@ -59,6 +61,7 @@ class ShardService final : public LeaderService {
 
   ShardServiceMap& leaders_;
   Shard shard_;
+  ChangeLogger change_logger_{shard_};
   FileStore files_;
   Namespace namespace_;
   RpcService service_;

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, run_ridge
+from harness import Cluster, run_ridge, wait_until
 
 META_NAMES = ("meta-0", "meta-1", "meta-2")
 
@@ -22,6 +22,8 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
     cluster.run("mkdir", "-p", "ridge:/run/a")
     cluster.write_file("/run/a/kept", contents)
     cluster.write_file("/run/deleted", b"deleted")
+    for name in ("changed", "renamed", "split"):
+        cluster.write_file(f"/run/{name}", b"old")
     cluster.wait_for_resync()
     backup_path = tmp_path / "metadata.backup"
     summary = cluster.run_json("backup", "create", backup_path)
@@ -30,6 +32,17 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
 
     cluster.run("rm", "ridge:/run/deleted")
     cluster.write_file("/run/created", b"created")
+    cluster.run("resync", "pause")  # The old blobs of /run/changed stay, as its last protected contents.
+    cluster.write_file("/run/changed", b"new")
+    cluster.run("mv", "ridge:/run/renamed", "ridge:/run/a/renamed")
+    cluster.run("mirror", "split", "--mirror-id", 2, "-f", "ridge:/run/mirror", "ridge:/run/split")
+
+    def list_changes() -> set[tuple[str, str]]:
+        return {(row["change"], row["path"]) for row in cluster.run_json("backup", "diff", backup_path)}
+
+    expected_changes = {(name, f"/run/{name}") for name in ("changed", "created", "deleted", "renamed")}
+    expected_changes.add(("created", "/run/mirror"))
+    wait_until(lambda: list_changes() == expected_changes, "the change log is on the targets")
     cluster.run_local("wipe", *META_NAMES)
     cluster.run_local("down")
     for name in META_NAMES:
@@ -37,6 +50,8 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
     cluster.run_local("up")
 
     cluster.run("repair", "wait", "--timeout", "2m", exit_code=None)
+    assert list_changes() == expected_changes
+    assert cluster.read_file("/run/changed") == b"old"
     assert cluster.read_file("/run/a/kept") == contents
     cluster.run("stat", "ridge:/run/created", exit_code=3)
     # Its blobs may have outlived the cluster in their grace period.

@@ -27,6 +27,7 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
       old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts()
                                                         : count_file(inode.contents, !inode.links.empty())),
       old_layout_version_(inode.contents.layout.layout_version),
+      old_data_generation_(inode.contents.layout.data_generation),
       old_truncating_session_id_(inode.contents.layout.truncating_session_id) {}
 
 std::optional<Chunk> FileEdit::load_chunk(ChunkIndex index) {
@@ -94,7 +95,11 @@ bool FileEdit::finish(const QueueUpdate& update) {
 }
 
 void FileEdit::finish_and_store(const QueueUpdate& update) {
-  if (finish(update)) state_.shard.get_inodes().store(transaction_, inode_);
+  if (!finish(update)) return;
+  if (inode_.contents.layout.data_generation == old_data_generation_)
+    InodeTable::store_layout(transaction_, inode_);
+  else
+    state_.shard.get_inodes().store(transaction_, inode_);
 }
 
 bool FileEdit::erase_file() {

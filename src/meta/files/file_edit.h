@@ -45,6 +45,7 @@ class FileEdit final : public ChunkStore {
   LayoutEditor editor_;
   FileCounts old_counts_;
   uint64_t old_layout_version_;
+  Generation old_data_generation_;
   SessionId old_truncating_session_id_;
 };
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/simulation_hooks.h"
+#include "protocol/change_log.h"
 #include "protocol/file_messages.h"
 #include "runtime/runtime.h"
 
@@ -173,6 +174,12 @@ void GrantTable::mark_deleted(Transaction& transaction, std::span<const BlobId> 
 }
 
 GrantState GrantTable::get_grant_state(Transaction& transaction, GrantId grant_id) const {
+  if (get_shard_id(grant_id) == shard_id_ && grant_id >= get_change_log_grant_id(shard_id_, {})) {
+    // Targets ask again in each full pass, and so delete the blobs of the change log once they have expired.
+    const bool has_expired =
+        grant_id < get_change_log_grant_id(shard_id_, get_runtime().get_wall_time() - kChangeLogRetention);
+    return {grant_id, true, std::string(has_expired ? 0 : kBlobsPerGrant / 8, '\xff')};
+  }
   if (get_shard_id(grant_id) != shard_id_ || to_integer(grant_id) % kBlobsPerGrant != 0 ||
       grant_id >= get_next_grant_id() || open_grants_.contains(grant_id)) {
     return {.grant_id = grant_id};

@@ -4,9 +4,11 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/layout_fetcher.h"
+#include "backup/comparison.h"
 #include "backup/create.h"
 #include "client/client.h"
 #include "node/meta_directory.h"
+#include "protocol/change_log.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
 
@@ -62,6 +64,17 @@ class RestoreTest {
     co_return paths;
   }
 
+  // The last element is the error, if there is one.
+  Task<std::vector<std::string>> list_changes(std::string backup_path) {
+    std::vector<std::string> lines;
+    const Status status = co_await compare_with_change_log(
+        cluster.get_connection(), std::move(backup_path),
+        [&](const std::string& path, std::string_view change) { lines.push_back(fmt::format("{} {}", change, path)); });
+    std::ranges::sort(lines);
+    if (!status) lines.push_back(describe_error(status.error().code));
+    co_return lines;
+  }
+
   Task<> expect_consistency() {
     CO_ASSERT_ASSIGN(const CheckReport report,
                      co_await check_cluster(client->get_namespace(), cluster.get_connection()));
@@ -99,6 +112,59 @@ SIMULATION_TEST_F(RestoreTest, ReportsFilesWhoseContentsAreGone) {
   EXPECT_EQ(co_await read_file("/created"), describe_error(ErrorCode::kNotFound));
   EXPECT_EQ(co_await read_file("/overwritten"), describe_error(ErrorCode::kDataUnavailable));
   EXPECT_THAT(co_await list_lost_paths(), testing::UnorderedElementsAre("/overwritten", "/deleted"));
+}
+
+SIMULATION_TEST_F(RestoreTest, ChangeLogNamesWhatEachRestoreTookBack) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes truncated, co_await put_file("/truncated", "contents"));
+  for (const char* path : {"/kept", "/deleted", "/second"}) CO_ASSERT_OK(co_await put_file(path, path));
+  co_await back_up("/backups/1");
+
+  // These changes outlast an outage of the targets, and a crash of the leaders during it.
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  CO_ASSERT_OK(co_await client->set_attributes({}, truncated.inode_id, {.size = 3}));
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
+  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  for (const char* path : {"/created", "/temporary"}) CO_ASSERT_OK(co_await put_file(path, path));
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "temporary"));
+  co_await sleep_for(30s);
+
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              ElementsAre("changed /truncated", "created /created", "deleted /deleted"));
+  CO_ASSERT_OK(co_await client->set_attributes({}, truncated.inode_id, {.mode = 0600}));
+  CO_ASSERT_OK(co_await put_file("/second", "new"));
+  co_await sleep_for(1s);
+  co_await restore({"/backups/1"});
+  EXPECT_EQ(co_await read_file("/second"), "/second");
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              ElementsAre("changed /second", "changed /truncated", "created /created", "deleted /deleted"));
+}
+
+SIMULATION_TEST_F(RestoreTest, ExpiredOrUnreachableChangeLogIsReported) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  CO_ASSERT_OK(co_await put_file("/expired", "contents"));
+  co_await sleep_for(1s);
+  for (const std::string& name : cluster.get_meta_names())
+    cluster.get_host(name).get_clock().jump_wall_time(kChangeLogRetention + 48h);
+  // A target that starts compares all of its blobs with their grants.
+  for (const std::string& name : cluster.get_storage_names()) {
+    cluster.get_host(name).kill();
+    cluster.start_node(name);
+  }
+  co_await sleep_for(30s);
+  co_await back_up("/backups/2");
+  CO_ASSERT_OK(co_await put_file("/recent", "contents"));
+  co_await sleep_for(30s);
+  const std::string error = describe_error(ErrorCode::kDataUnavailable);
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("created /recent", error));
+  EXPECT_THAT(co_await list_changes("/backups/2"), ElementsAre("created /recent"));
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  EXPECT_THAT(co_await list_changes("/backups/2"), ElementsAre(error));
 }
 
 SIMULATION_TEST_F(RestoreTest, ReusesNoIdEvenWhenRepeated) {
