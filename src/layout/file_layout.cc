@@ -139,7 +139,7 @@ bool is_file_synchronized(const FileLayout& layout) {
 }
 
 bool is_file_protected(const FileLayout& layout) {
-  return is_file_synchronized(layout) && layout.chunk_counts.lost == 0 &&
+  return is_file_synchronized(layout) && layout.chunk_counts.lost == 0 && layout.chunk_counts.exposed == 0 &&
          (has_redundancy(layout) || layout.chunk_counts.total == 0);
 }
 

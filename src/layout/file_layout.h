@@ -126,7 +126,7 @@ bool has_redundancy(const FileLayout& layout);
 bool allows_tiled_copies(const FileLayout& layout);
 // True if every mirror without nosync is in sync and correctly placed. `ridge resync wait` waits for this.
 bool is_file_synchronized(const FileLayout& layout);
-// True if the file is synchronized, has no lost bytes, and has redundancy or no data.
+// True if the file is synchronized, has no lost bytes, and has redundancy left or no data.
 bool is_file_protected(const FileLayout& layout);
 
 // The classes of the resync queue, most urgent first.

@@ -13,11 +13,11 @@ from file_trees import read_files, write_files
 from harness import Cluster, wait_until
 
 
-def start_rack_server(cluster: Cluster, name: str) -> subprocess.Popen[bytes]:
+def start_rack_server(cluster: Cluster, name: str, port: int) -> subprocess.Popen[bytes]:
     host = cluster.list_nodes()["meta-0"]["address"].split(":")[0]
     return cluster.spawn(
         "storage", "--config", cluster.directory / "node.toml", "--name", name,
-        "--failure-domain", get_rack(name), "--address", f"{host}:0",
+        "--failure-domain", get_rack(name), "--address", f"{host}:{port}",
         "--target", cluster.directory / f"storage-{name}", "--capacity", "256M",
     )
 
@@ -38,7 +38,7 @@ def test_destroying_a_rack_loses_nothing(start_cluster: Callable[..., Cluster], 
     cluster.run_local("wipe", "storage-0")
     cluster.run("server", "fail", "storage-0")
     names = [f"rack{rack}-host{host}" for rack in range(4) for host in range(3)]
-    processes = {name: start_rack_server(cluster, name) for name in names}
+    processes = {name: start_rack_server(cluster, name, 19500 + index) for index, name in enumerate(names)}
 
     def list_running_servers() -> list[dict]:
         return [server for server in cluster.run_json("server", "list") if server["state"] == "up"]

@@ -174,7 +174,8 @@ SIMULATION_TEST_F(Transfer, RebuildsLostDataAndParityUnitsInOtherDomains) {
 
 SIMULATION_TEST_F(Transfer, WritesOnTooFewDomainsAndReportsTheFileAsUnprotected) {
   co_await start({.geometry = {4, 2}, .sync_mode = SyncMode::kImmediate}, 6);
-  for (const char* name : {"storage-3", "storage-4", "storage-5"}) cluster->get_host(name).kill();
+  // resync() uses the server of the first target.
+  for (const uint32_t id : {4, 5, 6}) get_host(BlobRef{TargetId{id}}).kill();
   co_await write(0, 200'000);
   co_await expect_contents({0, 200'000});
   EXPECT_FALSE(is_file_protected(layout));
