@@ -13,6 +13,9 @@ namespace {
 
 // Background reads wait for a busy disk, because a second read would only add to its load.
 constexpr Duration kBackgroundHedgeDelay = 10s;
+// Bounds a client's wait for a paused server once the hedge budget is used up.
+// A target that is the last source gets the default timeout.
+constexpr CallOptions kFirstSourceCallOptions{.silence_timeout = 600ms};
 
 enum class Method : uint8_t { kDirect, kOtherCopy, kParity };
 
@@ -102,7 +105,10 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
                  Method::kDirect);
 
   const auto start_attempt = [&](size_t index) {
-    if (methods[index] == Method::kDirect) return read_extents_directly(copies.front()->mirror_id, extents);
+    if (methods[index] == Method::kDirect) {
+      const bool has_short_timeout = io_class_ == IoClass::kClient && index + 1 < methods.size();
+      return read_extents_directly(copies.front()->mirror_id, extents, has_short_timeout ? kFirstSourceCallOptions : CallOptions());
+    }
     if (methods[index] == Method::kParity) return read_extents_through_parity(extents);
     return read_from_copies(copies.subspan(1), list_extent_ranges(extents));
   };
@@ -117,9 +123,9 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
 }
 
 Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id,
-                                                                          Extents extents) {
+                                                                          Extents extents, CallOptions options) {
   const ByteRange hull = get_unit_hull(extents);
-  const Result<Bytes> bytes = co_await read_unit(*extents.front().layer, extents.front().unit_index, hull);
+  const Result<Bytes> bytes = co_await read_unit(*extents.front().layer, extents.front().unit_index, hull, options);
   if (!bytes) co_return add_context(bytes.error(), fmt::format("mirror {}", mirror_id));
   co_return cut_fragments(extents, *bytes, hull.begin);
 }
@@ -159,7 +165,7 @@ Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t uni
   return read_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)});
 }
 
-Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range) {
+Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range, CallOptions options) {
   const BlobRef& blob = get_unit(layer, unit_index);
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection_.call_target(
@@ -170,7 +176,8 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
                       .io_class = io_class_,
                       .offset = static_cast<uint32_t>(range.begin),
                       .length = static_cast<uint32_t>(range.size()),
-                      .capability = find_capability(capabilities_, blob.blob_id)});
+                      .capability = find_capability(capabilities_, blob.blob_id)},
+ options);
   if (!reply) {
     if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kCorrupt)) {
       missing_blob_ids_.push_back(blob.blob_id);

@@ -1,0 +1,59 @@
+// The time is virtual and the disks are not saturated, so these bounds are properties of the protocols.
+
+#include "runtime/task_group.h"
+#include "unit/client/client_fixture.h"
+
+namespace ridge {
+namespace {
+
+class FailoverTime : public ClientFixture {
+ public:
+  // Writes and reads, open loop, for 15 s after the fault.
+  Task<> expect_max_latency(void (SimulatedHost::*inject_fault)(), bool is_meta_fault, Duration max_latency) {
+    CO_ASSERT_OK(co_await start(kParity));
+    CO_ASSERT_ASSIGN(const Attributes file,
+                     co_await client->put_file(root_user, in_root("protected"), to_chain(contents)));
+    CO_ASSERT_OK(co_await wait_until_protected());
+    CO_ASSERT_ASSIGN(std::string node_name, co_await cluster.find_leader_name(get_shard_id(file.inode_id)));
+    if (!is_meta_fault) node_name = *(co_await list_servers(file.inode_id, MirrorId{1})).begin();
+    TaskGroup tasks;
+    for (int index = 0; index < 160; ++index) {
+      if (index == 10) (cluster.get_host(node_name).*inject_fault)();
+      tasks.spawn(write_file(std::to_string(index)));
+      tasks.spawn(read_file());
+      co_await sleep_for(100ms);
+    }
+    co_await tasks.join();
+    EXPECT_LE(max_write_latency_ / 1ms, max_latency / 1ms);
+    EXPECT_LE(max_read_latency_ / 1ms, max_latency / 1ms);
+  }
+
+ private:
+  Task<> write_file(std::string name) {
+    const TimePoint start_time = get_time();
+    EXPECT_OK(co_await client->put_file(root_user, in_root(std::move(name)), to_chain(contents.substr(0, 64 * kKiB))));
+    max_write_latency_ = std::max(max_write_latency_, get_time() - start_time);
+  }
+
+  Task<> read_file() {
+    const TimePoint start_time = get_time();
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("protected")), contents));
+    max_read_latency_ = std::max(max_read_latency_, get_time() - start_time);
+  }
+
+  // Large enough to exhaust the budget for hedged reads.
+  const std::string contents = std::string(kMiB, 'x');
+  Duration max_write_latency_{};
+  Duration max_read_latency_{};
+};
+
+SIMULATION_TEST_F(FailoverTime, KilledStorageServer) { co_await expect_max_latency(&SimulatedHost::kill, false, 1s); }
+
+SIMULATION_TEST_F(FailoverTime, PausedStorageServer) { co_await expect_max_latency(&SimulatedHost::pause, false, 1s); }
+
+SIMULATION_TEST_F(FailoverTime, KilledLeader) { co_await expect_max_latency(&SimulatedHost::kill, true, 3s); }
+
+SIMULATION_TEST_F(FailoverTime, PausedLeader) { co_await expect_max_latency(&SimulatedHost::pause, true, 3s); }
+
+}  // namespace
+}  // namespace ridge
