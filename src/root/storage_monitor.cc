@@ -126,12 +126,12 @@ void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& 
   Observation& observation = get_observation(id);
   const Result<TargetStatus> status = find_answer(reply, id, options_.disk_timeout);
   if (status) {
-    const HealthSample sample{
-        .probe_latency = latency,
-        .disk_latency = status->oldest_io_age,
-        .is_disk_active = status->oldest_io_age > 0s ||
-                          (observation.is_reachable && status->live_bytes > observation.status.live_bytes),
-        .has_lost_root = reply->has_lost_root};
+    // Status requests add probes, and a fast one must not hide a slow one of the same round.
+    HealthSample sample = observation.is_sample_used ? HealthSample() : observation.health_sample;
+    sample.probe_latency = std::max(sample.probe_latency, latency);
+    sample.disk_latency = std::max(sample.disk_latency, status->oldest_io_age);
+    sample.is_disk_active |= status->oldest_io_age > 0s || (observation.is_reachable && status->live_bytes > observation.status.live_bytes);
+    sample.has_lost_root = reply->has_lost_root;
     observation = {.is_reachable = true, .status = *status, .health_sample = sample};
     apply_probe_answer(target, reply->incarnation, *status);
     put_target(std::move(target), "it answers");
@@ -190,7 +190,8 @@ Task<> StorageMonitor::run_health_rounds() {
     co_await sleep_for(kHealthRoundInterval);
     const std::vector<TargetRecord>& targets = state_.get_records<TargetRecord>();
     for (const TargetRecord& target : targets) {
-      const Observation& observation = get_observation(target.info.id);
+      Observation& observation = get_observation(target.info.id);
+      observation.is_sample_used = true;
       if (target.info.state != TargetState::kUp)
         health_detector_.remove_target(target.info.id);
       else

@@ -45,6 +45,7 @@ class StorageMonitor {
     Duration unsaved_down_duration{};
     TargetStatus status;
     HealthSample health_sample;
+    bool is_sample_used = false;  // The next probe starts a new sample. Rounds until then repeat this one.
   };
 
   Task<> probe_endpoint(Address address);
