@@ -9,7 +9,7 @@ namespace ridge {
 namespace {
 
 // A writer gives up on a silent target sooner than resync, because an application is waiting.
-constexpr CallOptions kClientCallOptions{.silence_timeout = 800ms};
+constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
 
