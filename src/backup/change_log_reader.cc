@@ -15,10 +15,14 @@ class ChangeLogReader {
  public:
   ChangeLogReader(ClusterConnection& connection, ShardId shard_id, uint64_t first_sequence,
                   InodeChangeVisitor visitor)
-      : connection_(connection), shard_id_(shard_id), first_sequence_(first_sequence), visitor_(std::move(visitor)) {}
+      : connection_(connection),
+        shard_id_(shard_id),
+        first_sequence_(first_sequence),
+        visitor_(std::move(visitor)) {}
 
   Task<> read_targets(WallTime start_time) {
-    const BlobId first_blob_id = make_blob_id(get_change_log_grant_id(shard_id_, start_time - kMaxClockError), 0);
+    const BlobId first_blob_id =
+        make_blob_id(get_change_log_grant_id(shard_id_, start_time - kMaxClockError), 0);
     const std::shared_ptr<const ClusterMap> map = connection_.get_map();
     TaskGroup tasks;
     for (const TargetInfo& target : map->targets) {
@@ -31,15 +35,18 @@ class ChangeLogReader {
 
   Status check_completeness() const {
     // Missing pages at the end leave no gap.
-    if (unread_domain_ids_.size() >= std::min(kChangeLogCopyCount, count_usable_domains(*connection_.get_map()))) {
-      return make_error(ErrorCode::kDataUnavailable, "the change log of shard {} cannot be read in {} failure domains",
-                        shard_id_, unread_domain_ids_.size());
+    if (unread_domain_ids_.size() >=
+        std::min(kChangeLogCopyCount, count_usable_domains(*connection_.get_map()))) {
+      return make_error(ErrorCode::kDataUnavailable,
+                        "the change log of shard {} cannot be read in {} failure domains", shard_id_,
+                        unread_domain_ids_.size());
     }
     uint64_t next_sequence = first_sequence_;
     for (const auto& [first_sequence, end_sequence, follows_restore] : page_ranges_) {
       if (first_sequence > next_sequence && !follows_restore) {
-        return make_error(ErrorCode::kDataUnavailable, "no target has batches {} to {} of the change log of shard {}",
-                          next_sequence, first_sequence - 1, shard_id_);
+        return make_error(ErrorCode::kDataUnavailable,
+                          "no target has batches {} to {} of the change log of shard {}", next_sequence,
+                          first_sequence - 1, shard_id_);
       }
       next_sequence = std::max(next_sequence, end_sequence);
     }
@@ -63,7 +70,8 @@ class ChangeLogReader {
 
   Task<bool> read_page(TargetId target_id, ListedBlob blob) {
     const Result<ReadBlobReply> reply = co_await connection_.call_target(
-        target_id, ReadBlobRequest{.blob_id = blob.blob_id, .expected_checksum = blob.checksum, .length = blob.size});
+        target_id,
+        ReadBlobRequest{.blob_id = blob.blob_id, .expected_checksum = blob.checksum, .length = blob.size});
     if (!reply || compute_checksum(reply->data) != blob.checksum) co_return false;
     const Result<ChangeLogPage> page = decode<ChangeLogPage>(reply->data.flatten().view());
     if (!page) co_return false;

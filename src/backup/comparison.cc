@@ -18,7 +18,7 @@ struct InodeSummary {
 };
 
 struct BackupInodes {
-  absl::btree_map<InodeId, InodeSummary> summaries;  // Of the inodes that have a name.
+  absl::btree_map<InodeId, InodeSummary> summaries;         // Of the inodes that have a name.
   absl::btree_map<ShardId, uint64_t> change_log_sequences;  // The first batch after the backup.
   Status status;
 };
@@ -29,7 +29,8 @@ Task<> add_inodes(BackupInodes& inodes, ShardId shard_id, Bytes write_list) {
   const Status status =
       visit_writes(write_list.view(), [&](std::string_view key, std::optional<std::string_view> value) {
         if (value && key == make_key(KeyPrefix::kChangeLogState)) {
-          if (const auto state = decode<ChangeLogState>(*value)) inodes.change_log_sequences[shard_id] = state->end_sequence;
+          if (const auto state = decode<ChangeLogState>(*value))
+            inodes.change_log_sequences[shard_id] = state->end_sequence;
         }
         if (!value || !key.starts_with(prefix)) return;
         const Result<Inode> inode = decode<Inode>(*value);
@@ -61,7 +62,8 @@ std::string make_path(const BackupInodes& inodes, InodeId inode_id) {
   return path;
 }
 
-void visit_differences(const BackupInodes& older, const BackupInodes& newer, const FileChangeVisitor& visitor) {
+void visit_differences(const BackupInodes& older, const BackupInodes& newer,
+                       const FileChangeVisitor& visitor) {
   for (const auto& [inode_id, summary] : older.summaries) {
     const auto entry = newer.summaries.find(inode_id);
     if (entry == newer.summaries.end()) {
@@ -78,7 +80,8 @@ void visit_differences(const BackupInodes& older, const BackupInodes& newer, con
 }
 
 // A value that equals the backup's is ignored, so a change after a restore cannot hide one from before it.
-void merge_change(uint64_t sequence, const InodeChange& change, const BackupInodes& older, BackupInodes& newer) {
+void merge_change(uint64_t sequence, const InodeChange& change, const BackupInodes& older,
+                  BackupInodes& newer) {
   const auto entry = older.summaries.find(change.inode_id);
   const InodeSummary original = entry == older.summaries.end() ? InodeSummary() : entry->second;
   InodeSummary& summary = newer.summaries[change.inode_id];
@@ -104,14 +107,16 @@ Task<Status> compare_backups(std::string older_path, std::string newer_path, Fil
   co_return {};
 }
 
-Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path, FileChangeVisitor visitor) {
+Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path,
+                                     FileChangeVisitor visitor) {
   BackupInodes older;
   RIDGE_CO_ASSIGN(const BackupHeader header, co_await load_inodes(path, older));
   RIDGE_CO_TRY(co_await connection.refresh_map());
   if (header.cluster_id != connection.get_map()->cluster_id)
     co_return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster", path);
   if (older.change_log_sequences.size() != connection.get_map()->get_shard_count())
-    co_return make_error(ErrorCode::kInvalidArgument, "{} has no position in the change log of some shard", path);
+    co_return make_error(ErrorCode::kInvalidArgument, "{} has no position in the change log of some shard",
+                         path);
   BackupInodes newer = older;
   absl::btree_set<InodeId> deleted_ids;
   const auto apply_change = [&](uint64_t sequence, const InodeChange& change) {
@@ -122,7 +127,8 @@ Task<Status> compare_with_change_log(ClusterConnection& connection, std::string 
   };
   Status result;
   for (const auto& [shard_id, sequence] : older.change_log_sequences) {
-    const Status status = co_await read_change_log(connection, shard_id, sequence, header.creation_time, apply_change);
+    const Status status =
+        co_await read_change_log(connection, shard_id, sequence, header.creation_time, apply_change);
     if (!status) result = add_context(status.error(), "the list of changes is incomplete");
   }
   for (const InodeId inode_id : deleted_ids) newer.summaries.erase(inode_id);

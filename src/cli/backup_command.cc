@@ -72,8 +72,8 @@ Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& ar
   };
   const std::string& path = arguments.restore.backup_path;
   const Status status = RealRuntime().run(arguments.newer_backup_path.empty()
-      ? connect_and_compare(global.config_path, path, add_line)
-      : compare_backups(path, arguments.newer_backup_path, add_line));
+                                              ? connect_and_compare(global.config_path, path, add_line)
+                                              : compare_backups(path, arguments.newer_backup_path, add_line));
   RIDGE_TRY(print_text(text));
   RIDGE_TRY(status);
   return ExitCode::kSuccess;
@@ -90,11 +90,11 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   RIDGE_TRY(format_meta_node(options, plan.format, plan.load_groups));
   RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
   if (global.is_json) return ExitCode::kSuccess;
-  RIDGE_TRY(print_text(
-      "\nRestore the same file on each other initial metadata node, and start them all.\n"
-      "Every file is then as it was at creation_time. 'ridge backup diff FILE' names those\n"
-      "that had changed since. 'ridge repair wait' followed by 'ridge lost list' names those\n"
-      "whose old contents no longer exist.\n"));
+  RIDGE_TRY(
+      print_text("\nRestore the same file on each other initial metadata node, and start them all.\n"
+                 "Every file is then as it was at creation_time. 'ridge backup diff FILE' names those\n"
+                 "that had changed since. 'ridge repair wait' followed by 'ridge lost list' names those\n"
+                 "whose old contents no longer exist.\n"));
   return ExitCode::kSuccess;
 }
 
@@ -113,7 +113,8 @@ void add_backup_command(CommandLine& command_line) {
   add_command("backup verify", "Check a backup's checksums and describe it", run_verify);
   add_command("backup diff", "List the files that were created, deleted, changed or renamed after a backup",
               run_diff)
-      .add_option("NEWER_FILE", arguments->newer_backup_path, "A later backup (default: the change log of the running cluster)");
+      .add_option("NEWER_FILE", arguments->newer_backup_path,
+                  "A later backup (default: the change log of the running cluster)");
   CLI::App& restore = add_command(
       "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
   describe_node_config_option(restore);

@@ -45,7 +45,8 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
     const std::string_view state = servers[index].get_state();
     if (state != "up") object[fmt::format("{}_servers", state)].push_back(name);
     if (servers[index].health == TargetHealth::kSlow) object["slow_servers"].push_back(name);
-    if (servers[index].health == TargetHealth::kHalfConnected) object["half_connected_servers"].push_back(name);
+    if (servers[index].health == TargetHealth::kHalfConnected)
+      object["half_connected_servers"].push_back(name);
   }
   for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
     if (!node.is_up && !node.is_removed) object["down_meta_nodes"].push_back(node.name);

@@ -33,9 +33,9 @@ std::string format_status(const Json& status) {
       get_text("unprotected_file_count"), get_text("unprotected_bytes"), get_text("oldest_queued_age_s"),
       get_text("queued_file_count"), get_text("unplaceable_file_count"), progress,
       get_text("degraded_file_count"), get_text("unavailable_file_count"), get_text("lost_file_count"),
-      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"), get_text("slow_servers"), get_text("half_connected_servers"),
-      get_text("down_meta_nodes"), get_text("logical_bytes"), get_text("stored_bytes"),
-      get_text("available_bytes"));
+      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"),
+      get_text("slow_servers"), get_text("half_connected_servers"), get_text("down_meta_nodes"),
+      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
 }
 
 Task<Result<ExitCode>> run_status(ClusterContext context) {

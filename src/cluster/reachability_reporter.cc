@@ -4,8 +4,8 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxWatchedTargetCount = 256;
-// With these, a server that has ended is down in the map before the first probe, and one that is silent before
-// the first report.
+// With these, a server that has ended is down in the map before the first probe, and one that is silent
+// before the first report.
 constexpr Duration kProbeInterval = 3s;
 constexpr uint64_t kFailedProbeLimit = 2;
 
@@ -25,7 +25,8 @@ Task<> ReachabilityReporter::watch_target(TargetId target_id) {
     if (!reply.has_error_code(ErrorCode::kUnreachable)) break;
     if (probe_count < kFailedProbeLimit) continue;
     // The next probe repeats a report that fails.
-    std::ignore = co_await connection_.call_shard(kRootShard, ReportUnreachableRequest{target_id, reporter_id_});
+    std::ignore =
+        co_await connection_.call_shard(kRootShard, ReportUnreachableRequest{target_id, reporter_id_});
   }
   watched_ids_.erase(target_id);
 }

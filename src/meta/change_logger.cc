@@ -48,7 +48,8 @@ void ChangeLogger::record_change(InodeId inode_id, const Inode* inode) {
   // Neither a copy of another shard's directory nor a file that has never had a name is a change.
   if (get_shard_id(inode_id) != shard_.get_id() || (inode != nullptr && inode->is_linkable)) return;
   if (inode != nullptr && !inode->links.empty())
-    unflushed_batch_.changes.push_back({inode_id, inode->links.front(), inode->contents.layout.data_generation});
+    unflushed_batch_.changes.push_back(
+        {inode_id, inode->links.front(), inode->contents.layout.data_generation});
   else if (inode_id != kRootInode)
     unflushed_batch_.changes.push_back({inode_id});
 }
@@ -57,7 +58,8 @@ void ChangeLogger::flush_changes(Transaction& transaction) {
   if (unflushed_batch_.changes.empty()) return;
   for (std::span<const InodeChange> changes = unflushed_batch_.changes; !changes.empty();) {
     const auto batch = changes.first(std::min(changes.size(), kMaxBatchChangeCount));
-    transaction.put(make_batch_key(state_->end_sequence++), encode(ChangeBatch{{batch.begin(), batch.end()}}));
+    transaction.put(make_batch_key(state_->end_sequence++),
+                    encode(ChangeBatch{{batch.begin(), batch.end()}}));
     changes = changes.subspan(batch.size());
   }
   transaction.put(make_key(KeyPrefix::kChangeLogState), encode(*state_));
@@ -106,7 +108,8 @@ Task<> ChangeLogger::move_pages_to_targets() {
       spdlog::warn("shard {} cannot write its change log: {}", shard_.get_id(), status.error().message);
     }
     const BackgroundTransaction transaction(shard_.get_leadership());
-    while (state_->first_sequence < end_sequence) transaction->erase(make_batch_key(state_->first_sequence++));
+    while (state_->first_sequence < end_sequence)
+      transaction->erase(make_batch_key(state_->first_sequence++));
     state_->follows_restore = false;
     transaction->put(make_key(KeyPrefix::kChangeLogState), encode(*state_));
   }

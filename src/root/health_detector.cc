@@ -53,7 +53,7 @@ bool HealthDetector::is_reported(const History& history) const {
   return round_ < history.reports.back().expiry_round;
 }
 
-std::optional<Duration> HealthDetector::get_peer_latency(Duration HealthSample::*latency,
+std::optional<Duration> HealthDetector::get_peer_latency(Duration HealthSample::* latency,
                                                          bool requires_activity) const {
   std::vector<Duration> means;
   for (const auto& [id, history] : targets_) {
@@ -76,15 +76,16 @@ void HealthDetector::finish_round() {
   ++round_;
   const std::optional<Duration> disk_latency = get_peer_latency(&HealthSample::disk_latency, true);
   // A busy server answers later than an idle one.
-  const std::optional<Duration> probe_latency = std::max(get_peer_latency(&HealthSample::probe_latency, true),
-                                                         get_peer_latency(&HealthSample::probe_latency, false));
+  const std::optional<Duration> probe_latency =
+      std::max(get_peer_latency(&HealthSample::probe_latency, true),
+               get_peer_latency(&HealthSample::probe_latency, false));
   // If many targets are reported, the fault is with the reporters.
-  const bool are_reports_credible =
-      std::ranges::count_if(targets_, [this](const auto& entry) { return is_reported(entry.second); }) <=
-      std::max<int64_t>(1, std::ssize(targets_) / 3);
+  const bool are_reports_credible = std::ranges::count_if(targets_, [this](const auto& entry) {
+                                      return is_reported(entry.second);
+                                    }) <= std::max<int64_t>(1, std::ssize(targets_) / 3);
   for (auto& entry : targets_) {
     History& history = entry.second;
-    const auto is_slow = [&](Duration HealthSample::*latency, std::optional<Duration> peer_latency) {
+    const auto is_slow = [&](Duration HealthSample::* latency, std::optional<Duration> peer_latency) {
       return peer_latency && holds_in_most_samples(history.samples, [&](const HealthSample& sample) {
                return sample.*latency > get_slow_threshold(*peer_latency);
              });

@@ -23,8 +23,8 @@ struct HealthVerdict {
   std::string reason;
 };
 
-// Decides which of the targets that are up are slow or half-connected, by the rules of docs/cluster.md. It has
-// no I/O and no clock: time is counted in rounds, of a second each.
+// Decides which of the targets that are up are slow or half-connected, by the rules of docs/cluster.md. It
+// has no I/O and no clock: time is counted in rounds, of a second each.
 class HealthDetector {
  public:
   // Call it once in each round. `health` is the target's state in the map, which a new leader starts from.
@@ -50,7 +50,7 @@ class HealthDetector {
   };
 
   // Returns the upper quartile of the targets' mean latencies, or nullopt if fewer than two have samples.
-  std::optional<Duration> get_peer_latency(Duration HealthSample::*latency, bool requires_activity) const;
+  std::optional<Duration> get_peer_latency(Duration HealthSample::* latency, bool requires_activity) const;
   bool is_reported(const History& history) const;
   void update_verdict(History& history, HealthVerdict verdict) const;
 

@@ -21,7 +21,8 @@ constexpr int kDownDurationStepCount = 8;
 constexpr int kMassOutageDelayFactor = 12;
 
 std::string_view get_state_name(const TargetInfo& target) {
-  if (target.state == TargetState::kUp) return target.health == TargetHealth::kHealthy ? "up" : get_health_name(target.health);
+  if (target.state == TargetState::kUp)
+    return target.health == TargetHealth::kHealthy ? "up" : get_health_name(target.health);
   return target.state == TargetState::kDown ? "down" : "failed";
 }
 
@@ -87,7 +88,8 @@ TargetReport StorageMonitor::get_report(TargetId id) {
   return report;
 }
 
-Task<Result<EmptyReply>> StorageMonitor::report_unreachable(const Identity& /*caller*/, ReportUnreachableRequest request) {
+Task<Result<EmptyReply>> StorageMonitor::report_unreachable(const Identity& /*caller*/,
+                                                            ReportUnreachableRequest request) {
   health_detector_.add_report(request.target_id, request.reporter_id);
   co_return EmptyReply{};
 }
@@ -130,7 +132,8 @@ void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& 
     HealthSample sample = observation.is_sample_used ? HealthSample() : observation.health_sample;
     sample.probe_latency = std::max(sample.probe_latency, latency);
     sample.disk_latency = std::max(sample.disk_latency, status->oldest_io_age);
-    sample.is_disk_active |= status->oldest_io_age > 0s || (observation.is_reachable && status->live_bytes > observation.status.live_bytes);
+    sample.is_disk_active |= status->oldest_io_age > 0s ||
+                             (observation.is_reachable && status->live_bytes > observation.status.live_bytes);
     sample.has_lost_root = reply->has_lost_root;
     observation = {.is_reachable = true, .status = *status, .health_sample = sample};
     apply_probe_answer(target, reply->incarnation, *status);
@@ -155,9 +158,8 @@ void StorageMonitor::put_target(TargetRecord target, std::string_view reason) {
   const TargetInfo& info = target.info;
   const std::string_view state_name = get_state_name(info);
   if (state_name != get_state_name(state_.get_target(info.id).info)) {
-    spdlog::log(state_name == "up" ? spdlog::level::info : spdlog::level::warn,
-                "target {} of {} is {}: {}", info.id,
-                state_.get_records<ServerRecord>()[to_integer(info.server_id) - 1].info.name,
+    spdlog::log(state_name == "up" ? spdlog::level::info : spdlog::level::warn, "target {} of {} is {}: {}",
+                info.id, state_.get_records<ServerRecord>()[to_integer(info.server_id) - 1].info.name,
                 state_name, reason);
   }
   state_.put_record(std::move(target));

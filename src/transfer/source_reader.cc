@@ -107,7 +107,8 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   const auto start_attempt = [&](size_t index) {
     if (methods[index] == Method::kDirect) {
       const bool has_short_timeout = io_class_ == IoClass::kClient && index + 1 < methods.size();
-      return read_extents_directly(copies.front()->mirror_id, extents, has_short_timeout ? kFirstSourceCallOptions : CallOptions());
+      return read_extents_directly(copies.front()->mirror_id, extents,
+                                   has_short_timeout ? kFirstSourceCallOptions : CallOptions());
     }
     if (methods[index] == Method::kParity) return read_extents_through_parity(extents);
     return read_from_copies(copies.subspan(1), list_extent_ranges(extents));
@@ -122,10 +123,11 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   co_return std::move(**std::ranges::find_if(results, &std::optional<Fragments>::has_value));
 }
 
-Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id,
-                                                                          Extents extents, CallOptions options) {
+Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id, Extents extents,
+                                                                          CallOptions options) {
   const ByteRange hull = get_unit_hull(extents);
-  const Result<Bytes> bytes = co_await read_unit(*extents.front().layer, extents.front().unit_index, hull, options);
+  const Result<Bytes> bytes =
+      co_await read_unit(*extents.front().layer, extents.front().unit_index, hull, options);
   if (!bytes) co_return add_context(bytes.error(), fmt::format("mirror {}", mirror_id));
   co_return cut_fragments(extents, *bytes, hull.begin);
 }
@@ -165,7 +167,8 @@ Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t uni
   return read_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)});
 }
 
-Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range, CallOptions options) {
+Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range,
+                                            CallOptions options) {
   const BlobRef& blob = get_unit(layer, unit_index);
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection_.call_target(
@@ -177,7 +180,7 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
                       .offset = static_cast<uint32_t>(range.begin),
                       .length = static_cast<uint32_t>(range.size()),
                       .capability = find_capability(capabilities_, blob.blob_id)},
- options);
+      options);
   if (!reply) {
     if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kCorrupt)) {
       missing_blob_ids_.push_back(blob.blob_id);
@@ -201,7 +204,8 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
 bool SourceReader::is_healthy(const BlobRef& blob) const {
   const ClusterMap& map = *connection_.get_map();
   const TargetInfo* target = map.find_target(blob.target_id);
-  return is_blob_available(blob, map) && (target == nullptr || target->health == TargetHealth::kHealthy) && !monitor_.is_suspect(blob.target_id);
+  return is_blob_available(blob, map) && (target == nullptr || target->health == TargetHealth::kHealthy) &&
+         !monitor_.is_suspect(blob.target_id);
 }
 
 Duration SourceReader::get_hedge_delay(uint64_t byte_count) const {

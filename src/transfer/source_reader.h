@@ -45,7 +45,8 @@ class SourceReader {
   Task<Result<Fragments>> read_extents(Copies copies, Extents extents);
   Task<Result<Fragments>> read_extents_directly(MirrorId mirror_id, Extents extents, CallOptions options);
   Task<Result<Fragments>> read_extents_through_parity(Extents extents);
-  Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range, CallOptions options = {});
+  Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range,
+                                CallOptions options = {});
 
   bool is_healthy(const BlobRef& blob) const;
   Duration get_hedge_delay(uint64_t byte_count) const;

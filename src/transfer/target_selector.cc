@@ -25,7 +25,8 @@ void TargetSelector::shuffle_targets(const ClusterMap& map) {
   std::uniform_int_distribution<uint64_t> threshold(0, max_available_bytes);
   const auto skipped = std::ranges::stable_partition(order_, [&](TargetId target_id) {
     const TargetInfo& target = *map.find_target(target_id);
-    return is_target_writable(target) && target.health == TargetHealth::kHealthy && target.available_bytes >= threshold(random);
+    return is_target_writable(target) && target.health == TargetHealth::kHealthy &&
+           target.available_bytes >= threshold(random);
   });
   selected_count_ = order_.size() - skipped.size();
   cursor_ = 0;
@@ -42,7 +43,9 @@ std::vector<const TargetInfo*> TargetSelector::list_candidates(
       const size_t index = step < selected_count_ ? (cursor_ + step) % selected_count_ : step;
       const TargetInfo& target = *map.find_target(order_[index]);
       if (is_target_writable(target) && std::ranges::count(excluded_target_ids, target.id) == 0 &&
-          (accepts_full_or_suspect || (target.available_bytes > 0 && target.health == TargetHealth::kHealthy && !monitor_.is_suspect(target.id))) &&
+          (accepts_full_or_suspect ||
+           (target.available_bytes > 0 && target.health == TargetHealth::kHealthy &&
+            !monitor_.is_suspect(target.id))) &&
           std::ranges::count(candidates, target.domain_id, &TargetInfo::domain_id) == 0) {
         candidates.push_back(&target);
       }

@@ -41,7 +41,8 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"down_servers", "ridge_cluster_down_servers", "Storage servers with a target that is down."},
     {"failed_servers", "ridge_cluster_failed_servers", "Storage servers whose targets have all failed."},
     {"slow_servers", "ridge_cluster_slow_servers", "Storage servers with a target that is slow."},
-    {"half_connected_servers", "ridge_cluster_half_connected_servers", "Storage servers that only part of the cluster reaches."},
+    {"half_connected_servers", "ridge_cluster_half_connected_servers",
+     "Storage servers that only part of the cluster reaches."},
     {"down_meta_nodes", "ridge_cluster_down_meta_nodes", "Metadata nodes that are down."},
     {"mass_outage", "ridge_cluster_mass_outage", "1 while so many domains are down that repair is delayed."},
 };

@@ -67,9 +67,11 @@ class RestoreTest {
   // The last element is the error, if there is one.
   Task<std::vector<std::string>> list_changes(std::string backup_path) {
     std::vector<std::string> lines;
-    const Status status = co_await compare_with_change_log(
-        cluster.get_connection(), std::move(backup_path),
-        [&](const std::string& path, std::string_view change) { lines.push_back(fmt::format("{} {}", change, path)); });
+    const Status status =
+        co_await compare_with_change_log(cluster.get_connection(), std::move(backup_path),
+                                         [&](const std::string& path, std::string_view change) {
+                                           lines.push_back(fmt::format("{} {}", change, path));
+                                         });
     std::ranges::sort(lines);
     if (!status) lines.push_back(describe_error(status.error().code));
     co_return lines;

@@ -31,7 +31,8 @@ class FailoverTime : public ClientFixture {
  private:
   Task<> write_file(std::string name) {
     const TimePoint start_time = get_time();
-    EXPECT_OK(co_await client->put_file(root_user, in_root(std::move(name)), to_chain(contents.substr(0, 64 * kKiB))));
+    EXPECT_OK(co_await client->put_file(root_user, in_root(std::move(name)),
+                                        to_chain(contents.substr(0, 64 * kKiB))));
     max_write_latency_ = std::max(max_write_latency_, get_time() - start_time);
   }
 
@@ -47,13 +48,19 @@ class FailoverTime : public ClientFixture {
   Duration max_read_latency_{};
 };
 
-SIMULATION_TEST_F(FailoverTime, KilledStorageServer) { co_await expect_max_latency(&SimulatedHost::kill, false, 1s); }
+SIMULATION_TEST_F(FailoverTime, KilledStorageServer) {
+  co_await expect_max_latency(&SimulatedHost::kill, false, 1s);
+}
 
-SIMULATION_TEST_F(FailoverTime, PausedStorageServer) { co_await expect_max_latency(&SimulatedHost::pause, false, 1s); }
+SIMULATION_TEST_F(FailoverTime, PausedStorageServer) {
+  co_await expect_max_latency(&SimulatedHost::pause, false, 1s);
+}
 
 SIMULATION_TEST_F(FailoverTime, KilledLeader) { co_await expect_max_latency(&SimulatedHost::kill, true, 3s); }
 
-SIMULATION_TEST_F(FailoverTime, PausedLeader) { co_await expect_max_latency(&SimulatedHost::pause, true, 3s); }
+SIMULATION_TEST_F(FailoverTime, PausedLeader) {
+  co_await expect_max_latency(&SimulatedHost::pause, true, 3s);
+}
 
 }  // namespace
 }  // namespace ridge
