@@ -12,7 +12,7 @@ class FailoverTime : public ClientFixture {
   Task<> expect_max_latency(void (SimulatedHost::*inject_fault)(), bool is_meta_fault, Duration max_latency) {
     CO_ASSERT_OK(co_await start(kParity));
     CO_ASSERT_ASSIGN(const Attributes file,
-                     co_await client->put_file(root_user, in_root("protected"), to_chain(contents)));
+                     co_await client->put_file(root_user, in_root("protected"), to_chain(contents_)));
     CO_ASSERT_OK(co_await wait_until_protected());
     CO_ASSERT_ASSIGN(std::string node_name, co_await cluster.find_leader_name(get_shard_id(file.inode_id)));
     if (!is_meta_fault) node_name = *(co_await list_servers(file.inode_id, MirrorId{1})).begin();
@@ -32,18 +32,18 @@ class FailoverTime : public ClientFixture {
   Task<> write_file(std::string name) {
     const TimePoint start_time = get_time();
     EXPECT_OK(co_await client->put_file(root_user, in_root(std::move(name)),
-                                        to_chain(contents.substr(0, 64 * kKiB))));
+                                        to_chain(contents_.substr(0, 64 * kKiB))));
     max_write_latency_ = std::max(max_write_latency_, get_time() - start_time);
   }
 
   Task<> read_file() {
     const TimePoint start_time = get_time();
-    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("protected")), contents));
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("protected")), contents_));
     max_read_latency_ = std::max(max_read_latency_, get_time() - start_time);
   }
 
   // Large enough to exhaust the budget for hedged reads.
-  const std::string contents = std::string(kMiB, 'x');
+  const std::string contents_ = std::string(kMiB, 'x');
   Duration max_write_latency_{};
   Duration max_read_latency_{};
 };
