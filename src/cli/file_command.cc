@@ -3,8 +3,6 @@
 namespace ridge {
 namespace {
 
-const char* format_sync_mode(SyncMode mode) { return mode == SyncMode::kImmediate ? "immediate" : "delayed"; }
-
 Result<SyncMode> parse_sync_mode(std::string_view text) {
   for (const SyncMode mode : {SyncMode::kDelayed, SyncMode::kImmediate}) {
     if (text == format_sync_mode(mode)) return mode;
@@ -96,12 +94,6 @@ Status check_server_name(const ClusterMap& map, const std::string& name) {
   if (std::ranges::count(map.servers, name, &ServerInfo::name) > 0) return {};
   return make_error(ErrorCode::kNotFound,
                     "there is no storage server '{}'; 'ridge server list' shows the names", name);
-}
-
-std::string format_policy(const Policy& policy) {
-  const std::string parity = policy.geometry.has_parity() ? " --ec " + format_geometry(policy.geometry) : "";
-  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, parity,
-                     format_sync_mode(policy.sync_mode));
 }
 
 Json convert_policy_to_json(const Policy& policy) {

@@ -7,6 +7,7 @@
 #include "cli/command_line.h"
 #include "cli/file_batch.h"
 #include "layout/policy.h"
+#include "layout/policy_format.h"
 
 namespace ridge {
 
@@ -49,8 +50,6 @@ Status check_placement(Session& session, const Policy& policy);
 Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy);
 Status check_server_name(const ClusterMap& map, const std::string& name);
 
-// Returns the options that select the policy, such as "-N 1 --ec 8+2 --sync delayed".
-std::string format_policy(const Policy& policy);
 Json convert_policy_to_json(const Policy& policy);
 
 }  // namespace ridge

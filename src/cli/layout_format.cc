@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "layout/policy_format.h"
+
 namespace ridge {
 namespace {
 
@@ -73,7 +75,7 @@ Json convert_layout_to_json(std::string_view path, const LayoutReport& report) {
                  {"fault_tolerance", report.fault_tolerance},
                  {"lost", report.is_lost},
                  {"protected", report.is_protected},
-                 {"sync", layout.sync_mode == SyncMode::kImmediate ? "immediate" : "delayed"}};
+                 {"sync", format_sync_mode(layout.sync_mode)}};
   if (!report.lost_ranges.empty()) object["lost_ranges"] = convert_ranges_to_json(report.lost_ranges);
   if (!report.unavailable_ranges.empty())
     object["unavailable_ranges"] = convert_ranges_to_json(report.unavailable_ranges);

@@ -2,21 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "layout/policy_format.h"
+
 namespace ridge {
 namespace {
-
-std::string_view format_sync_mode(SyncMode mode) {
-  return mode == SyncMode::kImmediate ? "immediate" : "delayed";
-}
-
-std::string format_parity_option(Geometry geometry) {
-  return geometry.has_parity() ? " --ec " + format_geometry(geometry) : "";
-}
-
-std::string format_policy_options(const Policy& policy) {
-  return fmt::format("-N {}{} --sync {}", policy.data_mirror_count, format_parity_option(policy.geometry),
-                     format_sync_mode(policy.sync_mode));
-}
 
 std::string format_flags(const MirrorFlagChange& change) {
   std::vector<std::string_view> flags;
@@ -63,13 +52,13 @@ std::optional<AuditedOperation> describe_request(const RestoreFileRequest& reque
 
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request) {
   if (!request.change.policy) return std::nullopt;
-  return AuditedOperation{"policy set", format_policy_options(*request.change.policy), request.inode_id};
+  return AuditedOperation{"policy set", format_policy(*request.change.policy), request.inode_id};
 }
 
 std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
   if (!request.policy) return std::nullopt;
   return AuditedOperation{.action = request.type == FileType::kDirectory ? "policy set" : "mirror create",
-                          .arguments = format_policy_options(*request.policy),
+                          .arguments = format_policy(*request.policy),
                           .link = Link{request.directory_id, request.name}};
 }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "layout/policy.h"
+
+// Policies as the options of the command line, for its output and for the audit log.
+
+namespace ridge {
+
+const char* format_sync_mode(SyncMode mode);
+
+// Returns text such as " --ec 8+2", or an empty string if `geometry` has no parity.
+std::string format_parity_option(Geometry geometry);
+
+// Returns text such as "-N 1 --ec 8+2 --sync delayed".
+std::string format_policy(const Policy& policy);
+
+}  // namespace ridge
