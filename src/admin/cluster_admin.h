@@ -63,10 +63,6 @@ struct LostFile {
 Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
                              std::function<void(const LostFile&)> visitor);
 
-// Returns the number of referenced blobs on each target, parallel to the targets of the map. A drain is
-// complete once it is zero.
-Task<Result<std::vector<uint64_t>>> count_target_blobs(ClusterConnection& connection);
-
 struct RebalanceOptions {
   // Blobs leave the targets whose fill is above the mean by more than this fraction of the mean.
   double tolerance = 0.1;

@@ -39,17 +39,6 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
   total.oldest_queue_age = std::max(total.oldest_queue_age, shard.oldest_queue_age);
 }
 
-Task<Result<std::vector<uint64_t>>> count_shard_blobs(ClusterConnection& connection, ShardId shard_id) {
-  std::vector<uint64_t> counts;
-  CountTargetBlobsRequest request;
-  do {
-    RIDGE_CO_ASSIGN(CountTargetBlobsReply reply, co_await connection.call_shard(shard_id, request));
-    add_elements(counts, reply.blob_counts);
-    request.cursor = std::move(reply.next_cursor);
-  } while (!request.cursor.empty());
-  co_return counts;
-}
-
 std::string explain_damage(const DamagedFile& file, const ClusterMap& map) {
   absl::btree_set<std::string> causes;
   for (const TargetId target_id : file.target_ids) {
@@ -156,16 +145,6 @@ Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connect
   RIDGE_CO_TRY(
       co_await run_on_shards<EmptyReply>(connection, std::bind_front(&LostFileLister::list_shard, &lister)));
   co_return {};
-}
-
-Task<Result<std::vector<uint64_t>>> count_target_blobs(ClusterConnection& connection) {
-  RIDGE_CO_ASSIGN(const auto shards,
-                  co_await run_on_shards<std::vector<uint64_t>>(
-                      connection, std::bind_front(count_shard_blobs, std::ref(connection))));
-  RIDGE_CO_TRY(co_await connection.refresh_map());
-  std::vector<uint64_t> counts(connection.get_map()->targets.size());
-  for (const std::vector<uint64_t>& shard_counts : shards) add_elements(counts, shard_counts);
-  co_return counts;
 }
 
 }  // namespace ridge

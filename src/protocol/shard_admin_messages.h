@@ -154,20 +154,6 @@ struct ListDamagedFilesRequest {
   std::string cursor;
 };
 
-struct CountTargetBlobsReply {
-  std::vector<uint64_t> blob_counts;  // At the index of each target in the cluster map.
-  std::string next_cursor;            // Empty at the end.
-};
-
-// Counts the referenced blobs on each target, for a page of the shard's files.
-struct CountTargetBlobsRequest {
-  static constexpr MethodId kMethod = 564;
-  static constexpr Role kMinimumRole = Role::kAdmin;
-  using Reply = CountTargetBlobsReply;
-
-  std::string cursor;
-};
-
 struct EvacuateTargetReply {
   uint64_t moved_bytes = 0;
   std::string next_cursor;  // Empty at the end.

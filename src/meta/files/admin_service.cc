@@ -75,7 +75,6 @@ void AdminService::add_handlers(RpcService& service) {
   service.add_handler(this, &AdminService::apply_map);
   service.add_handler(this, &AdminService::wait_for_shard);
   service.add_handler(this, &AdminService::list_damaged_files);
-  service.add_handler(this, &AdminService::count_target_blobs);
   service.add_handler(this, &AdminService::evacuate_target);
   service.add_handler(this, &AdminService::check_shard);
 }
@@ -242,24 +241,6 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
     }
   } while (!reply.next_cursor.empty() && range_count < kMaxDamagedPageRangeCount && get_time() < deadline);
   co_await wait_for_earlier_commits(state_.leadership);
-  co_return reply;
-}
-
-Task<Result<CountTargetBlobsReply>> AdminService::count_target_blobs(const Identity& /*identity*/,
-                                                                     CountTargetBlobsRequest request) {
-  CountTargetBlobsReply reply;
-  reply.next_cursor = state_.target_index.scan_groups(
-      state_.leadership.begin_transaction(), request.cursor,
-      [&](ChunkGroup /*group*/, const TargetCounts& counts) {
-        for (size_t index = 0; index < counts.target_ids.size(); ++index) {
-          const size_t target_number = to_integer(counts.target_ids[index]);
-          if (counts.target_ids[index] == kMissingBlobTarget) continue;
-          reply.blob_counts.resize(std::max(reply.blob_counts.size(), target_number));
-          reply.blob_counts[target_number - 1] += counts.blob_counts[index];
-        }
-        return true;
-      });
-  co_await state_.leadership.commit_transaction();
   co_return reply;
 }
 

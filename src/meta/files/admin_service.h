@@ -28,8 +28,6 @@ class AdminService {
   Task<Result<WaitForShardReply>> wait_for_shard(const Identity& identity, WaitForShardRequest request);
   Task<Result<ListDamagedFilesReply>> list_damaged_files(const Identity& identity,
                                                          ListDamagedFilesRequest request);
-  Task<Result<CountTargetBlobsReply>> count_target_blobs(const Identity& identity,
-                                                         CountTargetBlobsRequest request);
   Task<Result<EvacuateTargetReply>> evacuate_target(const Identity& identity, EvacuateTargetRequest request);
   Task<Result<CheckShardReply>> check_shard(const Identity& identity, CheckShardRequest request);
 

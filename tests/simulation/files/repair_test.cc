@@ -219,6 +219,21 @@ SIMULATION_TEST_F(Repair, AnAppendDuringARepairSurvives) {
   co_await expect_contents(file);
 }
 
+// The result is parallel to the servers of the map.
+Task<std::vector<uint64_t>> count_mirrors_by_server(FileCluster& cluster,
+                                                    const std::vector<TestFile>& files) {
+  const std::vector<ServerInfo> servers = cluster.get_connection().get_map()->servers;
+  std::vector<uint64_t> counts(servers.size());
+  for (const TestFile& file : files) {
+    const LayoutReport report = co_await cluster.describe_layout(file);
+    for (const MirrorReport& mirror : report.mirrors) {
+      for (size_t index = 0; index < servers.size(); ++index)
+        counts[index] += std::ranges::count(mirror.server_names, servers[index].name);
+    }
+  }
+  co_return counts;
+}
+
 SIMULATION_TEST_F(Repair, ADrainEmptiesTheServerAndKeepsThePlacementRule) {
   co_await start_cluster();
   const std::vector<TestFile> files = co_await put_files(30, 300'000, kParityPolicy);
@@ -226,8 +241,7 @@ SIMULATION_TEST_F(Repair, ADrainEmptiesTheServerAndKeepsThePlacementRule) {
   const std::string server = co_await get_server(files[0], 1);
   co_await change_server(server, ServerAction::kDrain);
   EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
-  CO_ASSERT_ASSIGN(const std::vector<uint64_t> counts, co_await count_target_blobs(get_connection()));
-  EXPECT_THAT(counts, testing::UnorderedElementsAre(0, 30, 30, 30));
+  EXPECT_THAT(co_await count_mirrors_by_server(*this, files), testing::UnorderedElementsAre(0, 30, 30, 30));
 
   // No free domain remains for a second drain.
   co_await change_server(co_await get_server(files[0], 1), ServerAction::kDrain);
@@ -246,8 +260,8 @@ SIMULATION_TEST_F(Repair, RebalancingFillsNewServers) {
   CO_ASSERT_OK(co_await cluster->wait_until_ready());
   CO_ASSERT_ASSIGN(const RebalanceResult result, co_await rebalance_targets(get_connection()));
   EXPECT_EQ(result.overfull_target_count, 2);
-  CO_ASSERT_ASSIGN(const std::vector<uint64_t> counts, co_await count_target_blobs(get_connection()));
-  EXPECT_THAT(counts, testing::Each(testing::AllOf(testing::Ge(30), testing::Le(70))));
+  EXPECT_THAT(co_await count_mirrors_by_server(*this, files),
+              testing::Each(testing::AllOf(testing::Ge(30), testing::Le(70))));
   EXPECT_EQ((co_await get_status()).counts.unprotected_file_count, 0);
   co_await expect_contents(files);
   co_await expect_clean_check();
