@@ -23,6 +23,8 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
   add_file_counts(total.counts, shard.counts);
   total.counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
+  total.counts.unprotected_bytes += shard.outage_counts.unprotected_bytes;
+  total.outage_counts.unprotected_bytes += shard.outage_counts.unprotected_bytes;
   total.outage_counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.outage_counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
   total.outage_counts.unavailable_file_count += shard.outage_counts.unavailable_file_count;

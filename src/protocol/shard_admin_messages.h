@@ -72,6 +72,7 @@ struct OutageCounts {
   uint64_t unprotected_file_count = 0;
   uint64_t unavailable_file_count = 0;  // Not lost, but some bytes cannot be read now.
   bool is_partial = false;              // Counting is still in progress, so these are lower bounds.
+  uint64_t unprotected_bytes = 0;
 };
 
 struct ShardStatus {

@@ -73,6 +73,18 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
     )
 
 
+def test_unprotected_bytes_include_files_on_a_server_that_is_down(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(storage_count=2)
+    for size in (5, 17 * MIB):
+        cluster.write_file(f"/{size}", make_bytes(size))
+    cluster.wait_for_resync()
+    cluster.run_local("kill", "storage-0")
+    status = cluster.get_status()
+    assert (status["unprotected_file_count"], status["unprotected_bytes"]) == (2, 17 * MIB + 5)
+
+
 def test_node_metrics_need_no_quorum(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(storage_count=1, meta_count=3)
     address = get_http_address(cluster, "meta-0")

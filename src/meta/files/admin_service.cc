@@ -110,6 +110,8 @@ Task<OutageCounts> AdminService::count_outages(std::span<const TargetId> unreach
       const ChunkGroup group = get_chunk_group(file.inode.id, 0);
       if (std::exchange(counted_group, group) != group) counted_files.clear();
       const OutageCounts counts = assess_outage(file, map);
+      if (counts.unprotected_file_count > counted_files[file.inode.id].unprotected_file_count)
+        total.unprotected_bytes += file.inode.contents.layout.size;
       for (const auto member : {&OutageCounts::degraded_file_count, &OutageCounts::unprotected_file_count,
                                 &OutageCounts::unavailable_file_count}) {
         if (counts.*member > 0 && std::exchange(counted_files[file.inode.id].*member, 1) == 0)
