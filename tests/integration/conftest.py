@@ -20,7 +20,8 @@ MAX_WORKER_COUNT = 12
 
 def pytest_xdist_auto_num_workers() -> int:
     """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
-    return min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
+    # Many tests wait for a timeout, so two more workers keep the cores busy.
+    return min(len(os.sched_getaffinity(0)) + 2, MAX_WORKER_COUNT)
 
 
 @contextlib.contextmanager
