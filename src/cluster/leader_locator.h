@@ -8,7 +8,7 @@
 
 namespace ridge {
 
-// True for an error that neither a retry nor another replica of the same cluster can cure.
+// True for an error that neither a retry nor another replica of the same cluster can resolve.
 bool is_connection_rejected(const Error& error);
 
 // Returns the silence timeout for the next attempt at a node that was silent for `silence_timeout`. It grows,

@@ -79,7 +79,7 @@ struct WaitForFileReply {
   uint64_t barrier = 0;
 };
 
-// A read that waits, for at most a second, for what the file held at the first call, as judged by a map of at
+// A read that waits, for at most a second, for what the file held at the first call, according to a map of at
 // least `map_epoch`.
 struct WaitForFileRequest {
   static constexpr MethodId kMethod = 522;

@@ -113,7 +113,7 @@ struct WaitForShardReply {
 };
 
 // Waits, for at most a second, until all that was saved before the first call is synchronized, lost or
-// unplaceable, as judged by a map of at least `map_epoch`.
+// unplaceable, according to a map of at least `map_epoch`.
 struct WaitForShardRequest {
   static constexpr MethodId kMethod = 562;
   static constexpr Role kMinimumRole = Role::kUser;

@@ -11,9 +11,8 @@ from pathlib import Path
 import pytest
 
 from api_environment import connect_file_system, ridgefs
+from file_trees import MIB
 from harness import Cluster
-
-MIB = 1 << 20
 
 
 @pytest.fixture

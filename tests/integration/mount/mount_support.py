@@ -13,6 +13,7 @@ from typing import Any
 import pytest
 from harness import COMMAND_TIMEOUT_S, Argument, Cluster, wait_until
 
+Directories = tuple[Path, Path]
 PYTHON = "/usr/bin/python3"
 FALLOC_FL_KEEP_SIZE = 0x01
 FALLOC_FL_PUNCH_HOLE = 0x02

@@ -9,11 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from file_trees import MIB
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, KERNEL_VERSION,
-                           allocate_range, expect_error, open_descriptor, run_program)
-
-MIB = 1 << 20
-Directories = tuple[Path, Path]
+                           Directories, allocate_range, expect_error, open_descriptor, run_program)
 
 
 @pytest.mark.parametrize("size", [0, 1, 4097, MIB, 20 * MIB + 3])

@@ -18,9 +18,8 @@ from pathlib import Path
 import kernel_reads
 import pytest
 from harness import Cluster, wait_until
-from mount_support import KERNEL_VERSION, mount_in_foreground, open_descriptor, run_program
+from mount_support import KERNEL_VERSION, Directories, mount_in_foreground, open_descriptor, run_program
 
-Directories = tuple[Path, Path]
 ReadFunction = Callable[[int], bytes]
 
 VERSIONS = (b"first", b"later", b"the longest", b"end", random.randbytes(3 << 20), b"", b"after empty")

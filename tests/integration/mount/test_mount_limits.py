@@ -10,11 +10,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from file_trees import MIB
 from harness import Cluster
-from mount_support import expect_error, mount_in_foreground, open_descriptor
-
-MIB = 1 << 20
-Directories = tuple[Path, Path]
+from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor
 
 
 def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluster, directories: Directories,

@@ -10,9 +10,8 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
-from mount_support import expect_error, open_descriptor, start_python
+from mount_support import Directories, expect_error, open_descriptor, start_python
 
-Directories = tuple[Path, Path]
 FLOCK_FORMAT = "hhqqi4x"
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
 

@@ -6,11 +6,9 @@ import stat
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from mount_support import check_libc_result, expect_error, libc, open_descriptor, requires_root
+from mount_support import Directories, check_libc_result, expect_error, libc, open_descriptor, requires_root
 
-Directories = tuple[Path, Path]
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
 

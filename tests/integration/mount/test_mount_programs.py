@@ -6,9 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from mount_support import PYTHON, describe_tree, run_program
-
-Directories = tuple[Path, Path]
+from mount_support import PYTHON, Directories, describe_tree, run_program
 
 
 @pytest.fixture

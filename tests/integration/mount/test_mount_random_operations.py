@@ -11,11 +11,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from file_trees import CHUNK_SIZE
 from harness import Cluster
 from mount_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, describe_tree
 
 OPERATION_COUNT = 600
-CHUNK_SIZE = 8 << 20
 MAX_OPEN_FILE_COUNT = 6
 PUNCH_MODE = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 OPEN_FLAGS = (os.O_CREAT, os.O_CREAT, os.O_CREAT | os.O_EXCL, os.O_CREAT | os.O_TRUNC, os.O_APPEND, 0)

@@ -35,7 +35,8 @@ class FaultInjector {
   static Task<> separate_hosts(std::string host_name, std::vector<std::string> peer_names, Duration duration);
   Task<> run_fault_sequence(TimePoint deadline);
   std::string draw_host_name(HostKind kind);
-  // Waits for a moment at which a fault is likely to hurt, and returns the host to which that applies.
+  // Waits for a moment at which a fault is likely to expose a bug, and returns the host to which that
+  // applies.
   Task<std::string> wait_for_trigger(HostKind kind);
   bool may_restart(const std::string& host_name) const;
   void restart_host(const std::string& host_name);
