@@ -19,8 +19,14 @@ It is `make test-deployment`, apart from `make test`, because it needs root and 
 | --- | --- | --- |
 | `apt install` grew a minimal image to 2.8 GB: the package recommended `python3-fsspec`, whose own recommendations follow | The run | It is only suggested |
 | `ridge metadata wait --timeout 5m` failed after the 10 s of `connect_timeout` while there was no leader. So did a job script's `resync wait` | The run, through a mistake in the test's network | `--timeout` also covers connecting |
-| After a reboot with an automount, commands said that `/mnt/ridge/a` was in no mount, because they read the mount table without touching the path | The run | A path below an autofs mount triggers it |
 | One disk that does not mount kept the whole server from starting: the root-owned mount point that the page prescribes gives EACCES, and only EIO and corruption were tolerated | Reading, while writing the test | The server runs without that target |
 | A host with both services could set neither `address` nor `http_address`: both read one file, and an address needed a port | The same | An omitted port is the role's default |
 
 The units themselves needed no change.
+
+## A wrong guess
+
+The page first used `x-systemd.automount` for a client that boots before the cluster. After the reboot, commands said
+that `/mnt/ridge` was in no mount. They read the mount table without touching the path, so that looked like the cause,
+and they now trigger an autofs mount first. The test still failed: the test machine's kernel has no autofs. The change
+stays, with a unit test of the table only. The page now uses `nofail` and a long `connect_timeout`, which the test runs.

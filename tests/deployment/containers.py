@@ -54,7 +54,7 @@ class Host:
                        for pid in self._list_children())
 
         wait_until(has_booted, f"{self.name} has booted")
-        self.run_script("systemctl is-system-running --wait", exit_code=None)
+        self.run_script("systemctl start multi-user.target")
 
     def stop_container(self) -> None:
         self._process.terminate()

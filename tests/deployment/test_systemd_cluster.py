@@ -95,6 +95,7 @@ def test_cluster_and_mount_return_after_a_reboot_of_all_hosts(hosts: Hosts) -> N
         host.start_container()
         host.wait_for_boot()
     wait_for_targets(hosts)
+    wait_until(lambda: hosts["client"].run_script("findmnt /mnt/ridge", exit_code=None), "it is mounted")
     hosts["client"].run_script("ridge resync wait /mnt/ridge/step-1 --timeout 4m")
     hosts["client"].run_script(VERIFY_SCRIPT)
     hosts["meta-a"].run_script("ridge repair wait --timeout 4m; ridge fsck")
