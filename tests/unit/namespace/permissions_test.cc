@@ -86,7 +86,9 @@ SIMULATION_TEST_F(Permissions, UserKeyIsBoundToItsUidAndToReachableInodes) {
   const std::unique_ptr<TestClient> user =
       co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 2000, .group_ids = {200}});
   const InodeId outer_id = co_await create_directory(kRootInode, "outer", 0755, kOwner);
-  const InodeId inner_id = co_await create_directory(outer_id, "inner", 0777, kOwner);
+  InodeId inner_id = kRootInode;
+  for (int index = 0; get_shard_id(inner_id) == get_shard_id(kRootInode); ++index)
+    inner_id = co_await create_directory(outer_id, fmt::format("inner-{}", index), 0777, kOwner);
   const InodeId file_id = co_await create_file(inner_id, "file", 0666, kOwner);
   const Credentials asserted{.is_prechecked = true};
   CO_ASSERT_ASSIGN(const InodeReply own,
