@@ -140,7 +140,7 @@ Status CheckpointRun::set_up() {
   const uint32_t first_index = client_count * options_.host_index / options_.host_count;
   const uint32_t local_count = client_count * (options_.host_index + 1) / options_.host_count - first_index;
   RIDGE_TRY(writers_.start_clients(options_.config_path, first_index, local_count));
-  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, 1));
+  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, 1, /*needs_own_session=*/true));
   if (plan_.bursts.size() > kKeptBurstCount)
     RIDGE_TRY(deleters_.start_clients(options_.config_path, first_index, local_count));
   RIDGE_TRY(preload_files());

@@ -17,7 +17,7 @@ ClientPool::~ClientPool() {
   for (const Process& process : processes_) ::waitpid(process.pid, nullptr, 0);
 }
 
-Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count) {
+Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count, bool needs_own_session) {
   first_index_ = first_index;
   const std::array<const char*, 6> arguments{"ridge", "bench", "client", "--config", config_path.c_str(),
                                              nullptr};
@@ -30,9 +30,13 @@ Status ClientPool::start_clients(const std::string& config_path, uint32_t first_
     posix_spawn_file_actions_t actions;
     ::posix_spawn_file_actions_init(&actions);
     ::posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
-    const int error_number = ::posix_spawn(&process.pid, "/proc/self/exe", &actions, nullptr,
+    posix_spawnattr_t attributes;
+    ::posix_spawnattr_init(&attributes);
+    ::posix_spawnattr_setflags(&attributes, needs_own_session ? POSIX_SPAWN_SETSID : 0);
+    const int error_number = ::posix_spawn(&process.pid, "/proc/self/exe", &actions, &attributes,
                                            const_cast<char* const*>(arguments.data()), environ);
     ::posix_spawn_file_actions_destroy(&actions);
+    ::posix_spawnattr_destroy(&attributes);
     if (error_number != 0)
       return make_system_error(error_number, fmt::format("cannot start benchmark client {}", index));
     processes_.push_back(std::move(process));
