@@ -15,8 +15,12 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kRetryDelay = 10s;
 // A segment that lost a blob this recently is likely to lose more.
 constexpr Duration kDeletionQuietTime = 2s;
-constexpr Duration kLoadWindow = 5s;
+constexpr Duration kLoadWindow = 15s;
 constexpr uint64_t kBusyByteCount = 1 * kMiB;
+// Writes that go on for longer are a continuous load, which compaction cannot wait out.
+constexpr Duration kMaxBurstDuration = 15min;
+// Of the capacity. With less free space, compaction does not wait for a burst.
+constexpr double kMinFreeFraction = 0.05;
 constexpr double kMaxStoredToLiveRatio = 1.09;
 constexpr double kMinGarbageFraction = 0.02;
 // Two consecutive batches of one rewrite hold at least 256 KiB, and less than 8 KiB of padding.
@@ -80,10 +84,19 @@ Task<> Compactor::run_compactions() {
 void Compactor::update_load() {
   const uint64_t byte_count = engine_.writer.get_new_byte_count();
   const bool is_window_busy = byte_count - window_start_byte_count_ >= kBusyByteCount;
-  if (!is_window_busy && get_time() < window_start_time_ + kLoadWindow) return;
+  const bool has_window_ended = get_time() >= window_start_time_ + kLoadWindow;
+  if (!is_window_busy && !has_window_ended) return;
+  if (!is_busy_ || has_window_ended) busy_start_time_ = get_time();
   is_busy_ = is_window_busy;
   window_start_time_ = get_time();
   window_start_byte_count_ = byte_count;
+}
+
+bool Compactor::should_yield_to_burst() {
+  const uint64_t free_bytes = engine_.budget.get_client_bytes();
+  return is_busy_ && get_time() < busy_start_time_ + kMaxBurstDuration &&
+         free_bytes >= engine_.index.get_garbage_bytes() &&
+         compute_fraction(free_bytes, engine_.budget.get_capacity()) >= kMinFreeFraction;
 }
 
 bool Compactor::has_excess_garbage() {
@@ -102,7 +115,7 @@ bool Compactor::is_worth_compacting(const SegmentInfo& segment, bool is_space_lo
 
 // Returns the eligible segment with the highest fraction of garbage.
 std::optional<SegmentId> Compactor::select_segment() {
-  const bool has_excess = has_excess_garbage();
+  const bool may_move_blobs = has_excess_garbage() && !should_yield_to_burst();
   const bool is_space_low = engine_.budget.get_client_bytes() < engine_.index.get_garbage_bytes();
   const uint64_t free_bytes = engine_.budget.get_free_bytes();
   std::optional<SegmentId> best_id;
@@ -115,7 +128,7 @@ std::optional<SegmentId> Compactor::select_segment() {
     if (segment.state == SegmentState::kOpen && segment.stored_bytes == 0) continue;
     const uint64_t required_bytes = segment.needed_bytes + segment.needed_bytes / 128 + 4 * kDiskBlockSize;
     if (segment.blob_count > 0 &&
-        (!has_excess || required_bytes > free_bytes || !is_worth_compacting(segment, is_space_low))) {
+        (!may_move_blobs || required_bytes > free_bytes || !is_worth_compacting(segment, is_space_low))) {
       continue;
     }
     best_id = segment_id;

@@ -16,6 +16,7 @@ class Compactor {
  private:
   Task<> run_compactions();
   void update_load();
+  bool should_yield_to_burst();
   bool has_excess_garbage();
   bool is_worth_compacting(const SegmentInfo& segment, bool is_space_low) const;
   std::optional<SegmentId> select_segment();
@@ -26,6 +27,7 @@ class Compactor {
   Engine& engine_;
   // Whether clients and resync wrote much in the last window.
   bool is_busy_ = false;
+  TimePoint busy_start_time_;
   TimePoint window_start_time_;
   uint64_t window_start_byte_count_ = 0;
   TaskGroup tasks_;

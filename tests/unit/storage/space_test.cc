@@ -93,6 +93,24 @@ SIMULATION_TEST_F(Space, StaysBoundedUnderContinuousLoad) {
   co_await expect_compact_store(blobs);
 }
 
+SIMULATION_TEST_F(Space, CompactionYieldsToABurstButNotToContinuousWrites) {
+  options.capacity_bytes = 256 * kMiB;
+  CO_ASSERT_OK(co_await open_store());
+  const std::vector<TestBlob> blobs = make_test_blobs(20, 100000);
+  CO_ASSERT_OK(co_await put_blobs(blobs));
+  const std::string segment_path = get_segment_path(blobs[0]);
+  for (const TestBlob& blob : std::span(blobs).subspan(1)) store->delete_blob(blob.get_id());
+  next_number = blobs.size();
+  for (const bool is_continuous : {false, true}) {
+    for (const TimePoint end_time = get_time() + 8min; get_time() < end_time; co_await sleep_for(10s)) {
+      const TestBlob blob{next_number++, kMiB};
+      CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
+      store->delete_blob(blob.get_id());
+    }
+    EXPECT_EQ(get_segment_path(blobs[0]) != segment_path, is_continuous);
+  }
+}
+
 SIMULATION_TEST_F(Space, FullTargetTakesResyncThenDeletesAndRecovers) {
   for (const bool is_file_system_full : {false, true}) {
     store.reset();
