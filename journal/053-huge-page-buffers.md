@@ -26,3 +26,15 @@ write-back cache filling up. So the benchmark now probes before and after the ru
 | Huge pages for the whole heap | Doubled the memory ([004](004-baseline.md)). |
 | A huge batch buffer for each target | Not built: reads would still use scattered pages. |
 | A first-fit pool for each event loop, behind `FileSystem::allocate_buffer()` | Chosen. Batches, reads, the Raft log and the probe use it. An idle loop keeps one page of 2 MiB. |
+
+## Gain
+
+1,000 processes on the idle machine, one run each, with only the pool switched:
+
+| Run | Heap: durable, protected, s | Pool: durable, protected, s |
+| --- | --- | --- |
+| `small --scale 0.35` | 5.2, 5.4 | 3.5, 4.6 |
+| `large --scale 0.5` | 4.7, 4.7 | 5.0, 5.0 |
+
+The heap run of `small` was the machine's first, which also pays for the host's page faults, so the gain is overstated.
+`large` gained nothing: a freshly started machine probably still hands out contiguous pages.

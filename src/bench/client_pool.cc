@@ -17,7 +17,8 @@ ClientPool::~ClientPool() {
   for (const Process& process : processes_) ::waitpid(process.pid, nullptr, 0);
 }
 
-Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count, bool needs_own_session) {
+Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count,
+                                 bool needs_own_session) {
   first_index_ = first_index;
   const std::array<const char*, 6> arguments{"ridge", "bench", "client", "--config", config_path.c_str(),
                                              nullptr};

@@ -48,6 +48,7 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_paths("targets", config.target_directories);
   reader.read_size("target_capacity", config.target.capacity_bytes);
   reader.read_size("target_cache_size", config.target.cache_bytes);
+  reader.read_size("disk_window_size", config.target.disk_window_bytes);
   reader.read_size("max_backlog_size", config.target.max_backlog_bytes);
   reader.read_duration("scrub_interval", config.target.scrub_interval);
   reader.read_size("scrub_rate", config.target.scrub_bytes_per_second);

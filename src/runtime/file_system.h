@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -44,6 +45,12 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
+// The state of storage::DiskWindow, in memory that the processes that write to one disk share.
+struct DiskCounters {
+  std::atomic<uint64_t> requested_bytes;
+  std::atomic<uint64_t> completed_bytes;
+};
+
 // Creating, renaming and removing a name is durable only after sync_directory() of its directory.
 class FileSystem {
  public:
@@ -58,6 +65,8 @@ class FileSystem {
   // Returns the sorted names.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
+  // Returns the same counters to all processes of this user, for all paths on the device that holds `path`.
+  virtual Result<std::shared_ptr<DiskCounters>> map_disk_counters(const std::string& path) = 0;
   // Returns memory that a direct write uses without a copy. It is pooled, so do not keep it for long.
   virtual Buffer allocate_buffer(size_t size) { return {size, kDiskBlockSize}; }
 };

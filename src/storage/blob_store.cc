@@ -1,6 +1,7 @@
 #include "storage/blob_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -46,6 +47,15 @@ Status validate_put(const PutBlobRequest& request) {
   return {};
 }
 
+// The window only lowers the latency of reads, so its failure does not stop the target.
+DiskWindow open_disk_window(const TargetOptions& options) {
+  if (options.disk_window_bytes == 0) return {nullptr, 0};
+  auto counters = get_runtime().get_file_system().map_disk_counters(options.directory);
+  if (counters) return {std::move(*counters), options.disk_window_bytes};
+  spdlog::warn("disk_window_size does not apply to {}: {}", options.directory, counters.error().message);
+  return {nullptr, 0};
+}
+
 // The message omits the stored value, which a caller must know already to read the blob.
 Error make_mismatch_error(BlobId blob_id, std::string_view field_name) {
   return make_error(ErrorCode::kCorrupt, "blob {} does not have the expected {}", blob_id, field_name);
@@ -66,8 +76,9 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, 
 BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> directory, BlobIndex index,
                      ScrubState scrub_state)
     : options_(std::move(options)),
-      engine_(std::move(directory), std::move(index), options_.capacity_bytes),
+      engine_(std::move(directory), std::move(index), options_.capacity_bytes, open_disk_window(options_)),
       backlog_(options_.cache_bytes),
+      read_cache_(options_.cache_bytes / 4),
       compactor_(engine_),
       scrubber_(engine_, options_, scrub_state) {}
 
@@ -115,6 +126,7 @@ Task<Status> BlobStore::write_blob(Record record, IoClass io_class, uint64_t red
   RIDGE_CO_TRY(co_await wait_for_space(required_bytes + redundancy_bytes, io_class));
   const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
   // Compaction may have dropped an earlier blob with this id as corrupt.
+  read_cache_.remove_blob(blob_id);
   backlog_.remove_blob(blob_id);
   if (redundancy_bytes > 0)
     backlog_.add_blob(blob_id, record.data, redundancy_bytes, record.header.unit_set_id == 0);
@@ -160,6 +172,11 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
                          request.offset, blob_id, blob_size);
   }
 
+  // Only a read from the disk can show that a damaged blob is readable again.
+  const bool is_cacheable = request.io_class == IoClass::kClient && !location->is_damaged;
+  if (auto cached_reply = is_cacheable ? read_cache_.find_reply(request) : std::nullopt)
+    co_return std::move(*cached_reply);
+
   ReadBlobReply reply;
   const std::optional<Bytes> cached_data = backlog_.find_cached_data(blob_id);
   if (cached_data && request.io_class != IoClass::kScrub && request.expected_unit_set_id == 0) {
@@ -181,6 +198,7 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
   }
   reply.checksum = request.length == blob_size ? request.expected_checksum : compute_checksum(reply.data);
   if (request.io_class == IoClass::kResync) backlog_.record_resync_read(blob_id);
+  if (is_cacheable && engine_.index.is_current({blob_id, *location})) read_cache_.record_read(request, reply);
   co_return reply;
 }
 
@@ -188,6 +206,7 @@ void BlobStore::delete_blob(BlobId blob_id) {
   // A put in progress keeps its reservation.
   if (active_put_ids_.contains(blob_id) && !engine_.index.find_blob(blob_id)) return;
   engine_.index.erase_blob(blob_id);
+  read_cache_.remove_blob(blob_id);
   backlog_.remove_blob(blob_id);
 }
 

@@ -7,6 +7,7 @@
 #include "protocol/storage_messages.h"
 #include "storage/compactor.h"
 #include "storage/engine.h"
+#include "storage/read_cache.h"
 #include "storage/read_coalescer.h"
 #include "storage/resync_backlog.h"
 #include "storage/scrubber.h"
@@ -46,6 +47,7 @@ class BlobStore {
   TargetOptions options_;
   Engine engine_;
   ResyncBacklog backlog_;
+  ReadCache read_cache_;
   ReadCoalescer read_coalescer_{engine_.reader, engine_.index};
   absl::flat_hash_set<BlobId> active_put_ids_;
   Condition put_finished_;

@@ -11,6 +11,10 @@ namespace {
 
 // A larger record is a batch of its own.
 constexpr uint64_t kMaxBatchSize = 4 * kMiB;
+// Such a batch and a few reads fit in one huge page.
+constexpr uint64_t kMaxContendedBatchSize = 1920 * kKiB;
+// The most bytes by which a batch exceeds what the disk window was charged for it.
+constexpr uint64_t kMaxEstimateExcess = 1 * kMiB;
 // A sync of preallocated space writes less file system metadata (journal/050-append-path.md).
 constexpr uint64_t kMinPreallocation = 4 * kMiB;
 constexpr uint64_t kMaxPreallocation = 64 * kMiB;
@@ -20,10 +24,12 @@ constexpr size_t kMaxSealTaskCount = 2;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget)
+SegmentWriter::SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget,
+                             DiskWindow& disk_window)
     : directory_(directory),
       index_(index),
       budget_(budget),
+      disk_window_(disk_window),
       last_segment_number_(index.get_segments().empty() ? 0
                                                         : to_integer(index.get_segments().rbegin()->first)) {
   tasks_.spawn(run_batches());
@@ -53,7 +59,7 @@ Task<> SegmentWriter::run_batches() {
 
     Status status;
     if (!failure_ && !segment_) status = co_await create_segment();
-    Batch batch = take_batch();
+    Batch batch = co_await admit_batch();
     if (!failure_ && status) {
       status = co_await write_batch(batch);
     } else if (failure_) {
@@ -104,7 +110,24 @@ bool SegmentWriter::fits_in_segment(const Batch& batch, const Append& append, ui
          round_up(end_offset, kDiskBlockSize) + get_footer_size(record_count) <= size_limit;
 }
 
-SegmentWriter::Batch SegmentWriter::take_batch() {
+// The batch is formed after the wait for the disk window, so that it includes the appends that arrive
+// meanwhile. The window is therefore charged an estimate.
+Task<SegmentWriter::Batch> SegmentWriter::admit_batch() {
+  const auto get_max_batch_size = [&] {
+    return disk_window_.is_contended() ? kMaxContendedBatchSize : kMaxBatchSize;
+  };
+  uint64_t queued_bytes = 0;
+  for (const std::shared_ptr<Append>& append : queue_) queued_bytes += append->byte_count;
+  const uint64_t estimated_size = std::max(
+      std::min(std::max(queued_bytes, last_batch_size_), get_max_batch_size()), queue_.front()->byte_count);
+  DiskWindow::Permit permit = co_await disk_window_.admit_transfer(estimated_size);
+  Batch batch = take_batch(std::min(estimated_size + kMaxEstimateExcess, get_max_batch_size()));
+  batch.permit = std::move(permit);
+  last_batch_size_ = batch.byte_count;
+  co_return batch;
+}
+
+SegmentWriter::Batch SegmentWriter::take_batch(uint64_t max_size) {
   const uint64_t size_limit = budget_.get_segment_size_limit();
   Batch batch;
   do {
@@ -112,7 +135,7 @@ SegmentWriter::Batch SegmentWriter::take_batch() {
     batch.record_count += queue_.front()->records.size();
     batch.appends.push_back(std::move(queue_.front()));
     queue_.pop_front();
-  } while (!queue_.empty() && batch.byte_count + queue_.front()->byte_count <= kMaxBatchSize &&
+  } while (!queue_.empty() && batch.byte_count + queue_.front()->byte_count <= max_size &&
            fits_in_segment(batch, *queue_.front(), size_limit));
   return batch;
 }
@@ -139,14 +162,14 @@ Task<Status> SegmentWriter::write_batch(Batch& batch) {
   Status status;
   if (segment_->end_offset == 0) {
     std::vector<Task<Status>> steps;
-    steps.push_back(write_durably(encode_batch(batch)));
+    steps.push_back(write_durably(encode_batch(batch), std::move(batch.permit)));
     steps.push_back(directory_.sync_names());
     for (const Status& step_status : co_await when_all(std::move(steps))) {
       record_failure(step_status);
       if (!step_status) status = step_status;
     }
   } else {
-    status = co_await write_durably(encode_batch(batch));
+    status = co_await write_durably(encode_batch(batch), std::move(batch.permit));
     record_failure(status);
   }
   if (status) {
@@ -159,13 +182,18 @@ Task<Status> SegmentWriter::write_batch(Batch& batch) {
   co_return status;
 }
 
-Task<Status> SegmentWriter::write_durably(Bytes contents) {
+Task<Status> SegmentWriter::write_durably(Bytes contents, DiskWindow::Permit permit) {
   burst_byte_count_ += contents.size();
   const uint64_t required_size = segment_->end_offset + contents.size();
   if (required_size > segment_->allocated_size) co_await preallocate_space(required_size);
   if (RIDGE_IS_BUG_PLANTED("acknowledge-before-sync"))
     co_return co_await segment_->file->write(segment_->end_offset, contents);
-  co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
+  if (!disk_window_.is_contended())
+    co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
+  // The sync is outside of the window, so that more writes share one flush.
+  RIDGE_CO_TRY(co_await segment_->file->write(segment_->end_offset, std::move(contents)));
+  permit.reset();
+  co_return co_await segment_->file->sync();
 }
 
 Task<> SegmentWriter::preallocate_space(uint64_t required_size) {

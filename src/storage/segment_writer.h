@@ -7,6 +7,7 @@
 
 #include "runtime/task_group.h"
 #include "storage/blob_index.h"
+#include "storage/disk_window.h"
 #include "storage/space_budget.h"
 #include "storage/target_directory.h"
 
@@ -25,7 +26,7 @@ using NewRecordList = absl::InlinedVector<NewRecord, 1>;
 class SegmentWriter {
  public:
   // `index` has all existing segments.
-  SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget);
+  SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget, DiskWindow& disk_window);
 
   // Returns once the records are durable and in the index. They go into one batch. After kNoSpace a later
   // append may succeed. After a failed write or sync with another cause, every append fails with kIo.
@@ -48,6 +49,7 @@ class SegmentWriter {
     std::vector<std::shared_ptr<Append>> appends;
     uint64_t byte_count = 0;
     uint64_t record_count = 0;
+    DiskWindow::Permit permit;
   };
   struct OpenSegment {
     SegmentId id{};
@@ -62,10 +64,11 @@ class SegmentWriter {
   Task<Status> create_segment();
   bool can_take_append(const Append& append) const;
   bool fits_in_segment(const Batch& batch, const Append& append, uint64_t size_limit) const;
-  Batch take_batch();
+  Task<Batch> admit_batch();
+  Batch take_batch(uint64_t max_size);
   Bytes encode_batch(Batch& batch);
   Task<Status> write_batch(Batch& batch);
-  Task<Status> write_durably(Bytes contents);
+  Task<Status> write_durably(Bytes contents, DiskWindow::Permit permit);
   Task<> preallocate_space(uint64_t required_size);
   void set_allocated_size(uint64_t size);
   void publish_batch(const Batch& batch);
@@ -76,6 +79,7 @@ class SegmentWriter {
   TargetDirectory& directory_;
   BlobIndex& index_;
   SpaceBudget& budget_;
+  DiskWindow& disk_window_;
   uint32_t last_segment_number_;
   std::optional<OpenSegment> segment_;
   bool should_seal_ = false;
@@ -83,6 +87,7 @@ class SegmentWriter {
   std::deque<std::shared_ptr<Append>> queue_;
   Condition work_added_;
   uint64_t burst_byte_count_ = 0;  // Written since the writer was last idle.
+  uint64_t last_batch_size_ = 0;
   uint64_t new_byte_count_ = 0;
   TaskGroup seal_tasks_;
   TaskGroup tasks_;

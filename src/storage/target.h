@@ -24,6 +24,8 @@ struct TargetOptions {
   // Client writes are slowed while resync is running and more than this many bytes await it.
   // 0 means a quarter of the capacity.
   uint64_t max_backlog_bytes = 0;
+  // The most write bytes that the targets of one disk have in flight together, or 0 for no limit.
+  uint64_t disk_window_bytes = 4 * kMiB;
   // The time from the end of one scrub pass to the start of the next.
   Duration scrub_interval = 14 * 24h;
   uint64_t scrub_bytes_per_second = 128 * kMiB;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -212,6 +213,26 @@ Result<DiskSpace> RealFileSystem::get_space(const std::string& path) {
   RIDGE_TRY(check_system_call(::statvfs(path.c_str(), &status), "get the free space of", path));
   return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
                    .available_bytes = status.f_bavail * status.f_frsize};
+}
+
+Result<std::shared_ptr<DiskCounters>> RealFileSystem::map_disk_counters(const std::string& path) {
+  constexpr size_t kSize = sizeof(DiskCounters);
+  struct stat status{};
+  RIDGE_TRY(check_system_call(::stat(path.c_str(), &status), "get the status of", path));
+  const std::string name = fmt::format("/ridge-disk-window-{}-{:x}", ::geteuid(), status.st_dev);
+  const UniqueDescriptor object(::shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
+  RIDGE_TRY(check_system_call(object.get(), "open shared memory", name));
+  RIDGE_TRY(check_system_call(::fstat(object.get(), &status), "get the status of shared memory", name));
+  // Another owner could truncate the object, and an access would then raise SIGBUS.
+  if (status.st_uid != ::geteuid())
+    return make_error(ErrorCode::kPermissionDenied, "shared memory {} belongs to uid {}", name,
+                      status.st_uid);
+  if (const int error_number = ::posix_fallocate(object.get(), 0, kSize); error_number != 0)
+    return make_file_error(error_number, "allocate shared memory", name);
+  void* const memory = ::mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, object.get(), 0);
+  if (memory == MAP_FAILED) return make_file_error(errno, "map shared memory", name);
+  return std::shared_ptr<DiskCounters>(static_cast<DiskCounters*>(memory),
+                                       [](DiskCounters* counters) { ::munmap(counters, kSize); });
 }
 
 Buffer RealFileSystem::allocate_buffer(size_t size) {

@@ -24,6 +24,7 @@ class RealFileSystem final : public FileSystem {
   Task<Status> create_directories(std::string path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<DiskSpace> get_space(const std::string& path) override;
+  Result<std::shared_ptr<DiskCounters>> map_disk_counters(const std::string& path) override;
   Buffer allocate_buffer(size_t size) override;
 
   // The event loop calls it at the end of each iteration.

@@ -1,0 +1,42 @@
+# A window for the targets that share a disk
+
+## Problem
+
+Analysts' p99 was 107 to 449 ms in a burst, against a goal of 20 ms. Each of 600 targets had a write in the one device queue.
+
+## The disk
+
+System calls alone on an idle machine: 600 files, 512 KiB writes from huge pages behind a semaphore, and a reader of 32 KiB. 3 GB, one run.
+
+| Writes in flight | Sync | GB/s | Read p99, ms |
+| --- | --- | --- | --- |
+| 600 | `RWF_DSYNC` | 2.97 | 49 |
+| 600 | `fdatasync` | 2.35 | 64 |
+| 32, 16, 8, 4 | `fdatasync`, outside of the semaphore | 2.40, 2.33, 2.42, 2.28 | 7.8, 3.1, 2.5, 1.1 |
+| 16 | `RWF_DSYNC` | 1.82 | 3.0 |
+
+The device is one FIFO queue, so a read waits for the bytes in flight. In its slow phase (0.5 GB/s, [053](053-huge-page-buffers.md)),
+8 MiB in flight gave a p99 of 25 to 39 ms. Hence a minimum of 4 MiB, which grows with the observed rate.
+
+## Mechanism
+
+| Option | Outcome |
+| --- | --- |
+| I/O priorities | Not built. They order the kernel's queue, not the 256 requests that the device already holds. |
+| A System V semaphore or file locks | Not built. A paused holder blocks everybody, and large requests starve in a weighted semaphore. |
+| Two shared counters, polled by timers | Chosen. A completion moves the counter to the end of its own range, so nothing has to be returned. It needs no thread, and runs in the simulator. |
+
+## Attempts
+
+1. **Form the batch, then wait.** 1,000 processes, idle machine, one run each. The median fell, but throughput did too.
+
+   | Fixed window | `small` 0.35: protected, s | Analyst p50, p99, ms | `large` 0.5: protected, s | Analyst p50, p99, ms |
+   | --- | --- | --- | --- | --- |
+   | None | 4.6 | 19, 259 | 5.0 | 22, 75 |
+   | 4 MiB | 6.7 | 3, 157 | 6.2 | 3, 28 |
+   | 8 MiB | 6.6 | 5, 92 | 5.9 | 4, 42 |
+   | 16 MiB with `RWF_DSYNC` | 6.9 | 5, 162 | 6.2 | 5, 121 |
+
+   The probe slowed from 2.5 to 3.8 s during the `small` runs, so their loss is overstated.
+2. **Wait, then form the batch.** A batch then holds all that arrived during the wait. With 300 targets the mean batch of
+   `large` grew from 0.85 MB without a window to 2.6 MB. It is capped at 1,920 KiB, which needs one huge page: zeroing huge pages was 15% of the storage CPU.
