@@ -26,6 +26,7 @@ constexpr Duration kDefaultFailureDelay = 60s;
 constexpr uint32_t kMaxStorageThreadCount = 4;
 constexpr uint32_t kMaxDefaultMetaThreadCount = 4;
 constexpr uint64_t kTotalCacheBytes = 4 * kGiB;
+constexpr uint64_t kMinDefaultTargetCacheBytes = 8 * kMiB;
 constexpr uint64_t kMaxDefaultTargetCacheBytes = 256 * kMiB;
 
 std::string get_state_path(const std::string& directory) { return directory + "/local.toml"; }
@@ -142,7 +143,7 @@ Result<LocalClusterState> create_cluster_directory(const std::string& directory,
   config.format.thread_count = options.meta_thread_count.value_or(choose_meta_thread_count(meta_count));
   const uint64_t target_count = uint64_t{config.format.domain_count} * state.targets_per_server;
   config.target.cache_bytes =
-      std::clamp(kTotalCacheBytes / target_count, config.target.cache_bytes, kMaxDefaultTargetCacheBytes);
+      std::clamp(kTotalCacheBytes / target_count, kMinDefaultTargetCacheBytes, kMaxDefaultTargetCacheBytes);
   config.format.shard_count = options.shard_count.value_or(0);
   apply_node_options(options, config);
   RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, config.format.domain_count, state));

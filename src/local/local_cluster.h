@@ -25,7 +25,7 @@ struct LocalClusterOptions {
   std::optional<uint32_t> meta_thread_count;      // By the core count. Fixed at format time.
   std::optional<uint32_t> shard_count;            // By the thread count. Fixed at format time.
   std::optional<uint64_t> target_capacity_bytes;  // The whole file system. Applies to nodes as they start.
-  std::optional<uint64_t> target_cache_bytes;     // 16 to 256 MiB. Applies to nodes as they start.
+  std::optional<uint64_t> target_cache_bytes;     // 8 to 256 MiB. Applies to nodes as they start.
   std::optional<Duration> failure_delay;          // 60 s. Applies to nodes as they start.
   std::optional<uint32_t> resync_share_percent;   // As in FileOptions. Applies to nodes as they start.
   Duration ready_timeout = 120s;

@@ -10,6 +10,8 @@ namespace {
 
 // The chunk contents in memory at once. Parity and copies for the encoder come on top.
 constexpr uint64_t kMemoryBudgetBytes = 32 * kMiB;
+// Bounds the small tasks in progress. More would only fill the buffers of their destinations.
+constexpr uint64_t kMinChargedBytes = kMemoryBudgetBytes / 64;
 
 Status validate_request(const ResyncChunkRequest& request) {
   const Chunk& chunk = request.chunk;
@@ -55,8 +57,8 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
                          request.first_blob_id);
   }
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
-  const auto permit =
-      co_await memory_budget_.acquire(count_bytes(get_current_copy(request.chunk).data_ranges));
+  const auto permit = co_await memory_budget_.acquire(
+      std::max(kMinChargedBytes, count_bytes(get_current_copy(request.chunk).data_ranges)));
   ResyncChunkReply reply = co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
   reply.writer_idle_time = get_writer_idle_time_();
   co_return reply;
