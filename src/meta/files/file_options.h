@@ -27,7 +27,7 @@ struct FileOptions {
   // While clients write and tasks take longer than `contended_task_time`, resync writes at most this share of
   // the clients' bytes, unless the queue is older than `max_paced_age`. Zero puts resync first, which
   // shortens exposure and lengthens the time to durable (journal/071-resync-pacing.md).
-  uint32_t resync_share_percent = 35;
+  uint32_t resync_share_percent = 25;
   Duration contended_task_time = 50ms;
   Duration max_paced_age = 30s;
 

@@ -6,10 +6,10 @@
 
 namespace ridge {
 
-// Lets writers go first on contended disks. Client commits earn credit, and resync tasks spend it. Background
-// resync waits for credit only while clients of any shard write, tasks are slow, no file has waited long, and
-// nothing needs repair. Even then one task may run, which keeps the measurements fresh. When the contention
-// ends, that limit rises exponentially, so that a gap in the measurements releases few tasks.
+// Lets writers go first on contended disks. Client commits earn credit, and resync tasks spend it. Without
+// credit, background resync is held to a task limit. The limit falls, to one, with each task that was slow
+// while clients of any shard wrote to its worker, and rises with every other task. It does not apply once a
+// file has waited long, or while a file needs repair.
 class ResyncPacer {
  public:
   // How often to ask should_wait() again.
@@ -37,16 +37,14 @@ class ResyncPacer {
   bool should_wait() const;
 
  private:
-  void update_contention();
   uint64_t get_task_limit() const;
 
   const FileOptions& options_;
   const FileCounts& counts_;
   int64_t credit_bytes_ = 0;
   uint64_t task_count_ = 0;
-  TimePoint last_write_time_;
-  TimePoint contention_end_time_;  // In the future while the disks are contended.
-  Duration mean_task_time_{};
+  uint64_t task_limit_ = options_.max_task_count;
+  TimePoint last_task_end_time_ = get_time();
   Duration queue_age_{};
 };
 

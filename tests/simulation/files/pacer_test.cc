@@ -8,8 +8,8 @@ namespace {
 
 class Pacer {
  protected:
-  void record_tasks(Duration task_time, Duration writer_idle_time) {
-    for (int index = 0; index < 100; ++index) pacer.record_task(task_time, writer_idle_time);
+  void record_tasks(Duration task_time, Duration writer_idle_time, int task_count = 200) {
+    for (int index = 0; index < task_count; ++index) pacer.record_task(task_time, writer_idle_time);
   }
 
   // Returns how many tasks of `task_bytes` may run at once, up to kMaxTaskCount.
@@ -26,28 +26,38 @@ class Pacer {
 };
 
 SIMULATION_TEST_F(Pacer, WaitsForTheWritersOfOtherShardsAndResumesGradually) {
+  EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
   record_tasks(100ms, 0ms);
   EXPECT_EQ(count_admitted_tasks(), 1);
-  co_await sleep_for(420ms);
+  record_tasks(100ms, Duration::max(), 3);
   EXPECT_EQ(count_admitted_tasks(), 4);
-  co_await sleep_for(1s);
-  EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
+  record_tasks(1ms, 0ms, 4);
+  EXPECT_EQ(count_admitted_tasks(), 8);
+  co_return;
 }
 
 SIMULATION_TEST_F(Pacer, SpendsItsShareOfCommittedBytes) {
-  record_tasks(100ms, Duration::max());
+  record_tasks(100ms, 0ms);
   pacer.record_commit(40 * kMiB);
   EXPECT_EQ(count_admitted_tasks(kMiB), 10);
   co_return;
 }
 
-SIMULATION_TEST_F(Pacer, DoesNotWaitWithoutWritersOrWithFastTasks) {
-  co_await sleep_for(10s);
-  record_tasks(100ms, Duration::max());
+SIMULATION_TEST_F(Pacer, IgnoresWritersOnFewWorkers) {
+  record_tasks(100ms, 0ms);
+  for (int round = 0; round < 100; ++round) {
+    record_tasks(1s, 0ms, 1);
+    record_tasks(1s, 10s, 19);
+  }
   EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
-  record_tasks(1ms, 0ms);
-  co_await sleep_for(1s);
-  record_tasks(1ms, 0ms);
+  co_return;
+}
+
+SIMULATION_TEST_F(Pacer, ResumesIfNoTaskEnds) {
+  record_tasks(100ms, 0ms);
+  co_await sleep_for(600ms);
+  EXPECT_EQ(count_admitted_tasks(), 4);
+  co_await sleep_for(1h);
   EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
 }
 

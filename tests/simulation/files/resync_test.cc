@@ -234,7 +234,7 @@ SIMULATION_TEST_F(Resync, PatchesStayBoundedWhileResyncIsPaused) {
 }
 
 SIMULATION_TEST_F(Resync, WritersGoFirstOnSlowDisksUntilTheQueueIsOld) {
-  co_await start_cluster({.meta = {.files = {.max_paced_age = 10s}}});
+  co_await start_cluster({.meta = {.files = {.resync_share_percent = 35, .max_paced_age = 10s}}});
   for (const std::string& name : cluster->get_storage_names()) {
     cluster->get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
   }
