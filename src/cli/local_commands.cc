@@ -95,7 +95,7 @@ void add_up_options(CLI::App& command, LocalClusterOptions& options) {
                     "Capacity of each target (default: the whole file system)")
       ->type_name("SIZE");
   add_parsed_option(command, "--cache", options.target_cache_bytes, parse_size,
-                    "Memory of each target for blobs that await resync (default: 16MiB to 256MiB)")
+                    "Memory of each target for blobs that await resync (default: 8MiB to 256MiB)")
       ->type_name("SIZE");
   add_parsed_option(command, "--failure-delay", options.failure_delay, parse_positive_duration,
                     "How long a node is down before its data is rebuilt (default: 60s)")

@@ -10,8 +10,13 @@ namespace {
 
 // The chunk contents in memory at once. Parity and copies for the encoder come on top.
 constexpr uint64_t kMemoryBudgetBytes = 32 * kMiB;
-// Bounds the small tasks in progress. More would only fill the buffers of their destinations.
-constexpr uint64_t kMinChargedBytes = kMemoryBudgetBytes / 64;
+
+// Small chunks may fill only a sixteenth of the budget. That makes large batches already, and more would only
+// grow the buffers of their destinations.
+uint64_t get_charged_bytes(const Chunk& chunk) {
+  const uint64_t byte_count = count_bytes(get_current_copy(chunk).data_ranges);
+  return std::max(byte_count, std::min(16 * byte_count, kMiB));
+}
 
 Status validate_request(const ResyncChunkRequest& request) {
   const Chunk& chunk = request.chunk;
@@ -57,8 +62,7 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
                          request.first_blob_id);
   }
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
-  const auto permit = co_await memory_budget_.acquire(
-      std::max(kMinChargedBytes, count_bytes(get_current_copy(request.chunk).data_ranges)));
+  const auto permit = co_await memory_budget_.acquire(get_charged_bytes(request.chunk));
   ResyncChunkReply reply = co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
   reply.writer_idle_time = get_writer_idle_time_();
   co_return reply;
