@@ -30,9 +30,9 @@ SIMULATION_TEST_F(Pacer, WaitsForTheWritersOfOtherShardsAndResumesGradually) {
   record_tasks(100ms, 0ms);
   EXPECT_EQ(count_admitted_tasks(), 1);
   record_tasks(100ms, Duration::max(), 3);
-  EXPECT_EQ(count_admitted_tasks(), 4);
+  EXPECT_EQ(count_admitted_tasks(), 10);
   record_tasks(1ms, 0ms, 4);
-  EXPECT_EQ(count_admitted_tasks(), 8);
+  EXPECT_EQ(count_admitted_tasks(), 22);
   co_return;
 }
 
