@@ -218,9 +218,11 @@ Task<> FaultInjector::delay_messages(std::string /*host_name*/, Duration duratio
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): list_faults() holds member pointers.
-Task<> FaultInjector::duplicate_messages(std::string /*host_name*/, Duration duration) {
+Task<> FaultInjector::duplicate_messages(std::string host_name, Duration duration) {
   increment_counter("fault: duplicate-messages");
   get_simulator().get_network().set_duplication_probability(0.3);
+  // A duplicate is delayed by only a few messages, so it can pass only an undo that follows at once.
+  co_await pause_resync(std::move(host_name), 0s);
   co_await sleep_for(duration);
   get_simulator().get_network().set_duplication_probability(0);
 }
