@@ -41,6 +41,8 @@ struct CheckpointOptions {
   uint32_t host_index = 0;
   uint32_t host_count = 1;
   bool keeps_files = false;  // Leaves the run's files in the existing cluster.
+  // Writes no burst, and reads back the files that an earlier run with the same workload options kept.
+  bool is_verify_only = false;
 };
 
 // Runs the benchmark, removes its data, and adds the figures of docs/performance.md to `result`. A wrong

@@ -66,11 +66,18 @@ CheckpointRun::~CheckpointRun() {
 
 Status CheckpointRun::run() {
   RIDGE_TRY(set_up());
-  RIDGE_TRY(run_earlier_bursts());
-  RIDGE_TRY(run_timed_burst());
-  RIDGE_TRY(measure_lookups());
+  if (options_.is_verify_only) {
+    plan_.bursts.back().is_rewritten = options_.workload.workload == Workload::kRewrite;
+    deleted_burst_count_ = plan_.bursts.size() - std::min(plan_.bursts.size(), kKeptBurstCount);
+  } else {
+    RIDGE_TRY(preload_files());
+    RIDGE_TRY(measure_idle_analysts());
+    RIDGE_TRY(run_earlier_bursts());
+    RIDGE_TRY(run_timed_burst());
+    RIDGE_TRY(measure_lookups());
+  }
   RIDGE_TRY(verify_files());
-  if (cluster_ == nullptr && !options_.keeps_files) RIDGE_TRY(remove_files());
+  if (cluster_ == nullptr && !options_.keeps_files && !options_.is_verify_only) RIDGE_TRY(remove_files());
   RIDGE_TRY(runtime_.run(hosts_->leave_group()));
   result_["wrong_read_count"] = wrong_read_count_;
   return {};
@@ -134,7 +141,7 @@ Status CheckpointRun::set_up() {
   RIDGE_ASSIGN(client_, runtime_.run(Client::connect({.connection = std::move(connection)})));
   const std::string root_path = get_parent_path(plan_.analyst_files);
   hosts_.emplace(*client_, root_path + "-hosts", options_.host_index, options_.host_count);
-  RIDGE_TRY(runtime_.run(create_root_directory(*client_, root_path, policy_)));
+  if (!options_.is_verify_only) RIDGE_TRY(runtime_.run(create_root_directory(*client_, root_path, policy_)));
 
   const uint32_t client_count = options_.workload.client_count;
   const uint32_t first_index = client_count * options_.host_index / options_.host_count;
@@ -143,7 +150,10 @@ Status CheckpointRun::set_up() {
   RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, 1, /*needs_own_session=*/true));
   if (plan_.bursts.size() > kKeptBurstCount)
     RIDGE_TRY(deleters_.start_clients(options_.config_path, first_index, local_count));
-  RIDGE_TRY(preload_files());
+  return {};
+}
+
+Status CheckpointRun::measure_idle_analysts() {
   RIDGE_TRY(run_command(Action::kWrite, plan_.analyst_files));
   RIDGE_TRY(wait_until_protected());
 

@@ -27,6 +27,7 @@ class CheckpointRun {
  private:
   Status set_up();
   Status preload_files();
+  Status measure_idle_analysts();
   Status run_earlier_bursts();
   Status run_timed_burst();
   Status measure_lookups();

@@ -52,6 +52,8 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
         "--cache, --resync-share and --client-setting apply only to a cluster that the benchmark starts; "
         "omit --config");
   }
+  if (options.is_verify_only && (options.config_path.empty() || !bench_options.seed))
+    return report_usage_error("--verify-only needs --config, and the --seed of a run with --keep-files");
   if (options.keeps_files && options.config_path.empty())
     return report_usage_error("--keep-files needs --config");
   if (options.workload.record_size == 0 || options.max_byte_count == 0) {
@@ -141,6 +143,8 @@ void add_bench_command(CommandLine& command_line) {
                   "Reads a second of the analysts on all hosts (default: 500)")
       ->check(CLI::Range(1, 100'000));
   command.add_flag("--keep-files", options.keeps_files, "Leave the files in the cluster of --config");
+  command.add_flag("--verify-only", options.is_verify_only,
+                   "Only read back the files that a run with --keep-files and the same options left");
   command.add_option("--hosts", options.host_count, "Hosts that run this command together")
       ->check(CLI::Range(1, 1000));
   command.add_option("--host-index", options.host_index, "Of this host, from 0");

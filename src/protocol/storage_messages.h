@@ -104,6 +104,17 @@ struct ListBlobsRequest {
   uint32_t max_count = 0;  // 0, or a value above kMaxListedBlobCount, means kMaxListedBlobCount.
 };
 
+struct GetTargetLoadReply {
+  uint64_t pending_cost = 0;  // Of the running and waiting disk operations, in bytes.
+};
+
+// Asks how busy the target's disk is. Safe to retry.
+struct GetTargetLoadRequest {
+  static constexpr MethodId kMethod = 310;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetTargetLoadReply;
+};
+
 // What a heartbeat reports about a target.
 struct TargetStatus {
   uint64_t capacity_bytes = 0;

@@ -141,6 +141,11 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
 
 Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {
   const bool is_parity = unit_index >= layer.units.size();
+  if (is_parity) {
+    // This can use the other parity units in place of busy data units.
+    if (Result<Bytes> unit = co_await reader_.rebuild_from_stripe(layer, unit_index))
+      co_return ByteChain(std::move(*unit));
+  }
   RIDGE_CO_ASSIGN(ByteChain data, co_await reader_.read_ranges(
                                       isolate_layer(chunk_, layer),
                                       is_parity ? layer.ranges : get_unit_offsets(layer, unit_index)));

@@ -32,6 +32,7 @@ class BlobStore {
   ListBlobsReply list_blobs(const ListBlobsRequest& request) const;
 
   TargetStatus get_status();
+  uint64_t get_pending_disk_cost() const { return engine_.scheduler.get_pending_cost(); }
   void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
   TargetDirectory& get_directory() const { return *engine_.directory; }
   const BlobIndex& get_index() const { return engine_.index; }

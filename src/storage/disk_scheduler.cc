@@ -17,6 +17,14 @@ DiskScheduler::Permit DiskScheduler::make_permit(uint64_t cost, bool is_reserved
   return {this, {cost, is_reserved, *start_times_.insert(start_times_.end(), get_time())}};
 }
 
+uint64_t DiskScheduler::get_pending_cost() const {
+  uint64_t cost = active_cost_ + reserved_cost_;
+  for (const Queue& queue : queues_) {
+    for (const Request& request : queue.requests) cost += request.cost;
+  }
+  return cost;
+}
+
 Duration DiskScheduler::get_oldest_permit_age() const {
   return start_times_.empty() ? 0s : get_time() - *start_times_.begin();
 }

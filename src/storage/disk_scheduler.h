@@ -43,6 +43,8 @@ class DiskScheduler {
     return acquire_permit(disk_class, kWriteCost + byte_count);
   }
 
+  // Returns the cost of the permits that are held or waited for.
+  uint64_t get_pending_cost() const;
   // Returns 0 if no permit is held.
   Duration get_oldest_permit_age() const;
 

@@ -44,6 +44,7 @@ class TargetService {
     service_.add_handler(this, &TargetService::delete_blobs);
     service_.add_handler(this, &TargetService::check_blobs);
     service_.add_handler(this, &TargetService::list_blobs);
+    service_.add_handler(this, &TargetService::get_load);
     tasks_.spawn(watch_reconcile_sequence(target_id));
   }
 
@@ -89,6 +90,10 @@ class TargetService {
 
   Task<Result<ListBlobsReply>> list_blobs(const Identity& /*caller*/, ListBlobsRequest request) {
     co_return store_.list_blobs(request);
+  }
+
+  Task<Result<GetTargetLoadReply>> get_load(const Identity& /*caller*/, GetTargetLoadRequest /*request*/) {
+    co_return GetTargetLoadReply{store_.get_pending_disk_cost()};
   }
 
   // The sequence rises when the target returns from an outage, during which shards may have dropped

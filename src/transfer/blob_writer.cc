@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
+#include "transfer/target_load.h"
 
 namespace ridge {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
+constexpr uint64_t kMinRankedTargetCount = 3;
 
 // True if the failure belongs to the target, so that another one may succeed.
 bool is_target_failure(ErrorCode code) {
@@ -24,9 +26,11 @@ bool is_target_failure(ErrorCode code) {
 
 Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
     std::span<const UnitSlot> slots, const ChunkPlacement& placement,
-    std::span<const TargetId> failed_target_ids, bool allows_weak_placement) {
-  const std::vector<const TargetInfo*> candidates = selector_.list_candidates(
-      *connection_.get_map(), slots.size() + placement.get_unit_count(), failed_target_ids);
+    std::span<const TargetId> failed_target_ids, bool allows_weak_placement,
+    std::span<const TargetId> preferred_target_ids) {
+  const std::vector<const TargetInfo*> candidates =
+      selector_.list_candidates(*connection_.get_map(), slots.size() + placement.get_unit_count(),
+                                failed_target_ids, preferred_target_ids);
   const auto targets = placement.match_targets(slots, candidates);
   if (!targets && (candidates.empty() || !allows_weak_placement)) {
     return make_error(
@@ -48,6 +52,64 @@ Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkP
   return {};
 }
 
+Task<std::vector<TargetId>> BlobWriter::rank_targets(std::span<const UnitSlot> slots,
+                                                     const ChunkPlacement& placement,
+                                                     std::vector<TargetId> excluded_target_ids) {
+  std::vector<TargetId> target_ids;
+  while (target_ids.size() < std::max(2 * slots.size(), kMinRankedTargetCount)) {
+    const auto choices = choose_targets(slots, placement, excluded_target_ids, false);
+    if (!choices) break;
+    for (const Choice& choice : *choices) {
+      target_ids.push_back(choice.target_id);
+      excluded_target_ids.push_back(choice.target_id);
+    }
+  }
+  // The others are the selector's last resort, however idle they are.
+  std::erase_if(target_ids, [&](TargetId target_id) { return !selector_.is_ready(target_id); });
+  if (target_ids.size() <= slots.size()) co_return {};
+  co_return co_await sort_targets_by_load(connection_, selector_.get_monitor(), std::move(target_ids));
+}
+
+Task<Result<std::vector<BlobWriter::Choice>>> BlobWriter::choose_targets_by_load(
+    std::span<const UnitSlot> slots, uint64_t unit_size, const ChunkPlacement& placement,
+    const std::vector<TargetId>& failed_target_ids, const StoreOptions& options) {
+  const auto choose = [&](std::span<const TargetId> preferred_target_ids = {}) {
+    return choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement,
+                          preferred_target_ids);
+  };
+  if (unit_size >= kLargeUnitSize) {
+    // Copies and parity even out what the clients have placed, which saves those a query for each unit.
+    if (options.io_class == IoClass::kClient) co_return choose();
+    co_return choose(co_await rank_targets(slots, placement, failed_target_ids));
+  }
+  const auto is_visited = [&](const Choice& choice) { return selector_.is_visited(choice.target_id); };
+  auto choices = choose();
+  if (!choices || std::ranges::all_of(*choices, is_visited)) co_return choices;
+
+  // One stripe starts the new visits, and those that arrive meanwhile use them.
+  const Semaphore::Permit permit = co_await visit_start_lock_.acquire(1);
+  if (choices = choose(); !choices || std::ranges::all_of(*choices, is_visited)) co_return choices;
+  std::vector<TargetId> preferred_target_ids;
+  std::vector<UnitSlot> open_slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (is_visited((*choices)[index]))
+      preferred_target_ids.push_back((*choices)[index].target_id);
+    else
+      open_slots.push_back(slots[index]);
+  }
+  std::vector<TargetId> excluded_target_ids = failed_target_ids;
+  std::ranges::copy(preferred_target_ids, std::back_inserter(excluded_target_ids));
+  std::ranges::copy(co_await rank_targets(open_slots, placement, std::move(excluded_target_ids)),
+                    std::back_inserter(preferred_target_ids));
+  co_return choose(preferred_target_ids);
+}
+
+Task<Result<EmptyReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request) {
+  const auto pending_put = selector_.track_pending_put(target_id, request.data.size());
+  co_return co_await connection_.call_target(
+      target_id, request, request.io_class == IoClass::kClient ? kClientCallOptions : CallOptions());
+}
+
 Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
                                              BlobIdSource& blob_ids, const StoreOptions& options) {
   std::vector<TargetId> failed_target_ids(options.excluded_target_ids.begin(),
@@ -65,26 +127,28 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       unit.blob->blob_id = *blob_id;
       slots.push_back(unit.slot);
     }
-    const auto choices = choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
+    const uint64_t unit_size = units.front().data.size();
+    const auto choices =
+        co_await choose_targets_by_load(slots, unit_size, placement, failed_target_ids, options);
     if (!choices) co_return target_error.value_or(choices.error());
-    selector_.record_placement(*connection_.get_map()->find_target(choices->front().target_id), units.size(),
-                               units.front().data.size());
+    for (const Choice& choice : *choices)
+      selector_.record_placement(*connection_.get_map()->find_target(choice.target_id), units.size(),
+                                 unit_size);
 
     std::vector<Task<Result<EmptyReply>>> puts;
     for (size_t index = 0; index < units.size(); ++index) {
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, (*choices)[index].domain_id);
-      puts.push_back(connection_.call_target(
-          unit.blob->target_id,
-          PutBlobRequest{.blob_id = unit.blob->blob_id,
-                         .checksum = unit.blob->checksum,
-                         .unit_set_id = unit.unit_set_id,
-                         .io_class = options.io_class,
-                         .redundancy_bytes = options.redundancy_bytes,
-                         .data = unit.data,
-                         .capability = blob_ids.get_write_capability(unit.blob->blob_id)},
-          options.io_class == IoClass::kClient ? kClientCallOptions : CallOptions()));
+      puts.push_back(
+          put_blob(unit.blob->target_id,
+                   PutBlobRequest{.blob_id = unit.blob->blob_id,
+                                  .checksum = unit.blob->checksum,
+                                  .unit_set_id = unit.unit_set_id,
+                                  .io_class = options.io_class,
+                                  .redundancy_bytes = options.redundancy_bytes,
+                                  .data = unit.data,
+                                  .capability = blob_ids.get_write_capability(unit.blob->blob_id)}));
     }
     const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
 

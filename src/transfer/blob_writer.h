@@ -5,6 +5,7 @@
 
 #include "cluster/connection.h"
 #include "protocol/storage_messages.h"
+#include "runtime/synchronization.h"
 #include "transfer/stripe.h"
 #include "transfer/target_selector.h"
 
@@ -51,13 +52,24 @@ class BlobWriter {
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                              std::span<const TargetId> failed_target_ids,
-                                             bool allows_weak_placement);
+                                             bool allows_weak_placement,
+                                             std::span<const TargetId> preferred_target_ids = {});
+  // Returns several possible targets for each slot, the least busy first, or nothing if there is no choice.
+  Task<std::vector<TargetId>> rank_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
+                                           std::vector<TargetId> excluded_target_ids);
+  Task<Result<std::vector<Choice>>> choose_targets_by_load(std::span<const UnitSlot> slots,
+                                                           uint64_t unit_size,
+                                                           const ChunkPlacement& placement,
+                                                           const std::vector<TargetId>& failed_target_ids,
+                                                           const StoreOptions& options);
+  Task<Result<EmptyReply>> put_blob(TargetId target_id, PutBlobRequest request);
   // Stores what it can without waiting, and leaves the rest in `units`.
   Task<Status> store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
                                    BlobIdSource& blob_ids, const StoreOptions& options);
 
   ClusterConnection& connection_;
   TargetSelector selector_;
+  Semaphore visit_start_lock_{1};
 };
 
 }  // namespace ridge

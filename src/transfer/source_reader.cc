@@ -7,6 +7,7 @@
 #include "erasure/reed_solomon.h"
 #include "layout/health.h"
 #include "transfer/race.h"
+#include "transfer/target_load.h"
 
 namespace ridge {
 namespace {
@@ -27,6 +28,22 @@ RangeList list_extent_ranges(std::span<const Extent> extents) {
   RangeList ranges;
   for (const Extent& extent : extents) append_range(ranges, extent.range);
   return ranges;
+}
+
+// `units` has at least as many units of the stripe as the layer has data units.
+Bytes compute_missing_unit(const Layer& layer, std::span<const std::optional<Bytes>> units,
+                           size_t unit_index) {
+  const size_t data_unit_count = layer.units.size();
+  const auto get_data_unit = [&](size_t index) {
+    if (units[index]) return *units[index];
+    return rebuild_data_unit(units, data_unit_count, layer.unit_size, index)
+        .slice(0, get_unit_size(layer, index));
+  };
+  if (unit_index < data_unit_count) return get_data_unit(unit_index);
+  std::vector<Bytes> data_units(data_unit_count);
+  for (size_t index = 0; index < data_unit_count; ++index) data_units[index] = get_data_unit(index);
+  return compute_parity(data_units, layer.unit_size,
+                        layer.parity->units.size())[unit_index - data_unit_count];
 }
 
 }  // namespace
@@ -134,12 +151,26 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(Mirror
 
 // It rebuilds the whole unit, because only a whole unit can be checked against its write-time checksum.
 Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(Extents extents) {
-  const Layer& layer = *extents.front().layer;
-  const size_t unit_index = extents.front().unit_index;
+  RIDGE_CO_ASSIGN(const Bytes unit,
+                  co_await rebuild_from_stripe(*extents.front().layer, extents.front().unit_index));
+  co_return cut_fragments(extents, unit, 0);
+}
+
+Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t unit_index) {
   const std::string context = fmt::format("parity mirror {}", layer.parity->mirror_id);
   std::vector<size_t> source_indexes;
   for (size_t index = 0; index < get_stripe_width(layer); ++index) {
     if (index != unit_index) source_indexes.push_back(index);
+  }
+  if (io_class_ == IoClass::kResync && layer.unit_size >= kLargeUnitSize &&
+      source_indexes.size() > layer.units.size()) {
+    const auto get_target_id = [&](size_t index) { return get_unit(layer, index).target_id; };
+    std::vector<TargetId> target_ids;
+    std::ranges::transform(source_indexes, std::back_inserter(target_ids), get_target_id);
+    target_ids = co_await sort_targets_by_load(connection_, monitor_, target_ids);
+    std::ranges::stable_sort(source_indexes, {}, [&](size_t index) {
+      return std::ranges::find(target_ids, get_target_id(index));
+    });
   }
   std::ranges::stable_partition(source_indexes,
                                 [&](size_t index) { return is_healthy(get_unit(layer, index)); });
@@ -153,14 +184,13 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(
   for (size_t index = 0; index < source_indexes.size(); ++index)
     units[source_indexes[index]] = std::move((*results)[index]);
 
-  const Bytes unit = rebuild_data_unit(units, layer.units.size(), layer.unit_size, unit_index)
-                         .slice(0, get_unit_size(layer, unit_index));
-  if (compute_checksum(unit.view()) != layer.units[unit_index].checksum) {
+  Bytes unit = compute_missing_unit(layer, units, unit_index);
+  if (compute_checksum(unit.view()) != get_unit(layer, unit_index).checksum) {
     co_return make_error(ErrorCode::kCorrupt, "{}: rebuilt unit {} does not match its write-time checksum",
                          context, unit_index);
   }
   RIDGE_RECORD_BRANCH("unit rebuilt from parity");
-  co_return cut_fragments(extents, unit, 0);
+  co_return unit;
 }
 
 Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t unit_index) {

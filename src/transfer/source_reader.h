@@ -25,6 +25,9 @@ class SourceReader {
 
   // Reads one whole blob from its target. `unit_index` counts the data units, then the parity units.
   Task<Result<Bytes>> read_whole_unit(const Layer& layer, size_t unit_index);
+  // Computes one whole unit from the others of a layer with parity, and verifies it. With IoClass::kResync it
+  // reads from the least busy targets.
+  Task<Result<Bytes>> rebuild_from_stripe(const Layer& layer, size_t unit_index);
 
   // The blobs whose targets answered that they have no intact copy.
   const std::vector<BlobId>& get_missing_blob_ids() const { return missing_blob_ids_; }

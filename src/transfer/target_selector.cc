@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "runtime/runtime.h"
+#include "transfer/target_load.h"
 
 namespace ridge {
 namespace {
 
-constexpr uint64_t kStickyBytesPerTarget = 4 * kMiB;
+constexpr uint64_t kVisitBytes = 4 * kMiB;
+// A target is busy while this writer has at least this much pending there.
+constexpr uint64_t kBusyBytes = kMiB;
 
 }  // namespace
 
@@ -30,36 +33,72 @@ void TargetSelector::shuffle_targets(const ClusterMap& map) {
   });
   selected_count_ = order_.size() - skipped.size();
   cursor_ = 0;
+  pending_bytes_.resize(order_.size());
 }
 
 std::vector<const TargetInfo*> TargetSelector::list_candidates(
-    const ClusterMap& map, size_t count, std::span<const TargetId> excluded_target_ids) {
+    const ClusterMap& map, size_t count, std::span<const TargetId> excluded_target_ids,
+    std::span<const TargetId> preferred_target_ids) {
   if (order_.size() != map.targets.size() || cursor_ >= selected_count_) shuffle_targets(map);
   std::vector<const TargetInfo*> candidates;
   candidates.reserve(count);
-  for (const bool accepts_full_or_suspect : {false, true}) {
-    for (size_t step = 0; step < order_.size() && candidates.size() < count; ++step) {
-      // The walk wraps around within the round, and reaches the skipped targets last.
-      const size_t index = step < selected_count_ ? (cursor_ + step) % selected_count_ : step;
-      const TargetInfo& target = *map.find_target(order_[index]);
-      if (is_target_writable(target) && std::ranges::count(excluded_target_ids, target.id) == 0 &&
-          (accepts_full_or_suspect ||
-           (target.available_bytes > 0 && target.health == TargetHealth::kHealthy &&
-            !monitor_.is_suspect(target.id))) &&
+  const auto add_candidates = [&](std::span<const TargetId> target_ids, auto is_eligible) {
+    for (const TargetId target_id : target_ids) {
+      if (candidates.size() == count) return;
+      const TargetInfo& target = *map.find_target(target_id);
+      if (is_target_writable(target) && is_eligible(target) &&
+          std::ranges::count(excluded_target_ids, target.id) == 0 &&
           std::ranges::count(candidates, target.domain_id, &TargetInfo::domain_id) == 0) {
         candidates.push_back(&target);
       }
     }
-  }
+  };
+  const auto is_healthy = [&](const TargetInfo& target) {
+    return target.available_bytes > 0 && target.health == TargetHealth::kHealthy &&
+           !monitor_.is_suspect(target.id);
+  };
+  const auto can_take_more = [&](const TargetInfo& target) {
+    return get_pending_bytes(target.id) < kBusyBytes && is_healthy(target);
+  };
+  const std::span<const TargetId> round = std::span(order_).first(selected_count_);
+  add_candidates(preferred_target_ids, is_healthy);
+  for (const Visit& visit : visits_) add_candidates(std::span(&visit.target_id, 1), can_take_more);
+  add_candidates(round.subspan(cursor_), can_take_more);
+  add_candidates(round.first(cursor_), can_take_more);
+  if (candidates.size() == count) return candidates;
+
+  std::vector<TargetId> by_load(round.begin(), round.end());
+  std::ranges::stable_sort(by_load, {}, [&](TargetId target_id) { return get_pending_bytes(target_id); });
+  add_candidates(by_load, is_healthy);
+  add_candidates(order_, is_healthy);
+  add_candidates(order_, [](const TargetInfo& /*target*/) { return true; });
   return candidates;
 }
 
-void TargetSelector::record_placement(const TargetInfo& target, size_t target_count, uint64_t byte_count) {
-  placed_bytes_ += std::max(byte_count, 4 * kKiB);
+bool TargetSelector::is_ready(TargetId target_id) {
+  return get_pending_bytes(target_id) < kBusyBytes &&
+         std::ranges::count(std::span(order_).first(selected_count_), target_id) > 0;
+}
+
+bool TargetSelector::is_visited(TargetId target_id) const {
+  return std::ranges::find(visits_, target_id, &Visit::target_id) != visits_.end();
+}
+
+void TargetSelector::record_placement(const TargetInfo& target, size_t unit_count, uint64_t unit_size) {
+  auto visit = std::ranges::find(visits_, target.id, &Visit::target_id);
+  if (visit == visits_.end()) {
+    visit = visits_.insert(visit, {target.id});
+    // A target from before the cursor ends the round.
+    const std::span<const TargetId> remaining = std::span(order_).first(selected_count_).subspan(cursor_);
+    cursor_ = std::min<size_t>(selected_count_,
+                               cursor_ + (std::ranges::find(remaining, target.id) - remaining.begin()) + 1);
+  }
+  visit->placed_bytes += std::max(unit_size, 4 * kKiB);
   // Nearly full targets must fill evenly, or the last copies find no domain with room.
-  if (placed_bytes_ < std::min(kStickyBytesPerTarget, target.available_bytes / 16)) return;
-  placed_bytes_ = 0;
-  cursor_ += target_count;
+  const uint64_t max_bytes = std::min(kVisitBytes, target.available_bytes / 16);
+  // Repair reads more evenly if consecutive large stripes have different targets.
+  if (visit->placed_bytes >= max_bytes || (unit_count > 1 && unit_size >= kLargeUnitSize))
+    visits_.erase(visit);
 }
 
 }  // namespace ridge

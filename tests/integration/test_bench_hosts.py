@@ -9,7 +9,7 @@ from harness import COMMAND_TIMEOUT_S, Cluster, JsonObject
 HOST_COUNT = 3
 
 
-def run_coordinators(cluster: Cluster, *options: str) -> list[JsonObject]:
+def run_coordinators(cluster: Cluster, *options: str, exit_code: int = 0) -> list[JsonObject]:
     arguments = ["bench", "checkpoint", "--config", str(cluster.config_path), "--workload", "small"]
     arguments += ["--scale", "0.001", "--seed", "7", "--analyst-rate", "30", "--hosts", str(HOST_COUNT)]
     processes = [
@@ -17,7 +17,7 @@ def run_coordinators(cluster: Cluster, *options: str) -> list[JsonObject]:
         for index in range(HOST_COUNT)
     ]
     outputs = [process.communicate(timeout=COMMAND_TIMEOUT_S)[0] for process in processes]
-    assert [process.returncode for process in processes] == [0] * HOST_COUNT
+    assert [process.returncode for process in processes] == [exit_code] * HOST_COUNT
     return [json.loads(output) for output in outputs]
 
 
@@ -31,3 +31,10 @@ def test_hosts_agree_and_remove_their_files(start_cluster: Callable[..., Cluster
     # The seed can be used again.
     run_coordinators(cluster, "--keep-files")
     assert cluster.run("ls", "ridge:/").stdout.split() == [b"bench-7"]
+
+    results = run_coordinators(cluster, "--verify-only")
+    assert [result["wrong_read_count"] for result in results] == [0] * HOST_COUNT
+    directory = "ridge:/bench-7/burst-1"
+    cluster.run("cp", f"{directory}/client-1/file-1", f"{directory}/client-0/file-0")
+    results = run_coordinators(cluster, "--verify-only", exit_code=1)
+    assert [result["wrong_read_count"] for result in results] == [1] * HOST_COUNT

@@ -197,7 +197,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
       RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
       GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
       WatchFilesRequest::kMethod,     NotifyWatchersRequest::kMethod,
-      RelayRequest::kMethod};
+      RelayRequest::kMethod,          GetTargetLoadRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},

@@ -72,6 +72,11 @@ class Transfer : public BlobIdSource {
     EXPECT_TRUE(data.to_string() == contents.substr(range.begin, range.size()));
   }
 
+  Task<> read_from_disk(BlobRef blob) {
+    const CheckBlobsRequest request{.blob_ids = {blob.blob_id}, .should_read = true};
+    EXPECT_OK(co_await cluster->get_connection().call_target(blob.target_id, request));
+  }
+
   Task<> kill_and_wait(BlobRef blob) {
     get_host(blob).kill();
     CO_ASSERT_TRUE(co_await wait_until([this, blob] { return !is_blob_available(blob, get_map()); }));
@@ -170,6 +175,25 @@ SIMULATION_TEST_F(Transfer, RebuildsLostDataAndParityUnitsInOtherDomains) {
   EXPECT_EQ(reply.result.replacements.size(), 2) << reply.failure_reason;
   EXPECT_EQ(assess_chunk(layout, get_chunk(), get_map()).fault_tolerance, 2);
   EXPECT_TRUE((co_await reader->verify_chunk(get_chunk())).empty());
+}
+
+SIMULATION_TEST_F(Transfer, RebuildsWithoutTheBusiestSource) {
+  co_await start({.geometry = {3, 2}}, 7);
+  co_await write(0, 1'000'001);
+  CO_ASSERT_OK(co_await resync());
+  const BlobRef busy_blob = get_layer(1).units.front();
+  get_host(busy_blob).get_disk().set_conditions({.latency = {8s, 8s}});
+  TaskGroup slow_reads;
+  slow_reads.spawn(read_from_disk(busy_blob));
+  co_await sleep_for(100ms);
+
+  for (const bool is_parity : {false, true}) {
+    (is_parity ? get_layer(1).parity->units : get_layer(1).units).back().is_missing = true;
+    CO_ASSERT_ASSIGN(const ResyncChunkReply reply, co_await resync());
+    EXPECT_EQ(reply.result.replacements.size(), 1) << reply.failure_reason;
+  }
+  // A later read from that disk would have ended after this one.
+  EXPECT_EQ(slow_reads.size(), 1);
 }
 
 SIMULATION_TEST_F(Transfer, WritesOnTooFewDomainsAndReportsTheFileAsUnprotected) {

@@ -1,0 +1,44 @@
+#include "transfer/target_load.h"
+
+#include <algorithm>
+
+#include "protocol/storage_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+// A paused target must not hold up a writer that has other choices.
+constexpr CallOptions kCallOptions{.timeout = 150ms};
+
+struct TargetLoad {
+  TargetId target_id{};
+  uint64_t pending_cost = UINT64_MAX;
+};
+
+Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id) {
+  TargetLoad load{target_id};
+  const TargetInfo* target = connection.get_map()->find_target(target_id);
+  if (target == nullptr || target->state != TargetState::kUp || monitor.is_suspect(target_id)) co_return load;
+  const auto reply = co_await connection.call_target(target_id, GetTargetLoadRequest{}, kCallOptions);
+  if (reply)
+    load.pending_cost = reply->pending_cost;
+  else if (!reply.has_error_code(ErrorCode::kTimeout))
+    monitor.record_failure(target_id);
+  co_return load;
+}
+
+}  // namespace
+
+Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, TargetMonitor& monitor,
+                                                 std::vector<TargetId> target_ids) {
+  std::vector<Task<TargetLoad>> queries;
+  queries.reserve(target_ids.size());
+  for (const TargetId target_id : target_ids) queries.push_back(query_load(connection, monitor, target_id));
+  std::vector<TargetLoad> loads = co_await when_all(std::move(queries));
+  std::ranges::stable_sort(loads, {}, &TargetLoad::pending_cost);
+  std::ranges::transform(loads, target_ids.begin(), &TargetLoad::target_id);
+  co_return target_ids;
+}
+
+}  // namespace ridge

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/connection.h"
+#include "transfer/target_monitor.h"
+
+namespace ridge {
+
+// A unit of at least this size gains nothing from batching, and is worth a query for its targets' load.
+inline constexpr uint64_t kLargeUnitSize = 192 * kKiB;
+
+// Asks each target how busy its disk is, and returns `target_ids` with the least busy first. Targets that are
+// down, suspect or silent come last.
+Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, TargetMonitor& monitor,
+                                                 std::vector<TargetId> target_ids);
+
+}  // namespace ridge
