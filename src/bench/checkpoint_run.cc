@@ -172,7 +172,12 @@ Status CheckpointRun::preload_files() {
   const TimePoint start_time = get_steady_time();
   RIDGE_TRY(run_command(Action::kWrite, plan_.preloaded_files));
   RIDGE_TRY(wait_until_protected());
-  result_["preload_s"] = to_seconds(get_steady_time() - start_time);
+  const TimePoint end_time = get_steady_time();
+  result_["preload_s"] = to_seconds(end_time - start_time);
+  // The preload is many bursts without a pause, so the metadata stores are behind with their compaction.
+  RIDGE_ASSIGN(const std::vector<pid_t> meta_pids, list_node_pids(NodeRole::kMeta));
+  wait_until_idle(meta_pids);
+  result_["preload_compaction_s"] = to_seconds(get_steady_time() - end_time);
   return {};
 }
 

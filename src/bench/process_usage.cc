@@ -8,6 +8,7 @@
 #include <map>
 #include <sstream>
 #include <string>
+#include <thread>
 
 namespace ridge {
 namespace {
@@ -49,6 +50,14 @@ Duration get_machine_cpu_time() {
   std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> io_wait >> interrupt >>
       soft_interrupt;
   return Duration(1s) * (user + nice + system + interrupt + soft_interrupt) / ::sysconf(_SC_CLK_TCK);
+}
+
+void wait_until_idle(std::span<const pid_t> pids) {
+  for (Duration elapsed_time{}; elapsed_time < 5min; elapsed_time += 1s) {
+    const Duration start_cpu_time = get_process_usage(pids).cpu_time;
+    std::this_thread::sleep_for(1s);
+    if (get_process_usage(pids).cpu_time - start_cpu_time < 800ms) return;
+  }
 }
 
 }  // namespace ridge

@@ -24,4 +24,8 @@ ProcessUsage get_process_usage(std::span<const pid_t> pids);
 // Returns the busy time of all cores, including interrupts, kernel threads and unrelated programs.
 Duration get_machine_cpu_time();
 
+// Returns after the first second in which the processes together use less than 0.8 s of CPU time, or after
+// five minutes.
+void wait_until_idle(std::span<const pid_t> pids);
+
 }  // namespace ridge
