@@ -205,9 +205,10 @@ void bind_file(py::module_& module) {
 void bind_client(py::module_& module) {
   using ridgefs::Client;
   py::class_<Client>(module, "Client")
-      .def(py::init([](const py::bytes& config_path, uint64_t unavailable_timeout_ms) {
+      .def(py::init([](const py::bytes& config_path, uint64_t unavailable_timeout_ms, bool uses_leases) {
         const ridge_options options{.config_path = get_c_string(config_path),
-                                    .unavailable_timeout_ms = unavailable_timeout_ms};
+                                    .unavailable_timeout_ms = unavailable_timeout_ms,
+                                    .disables_leases = uses_leases ? 0U : 1U};
         const py::gil_scoped_release release;
         return Client(options);
       }))

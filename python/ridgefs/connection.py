@@ -38,6 +38,7 @@ class Settings(NamedTuple):
 
     config_path: str
     unavailable_timeout_ms: int
+    uses_leases: bool
 
 
 _clients: dict[Settings, _native.Client] = {}
@@ -69,7 +70,7 @@ def get_client(settings: Settings) -> _native.Client:
         if settings not in _clients:
             try:
                 _clients[settings] = _native.Client(os.fsencode(settings.config_path),
-                                                    settings.unavailable_timeout_ms)
+                                                    settings.unavailable_timeout_ms, settings.uses_leases)
             except OSError as error:
                 raise ConnectError(error.strerror) from error
         return _clients[settings]

@@ -60,6 +60,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     Nothing is cached, and calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
     missing parent directories. A read waits `unavailable_timeout_s` for a server with its bytes to return.
+    With `use_leases=False`, every read asks the metadata service.
     An instance may be pickled, shared by threads, and used after a fork.
     """
 
@@ -67,15 +68,17 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     root_marker = "/"
 
     def __init__(self, config: Path | None = None, auto_mkdir: bool = True,
-                 unavailable_timeout_s: float = 30, **options: Any) -> None:
+                 unavailable_timeout_s: float = 30, use_leases: bool = True, **options: Any) -> None:
         super().__init__(**options)
         self._config = "" if config is None else os.path.abspath(config)
         self._unavailable_timeout_ms = max(round(unavailable_timeout_s * 1000), 1)
+        self._uses_leases = use_leases
         self._create_flags = _native.CREATE_PARENTS if auto_mkdir else 0
 
     @property
     def settings(self) -> Settings:
-        return Settings(self._config or os.environ.get("RIDGE_CONFIG", ""), self._unavailable_timeout_ms)
+        return Settings(self._config or os.environ.get("RIDGE_CONFIG", ""), self._unavailable_timeout_ms,
+                        self._uses_leases)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

@@ -63,7 +63,9 @@ Task<> release_grants(GrantPool& pool, size_t& pending_count, Event& finished) {
 class Client::Implementation {
  public:
   Implementation(ClientOptions options, std::unique_ptr<ClusterConnection> connection)
-      : context(std::move(options), std::move(connection)) {}
+      : context(std::move(options), std::move(connection)) {
+    context.names.get_leases().set_enabled(context.options.uses_leases);
+  }
 
   FileWriter* find_writer(InodeId inode_id) {
     const auto entry = context.file_writers.find(inode_id);
@@ -148,6 +150,7 @@ Task<Status> Client::close() {
   }
   if (pending_count > 0) co_await finished.wait_until(get_time() + kReleaseTimeout);
   releases.cancel_all();
+  context.names.get_leases().set_enabled(false);
   co_await context.caller.close();
 
   for (const auto& [inode_id, writer] : context.file_writers) writer->hand_over_failure();

@@ -19,6 +19,9 @@ struct ClientOptions {
   Duration write_back_delay = 30s;
   // How long a read or an immediate sync waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
+  // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). The mount and the
+  // C library turn it on. A client that visits each file once, like a CLI command, gains nothing from it.
+  bool uses_leases = false;
 };
 
 struct PutOptions {

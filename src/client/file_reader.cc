@@ -53,13 +53,24 @@ Task<Result<FileReader::Snapshot>> FileReader::fetch_snapshot(ByteRange range, u
   const InodeId inode_id = initial_attributes_.inode_id;
   std::shared_ptr<LayoutView> view = cached_view_;
   const bool is_cached = view->get_known_prefix(range) == range;
+  const uint64_t layout_version = view->get_layout().layout_version;
+  LeaseCache& leases = context_.names.get_leases();
+  if (const Attributes* attributes = is_cached ? leases.find_attributes(inode_id, layout_version) : nullptr) {
+    co_return Snapshot{*attributes, std::move(view)};
+  }
   const GetLayoutRequest request{.header = {credentials_},
                                  .inode_id = inode_id,
-                                 .known_layout_version = is_cached ? view->get_layout().layout_version : 0,
+                                 .known_layout_version = is_cached ? layout_version : 0,
                                  .first_chunk_index = range.begin / kChunkSize,
                                  .end_chunk_index = divide_rounding_up(range.end, kChunkSize),
-                                 .chunk_limit = chunk_limit};
+                                 .chunk_limit = chunk_limit,
+                                 .should_lease = leases.is_enabled()};
+  const LeaseCache::Ticket ticket = leases.take_ticket(get_shard_id(inode_id));
   RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await context_.caller.call_read(get_shard_id(inode_id), request));
+  if (reply.lease) {
+    leases.insert_attributes(ticket, *reply.lease, reply.attributes,
+                             reply.layout ? reply.layout->layout_version : layout_version);
+  }
   if (reply.layout) {
     const bool is_same_version = reply.layout->layout_version == cached_view_->get_layout().layout_version;
     if (!is_same_version || cached_view_->get_entry_count() > kMaxCachedEntryCount) {

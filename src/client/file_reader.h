@@ -11,9 +11,9 @@
 
 namespace ridge {
 
-// Reads the committed contents of one file. Every call uses a layout that the shard confirms after the call
-// has started. The storage reads for a cached layout overlap with that confirmation, and are discarded if the
-// layout has changed.
+// Reads the committed contents of one file. Every call uses a layout that the shard or a lease confirms after
+// the call has started. The storage reads for a cached layout overlap with that confirmation, and are
+// discarded if the layout has changed.
 class FileReader {
  public:
   // `reply` has a layout, and may have the first chunks.

@@ -69,18 +69,22 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
   const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
   bool allows_other_users = ::geteuid() == 0 && can_assert_users;
+  options.client.uses_leases = true;
   for (const std::string& name : names) {
     if (name == "allow_other" || name == "noallow_other") {
       allows_other_users = name == "allow_other";
+    } else if (name == "leases" || name == "noleases") {
+      options.client.uses_leases = name == "leases";
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
       // Only the kernel can check every way of opening a device.
       if (name == "dev") options.fuse_options.emplace_back("default_permissions");
     } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
                !name.starts_with("comment=") && !name.starts_with("user=")) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "unknown mount option '{}'; the options are allow_other, noallow_other, {}", name,
-                        fmt::join(kFuseOptions, ", "));
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "unknown mount option '{}'; the options are allow_other, noallow_other, leases, noleases, {}", name,
+          fmt::join(kFuseOptions, ", "));
     }
   }
   if (allows_other_users && !can_assert_users) {

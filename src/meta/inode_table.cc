@@ -18,6 +18,7 @@ Result<Inode> read_inode(Transaction& transaction, InodeId inode_id) {
 }  // namespace
 
 Inode* InodeTable::find_cached_directory(Transaction& transaction, InodeId directory_id) {
+  leases_.record_read(directory_id);
   const auto cached = directories_.find(directory_id);
   if (cached == directories_.end()) return nullptr;
   if (cached->second.version > committed_version_) transaction.get(make_inode_key(directory_id));
@@ -45,6 +46,7 @@ Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId dire
 }
 
 void InodeTable::store_layout(Transaction& transaction, const Inode& inode) {
+  leases_.recall_all_leases(inode.id);
   transaction.put(make_inode_key(inode.id), encode(inode));
 }
 
@@ -60,6 +62,7 @@ void InodeTable::store(Transaction& transaction, const Inode& inode) {
 
 void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
   if (change_observer_) change_observer_(inode_id, nullptr);
+  leases_.recall_all_leases(inode_id);
   transaction.erase(make_inode_key(inode_id));
   if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
 }
@@ -71,6 +74,7 @@ std::vector<Inode> InodeTable::scan(Transaction& transaction, InodeId first_id, 
   transaction.scan(make_inode_key(first_id), make_inode_key(end_id),
                    [&](std::string_view /*key*/, std::string_view value) {
                      Inode& inode = inodes.emplace_back(decode_record<Inode>(value));
+                     leases_.record_read(inode.id);
                      if (changed_directory_ids_.contains(inode.id)) inode = directories_.at(inode.id).inode;
                      return inodes.size() < limit;
                    });

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "meta/inode.h"
+#include "meta/lease_table.h"
 #include "replica/transaction.h"
 
 namespace ridge {
@@ -17,10 +18,13 @@ namespace ridge {
 inline constexpr uint64_t kInodeRunLength = 1024;
 
 // The inodes of one shard. Directories are cached, and are written once for each log entry.
+// Storing or erasing an inode recalls its leases.
 class InodeTable {
  public:
   // `inode` is null if it was erased.
   using ChangeObserver = std::function<void(InodeId inode_id, const Inode* inode)>;
+
+  explicit InodeTable(LeaseTable& leases) : leases_(leases) {}
 
   void set_change_observer(ChangeObserver observer) { change_observer_ = std::move(observer); }
 
@@ -30,7 +34,7 @@ class InodeTable {
   Result<Inode> load_file(Transaction& transaction, InodeId inode_id);
   void store(Transaction& transaction, const Inode& inode);
   // store() for a file whose names and contents are unchanged. It does not call the observer.
-  static void store_layout(Transaction& transaction, const Inode& inode);
+  void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
   // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order.
   std::vector<Inode> scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);
@@ -58,6 +62,7 @@ class InodeTable {
   Inode* find_cached_directory(Transaction& transaction, InodeId directory_id);
 
   ChangeObserver change_observer_;
+  LeaseTable& leases_;
   uint64_t version_ = 0;
   uint64_t committed_version_ = 0;
   absl::node_hash_map<InodeId, CachedDirectory> directories_;

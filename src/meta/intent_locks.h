@@ -24,6 +24,7 @@ class IntentLocks {
   Status check_entry(const std::string& key);
   // Checks the entries with a key in [begin_key, end_key), also those that do not exist yet.
   Status check_entry_range(const std::string& begin_key, const std::string& end_key);
+  bool is_inode_locked(InodeId inode_id) const { return inode_ids_.contains(inode_id); }
   bool take_wait_request() { return std::exchange(has_wait_request_, false); }
 
   // Locks are not counted.

@@ -17,6 +17,7 @@ enum class KeyPrefix : uint8_t {
   kMinimumIssueTime = 'm',
   kOrphan = 'o',
   kPreparedTransaction = 'p',
+  kLeaseRecord = 'r',
   kSession = 's',
   kWatch = 'w',
   kXattr = 'x',

@@ -90,8 +90,10 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     RequestContext context{leadership_.begin_transaction(), caller, header.session_id,
                            get_runtime().get_wall_time()};
     bool is_replay = false;
+    leases_.begin_request(header);
     Result<std::string> result =
         is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
+    const uint64_t lease_barrier = leases_.finish_request(is_replay);
     const bool should_wait = intent_locks_->take_wait_request();
     if (result.has_error_code(ErrorCode::kBusy)) {
       leadership_.commit_transaction_without_waiting();
@@ -103,6 +105,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     co_await leadership_.commit_transaction();
     // A successful mutation is a write, so every earlier transaction is committed with it.
     if (is_mutation && result) inodes_.mark_committed(inode_version);
+    if (!leases_.has_passed(lease_barrier)) co_await leases_.wait_for_barrier(lease_barrier);
     if (is_replay || !result) co_return result;
     co_return std::nullopt;
   }

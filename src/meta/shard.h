@@ -54,6 +54,7 @@ class Shard {
   const ClusterMap& get_map() const { return *connection_.get_map(); }
   const ShardOptions& get_options() const { return options_; }
   InodeTable& get_inodes() { return inodes_; }
+  LeaseTable& get_leases() { return leases_; }
   SessionTable& get_sessions() { return *sessions_; }
   OpenTable& get_opens() { return opens_; }
   WatchTable& get_watches() { return *watches_; }
@@ -116,7 +117,8 @@ class Shard {
   Leadership& leadership_;
   ClusterConnection& connection_;
   ShardOptions options_;
-  InodeTable inodes_;
+  LeaseTable leases_{leadership_, options_};
+  InodeTable inodes_{leases_};
   std::unique_ptr<IntentLocks> intent_locks_;
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;

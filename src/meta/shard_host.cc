@@ -33,6 +33,8 @@ class ShardService final : public LeaderService {
     service_.add_handler(&change_logger_, &ChangeLogger::start_logging);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
+    service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
+    service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
     leaders_[shard_.get_id()] = this;
   }
   ShardService(const ShardService&) = delete;
@@ -46,6 +48,7 @@ class ShardService final : public LeaderService {
   Task<Result<EmptyReply>> handle_close_session(const Identity& identity, CloseSessionRequest request) {
     const auto close_session = [&](RequestContext& context) -> Result<EmptyReply> {
       RIDGE_TRY(shard_.get_sessions().close(context.transaction, context.caller, request.header));
+      shard_.get_leases().release_holder(context);
       return EmptyReply{};
     };
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);

@@ -15,6 +15,11 @@ struct ShardOptions {
   uint64_t partition_entry_count = 65536;
   // or at this many if several sessions are adding to it.
   uint64_t shared_partition_entry_count = 2048;
+  // How long a client may use its leases without hearing from the shard (journal/171-leases.md).
+  Duration lease_validity_period = 400ms;
+  // The highest rate of a metadata node's monotonic clock relative to a client's. The shard waits this share
+  // of the validity period for a holder that does not answer.
+  uint32_t max_clock_rate_percent = 125;
 };
 
 }  // namespace ridge

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "layout/editor.h"
+#include "protocol/lease_messages.h"
 #include "protocol/namespace_types.h"
 #include "protocol/session_messages.h"
 
@@ -94,6 +95,7 @@ struct GetLayoutReply {
   std::vector<Chunk> chunks;         // Normalized and in order. Holes have none.
   // `chunks` has every stored chunk from `first_chunk_index` up to this index.
   ChunkIndex end_chunk_index = 0;
+  std::optional<LeaseGrant> lease;
 };
 
 // A read of the layout and a page of its chunks. A page also ends at a few MiB of layers.
@@ -111,6 +113,7 @@ struct GetLayoutRequest {
   // For reports: sets BlobRef::is_missing in the reply as the targets that restarted, and that the shard has
   // not reconciled yet, answer now.
   bool should_check_blobs = false;
+  bool should_lease = false;
 };
 
 struct ResyncFileReply {

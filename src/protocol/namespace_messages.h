@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "layout/editor.h"
+#include "protocol/lease_messages.h"
 #include "protocol/namespace_types.h"
 #include "protocol/session_messages.h"
 
@@ -24,6 +25,8 @@ struct OpenOptions {
   // Keeps the file's contents after its last unlink, for as long as the session reports it as open.
   bool should_keep_open = false;
   uint32_t chunk_limit = 0;  // With kReadAccess, returns up to this many stored chunks from the file's start.
+  // In a read, asks for leases. A leased file that the caller may read has its layout and first chunk.
+  bool should_lease = false;
 };
 
 struct InodeReply {
@@ -38,6 +41,7 @@ struct InodeReply {
   // NamespaceClient asks that shard, and never returns such a reply.
   bool is_remote = false;
   bool is_watched = false;  // A change of the contents must be followed by a NotifyWatchersRequest.
+  std::optional<LeaseGrant> lease;
 };
 
 // A read.

@@ -41,4 +41,8 @@ std::string quote_name(std::string_view name) {
   return "'" + absl::Utf8SafeCEscape({name.data(), name.size()}) + "'";
 }
 
+Error make_not_found_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound, "no such file or directory: {}", quote_name(name));
+}
+
 }  // namespace ridge

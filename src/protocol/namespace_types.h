@@ -68,6 +68,7 @@ std::optional<FileType> get_file_type(uint32_t stat_mode);
 Status validate_name(std::string_view name);
 // Returns `name` in quotes with control characters escaped, for messages.
 std::string quote_name(std::string_view name);
+Error make_not_found_error(std::string_view name);
 
 struct TimeChange {
   std::optional<WallTime> time;  // Empty means the shard's present time.

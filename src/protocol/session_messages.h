@@ -27,9 +27,11 @@ struct Credentials {
   std::vector<uint32_t> supplementary_group_ids;
   // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
   bool is_prechecked = false;
+
+  bool operator==(const Credentials&) const = default;
 };
 
-// A request carries it in a member named `header`. ShardCaller fills all of it but `credentials`.
+// A request carries it in a member named `header`. ShardCaller fills all but `credentials` and `name_set_id`.
 //
 // A shard stores the result of a mutation, success or error, until the client acknowledges it, and returns
 // that result to every retry. Errors for which is_transient_error() holds are not stored.
@@ -44,6 +46,9 @@ struct RequestHeader {
   // If not zero, the mutation depends on a lock that was taken in this incarnation of the session
   // (SetLockReply). A shard refuses it with kIo if the session has expired since.
   uint64_t required_incarnation = 0;
+  // If not zero, the client has added the name that the request creates to this name set (lease_messages.h),
+  // whose lease therefore is not recalled.
+  uint64_t name_set_id = 0;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.

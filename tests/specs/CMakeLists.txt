@@ -15,6 +15,12 @@ foreach(bug NO_RECOVERY MAJORITY_HANDSHAKE STALE_MATCH NO_ADMISSION_ENTRY NO_FEN
   add_model_test(bug_${name} restart fails BUG_${bug})
 endforeach()
 
+add_model_test(one_holder lease holds)
+foreach(bug ACCEPT_RECALLED_GRANT KEEP_CACHE_OF_OLD_HOLDER NO_FAILOVER_WAIT RENEW_BEFORE_RECALLS)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} lease fails BUG_${bug})
+endforeach()
+
 add_model_test(two_writers layout holds WORKER_COUNT=1)
 add_model_test(two_workers layout holds WRITER_COUNT=1)
 foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES NO_REPAIR_CHECKSUM

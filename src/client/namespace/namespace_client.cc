@@ -5,8 +5,24 @@
 #include <algorithm>
 
 namespace ridge {
+namespace {
 
-void NamespaceClient::prepare_open(ShardId shard_id, const OpenOptions& open) {
+bool is_read_only(const OpenOptions& open) { return (open.access & ~kReadAccess) == 0; }
+
+}  // namespace
+
+std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& credentials, InodeId inode_id,
+                                                             const OpenOptions& open) {
+  if (!is_read_only(open)) return std::nullopt;
+  const InodeReply* reply = leases_.find_inode(credentials, inode_id);
+  if (reply == nullptr || (!reply->layout && (open.access != 0 || open.should_keep_open)))
+    return std::nullopt;
+  if (open.should_keep_open) caller_.add_open_reference(inode_id);
+  return *reply;
+}
+
+void NamespaceClient::prepare_open(ShardId shard_id, OpenOptions& open) {
+  open.should_lease = leases_.is_enabled() && is_read_only(open);
   if (open.should_keep_open) caller_.join_shard(shard_id);
 }
 
@@ -28,13 +44,28 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
 Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
                                                        std::string name, OpenOptions open) {
   RIDGE_CO_TRY(validate_name(name));
-  const LookupRequest request{
+  LookupRequest request{
       {std::move(credentials), caller_.get_session_id()}, directory_id, std::move(name), open};
   while (true) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
-    prepare_open(shard_id, open);
+    const Credentials& user = request.header.credentials;
+    if (const auto entry = leases_.find_entry(user, shard_id, directory_id, request.name)) {
+      if (auto reply = open_leased_inode(user, entry->inode_id, open)) co_return std::move(*reply);
+      if (entry->type == FileType::kDirectory || get_shard_id(entry->inode_id) != shard_id) {
+        co_return InodeReply{.attributes = {entry->inode_id, entry->type}, .is_remote = true};
+      }
+    } else if (leases_.is_name_absent(user, directory_id, request.name)) {
+      co_return make_not_found_error(request.name);
+    }
+    prepare_open(shard_id, request.open);
+    const LeaseCache::Ticket ticket = leases_.take_ticket(shard_id);
     Result<InodeReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
     finish_open(reply, open);
+    if (reply && reply->lease) {
+      const Link link{directory_id, request.name};
+      leases_.insert_reply(ticket, user, *reply, &link);
+    }
+    if (reply.has_error_code(ErrorCode::kNotFound)) leases_.record_missing_name(user, directory_id);
     if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
     router_.mark_partitioned(directory_id);
   }
@@ -56,9 +87,12 @@ Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeI
 
 Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, InodeId inode_id,
                                                     OpenOptions open) {
+  if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
   prepare_open(get_shard_id(inode_id), open);
-  Result<InodeReply> reply = co_await caller_.call_read(
-      get_shard_id(inode_id), GetInodeRequest{{std::move(credentials)}, inode_id, open});
+  const LeaseCache::Ticket ticket = leases_.take_ticket(get_shard_id(inode_id));
+  Result<InodeReply> reply =
+      co_await caller_.call_read(get_shard_id(inode_id), GetInodeRequest{{credentials}, inode_id, open});
+  if (reply) leases_.insert_reply(ticket, credentials, *reply);
   finish_open(reply, open);
   co_return reply;
 }
@@ -75,6 +109,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
   RIDGE_CO_TRY(validate_name(request.name));
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
+    request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);
     Result<InodeReply> reply = co_await caller_.send_mutation(shard_id, request);
     if (reply.has_error_code(ErrorCode::kWrongShard)) {
       router_.mark_partitioned(request.directory_id);

@@ -6,13 +6,14 @@
 #include <tuple>
 #include <vector>
 
+#include "client/namespace/lease_cache.h"
 #include "client/namespace/shard_caller.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/partitioning.h"
 
 namespace ridge {
 
-// Operations on names and attributes, by inode number. Nothing is cached, so every result is linearizable.
+// Operations on names and attributes, by inode number. Every result is linearizable, also from a lease.
 // protocol/namespace_messages.h describes the options and errors; path_resolution.h works on paths. Names
 // must not be "." or "..". Every call is safe to cancel, and a cancelled mutation may still take effect.
 //
@@ -23,10 +24,13 @@ class NamespaceClient {
   explicit NamespaceClient(ShardCaller& caller)
       : caller_(caller), router_(caller.get_connection().get_map()->get_shard_count()) {}
 
+  // Disabled at first.
+  LeaseCache& get_leases() { return leases_; }
+
   // One round trip for a file that was created in its directory, and two for a directory.
   Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
                                   OpenOptions open = {});
-  // Always one round trip: the reply may have `is_remote` set, and then only has the inode's id and type.
+  // At most one round trip: the reply may have `is_remote` set, and then only has the inode's id and type.
   Task<Result<InodeReply>> lookup_entry(Credentials credentials, InodeId directory_id, std::string name,
                                         OpenOptions open = {});
   // getattr, open, access (set `open.access`) and readlink (read `symlink_target`).
@@ -93,12 +97,15 @@ class NamespaceClient {
   Task<Result<DirectoryPage>> read_directory_page(ReadDirectoryRequest request);
   Task<Status> fill_attributes(const Credentials& credentials, InodeId directory_id, DirectoryPage& page);
   Task<Status> check_shard(ShardId shard_id, CheckNamespaceReply& totals);
-  void prepare_open(ShardId shard_id, const OpenOptions& open);
+  std::optional<InodeReply> open_leased_inode(const Credentials& credentials, InodeId inode_id,
+                                              const OpenOptions& open);
+  void prepare_open(ShardId shard_id, OpenOptions& open);
   void finish_open(const Result<InodeReply>& reply, const OpenOptions& open);
 
   ShardCaller& caller_;
   DirectoryRouter router_;
   absl::btree_set<std::tuple<InodeId, LockKind, uint64_t>> lock_owners_;  // That may hold a lock.
+  LeaseCache leases_{caller_};
 };
 
 }  // namespace ridge

@@ -4,6 +4,7 @@
 
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/intent_locks.h"
 #include "meta/watch_table.h"
 
 namespace ridge {
@@ -281,6 +282,9 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
         // Chunks come with the capabilities to read their blobs.
         if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
         GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
+        if (request.should_lease && !state_.shard.get_intent_locks().is_inode_locked(inode.id)) {
+          reply.lease = state_.shard.get_leases().grant_lease(context, {inode.id});
+        }
         if (inode.contents.layout.layout_version == request.known_layout_version) return reply;
         ChunkTable::Page page = state_.chunks.read_chunks(context.transaction, inode,
                                                           request.first_chunk_index, request.end_chunk_index,

@@ -97,7 +97,7 @@ bool FileEdit::finish(const QueueUpdate& update) {
 void FileEdit::finish_and_store(const QueueUpdate& update) {
   if (!finish(update)) return;
   if (inode_.contents.layout.data_generation == old_data_generation_)
-    InodeTable::store_layout(transaction_, inode_);
+    state_.shard.get_inodes().store_layout(transaction_, inode_);
   else
     state_.shard.get_inodes().store(transaction_, inode_);
 }

@@ -176,6 +176,16 @@ void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked)
   if (changes.locks_directory_moves) locks.set_inode_lock(kDirectoryMoveLockId, is_locked);
 }
 
+void recall_leases(Shard& shard, const ShardChanges& changes) {
+  LeaseTable& leases = shard.get_leases();
+  for (const EntryChange& change : changes.entry_changes) {
+    leases.recall_name_leases(change.link.directory_id, change.expected_id != InodeId{});
+  }
+  for (const LinkChange& change : changes.link_changes) leases.recall_all_leases(change.inode_id);
+  for (const auto& removal : changes.directory_removals) leases.recall_all_leases(removal.directory_id);
+  for (const auto& update : changes.directory_updates) leases.recall_all_leases(update.directory_id);
+}
+
 DirectoryUpdate get_shared_attributes(const Inode& directory) {
   return {directory.id, directory.mode, directory.user_id, directory.group_id, directory.directory->policy};
 }

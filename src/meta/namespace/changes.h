@@ -15,6 +15,8 @@ Status check_changes(Namespace& space, RequestContext& context, const ShardChang
 // The changes have passed check_changes(), and have been locked since then or are in the same transaction.
 void apply_changes(Namespace& space, RequestContext& context, const ShardChanges& changes);
 void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked);
+// For a prepared transaction, whose coordinator replies before this shard applies the changes.
+void recall_leases(Shard& shard, const ShardChanges& changes);
 
 // Turns a failed check of an intent lock into kConflict, and takes back its wait request. A transaction that
 // holds locks elsewhere must start again instead of waiting, or two of them could deadlock.

@@ -44,6 +44,11 @@ Coordinator::Coordinator(Namespace& space) : space_(space) {
                   decisions.push_back(decode_record<Attempt>(value));
                 });
   }
+  tasks_.spawn(deliver_recovered_decisions(std::move(decisions)));
+}
+
+Task<> Coordinator::deliver_recovered_decisions(std::vector<Attempt> decisions) {
+  co_await space_.shard.get_leases().wait_for_recalls();
   for (Attempt& decision : decisions) tasks_.spawn(deliver_decision(std::move(decision)));
 }
 
@@ -182,8 +187,8 @@ Task<> Coordinator::abort_shard(TransactionId transaction_id, ShardId shard_id) 
 
 Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& identity,
                                                               GetOutcomeRequest request) {
-  co_return co_await space_.shard.run_read<GetOutcomeReply>(
-      identity, {}, InodeId{}, [&](RequestContext& context) {
+  const Result<GetOutcomeReply> outcome =
+      co_await space_.shard.run_read<GetOutcomeReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
         const auto decision =
             load_record<Attempt>(context.transaction, make_decision_key(request.transaction_id));
         if (!decision) return GetOutcomeReply{.is_decided = !undecided_ids_.contains(request.transaction_id)};
@@ -191,6 +196,8 @@ Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& id
             std::ranges::find(decision->participants, request.participant_id, &PreparedShard::shard_id);
         return GetOutcomeReply{true, participant == decision->participants.end() ? 0 : participant->token};
       });
+  co_await space_.shard.get_leases().wait_for_recalls();
+  co_return outcome;
 }
 
 }  // namespace ridge

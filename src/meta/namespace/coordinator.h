@@ -69,6 +69,7 @@ class Coordinator {
   Task<> prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
                        Status& status);
   Task<> deliver_decision(Attempt attempt);
+  Task<> deliver_recovered_decisions(std::vector<Attempt> decisions);
   Task<> commit_shard(TransactionId transaction_id, PreparedShard participant);
   Task<> abort_shard(TransactionId transaction_id, ShardId shard_id);
 

@@ -50,6 +50,7 @@ Result<NameSlot> find_name(Namespace& space, RequestContext& context, InodeId di
 }
 
 void write_name(Namespace& space, RequestContext& context, NameSlot slot, EntryRecord new_entry) {
+  space.shard.get_leases().recall_name_leases(slot.directory->id, slot.entry.exists());
   if (new_entry.exists()) {
     context.transaction.put(std::move(slot.key), encode(new_entry));
   } else {
@@ -77,10 +78,6 @@ void scan_entries(Transaction& transaction, InodeId directory_id, PositionRange 
 Status check_entries_unlocked(Shard& shard, InodeId directory_id, PositionRange range) {
   return shard.get_intent_locks().check_entry_range(make_entry_key(directory_id, range.begin),
                                                     make_entry_key(directory_id, range.end));
-}
-
-Error make_not_found_error(std::string_view name) {
-  return make_error(ErrorCode::kNotFound, "no such file or directory: {}", quote_name(name));
 }
 
 Error make_exists_error(std::string_view name) {

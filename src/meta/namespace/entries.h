@@ -49,7 +49,6 @@ void scan_entries(Transaction& transaction, InodeId directory_id, PositionRange 
 // Returns kBusy if a prepared transaction is going to add or remove an entry in the range.
 Status check_entries_unlocked(Shard& shard, InodeId directory_id, PositionRange range = {});
 
-Error make_not_found_error(std::string_view name);
 Error make_exists_error(std::string_view name);
 Error make_is_directory_error(std::string_view name);
 Error make_not_directory_error(std::string_view name);

@@ -28,6 +28,10 @@ InodeLifetime::InodeLifetime(Namespace& space) : space_(space) {
     missing_report_counts_[session_id] = kRequiredReportCount;
   }
   space_.shard.add_session_end_hook([this](Transaction&, SessionId session_id) { end_session(session_id); });
+  space_.shard.get_leases().set_inode_release_hook([this](SessionId session_id, InodeId inode_id) {
+    const SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
+    if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id);
+  });
   tasks_.spawn(reclaim_orphans());
 }
 
@@ -95,6 +99,7 @@ bool InodeLifetime::may_be_open(InodeId inode_id) const {
 }
 
 void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
+  space_.shard.get_leases().recall_leases({inode.id, LeaseKind::kInode});
   if (inode.type != FileType::kRegular || !may_be_open(inode.id)) {
     erase_inode(transaction, inode);
     return;

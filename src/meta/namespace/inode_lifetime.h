@@ -19,6 +19,7 @@ struct Namespace;
 // Opens are only in the leader's memory, so open and close cost no log write. An open counts until the
 // session's second keep-alive after it, and from then on for as long as the keep-alives list the file. A new
 // leader deletes no regular file until each session that ever opened one has reported twice or has ended.
+// A client opens a leased file without a request, so the end of a lease counts as an open.
 class InodeLifetime {
  public:
   explicit InodeLifetime(Namespace& space);

@@ -6,11 +6,24 @@
 namespace ridge {
 namespace {
 
+// A larger directory gets no new name set, because listing it would delay the shard.
+constexpr uint64_t kMaxNameSetEntryCount = 2048;
+
 Result<InodeReply> load_and_open(Namespace& space, const Identity& identity, RequestContext& context,
-                                 InodeId inode_id, const OpenOptions& open) {
+                                 InodeId inode_id, OpenOptions open) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, inode_id));
   RIDGE_TRY(check_open(space, context, inode, open));
+  std::optional<LeaseGrant> lease;
+  if (open.should_lease && !inode.directory)
+    lease = space.shard.get_leases().grant_lease(context, {inode_id});
+  if (lease) lease->covers_inode = true;
+  if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {
+    RIDGE_TRY(space.lifetime.register_session(context));
+    open.access |= kReadAccess;
+    open.chunk_limit = std::max(open.chunk_limit, 1U);
+  }
   InodeReply reply = open_inode(space, context, inode, open);
+  reply.lease = lease;
   space.shard.add_read_capabilities(identity, reply.chunks);
   return reply;
 }
@@ -49,8 +62,20 @@ Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identit
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(const NameSlot slot, find_name(space, context, request.directory_id, request.name));
     if (!slot.entry.exists()) return make_not_found_error(request.name);
-    if (get_shard_id(slot.entry.inode_id) != space.shard.get_id()) return make_remote_reply(slot.entry);
-    return load_and_open(space, identity, context, slot.entry.inode_id, request.open);
+    const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};
+    // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
+    if (!space.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;
+    const bool is_remote = get_shard_id(slot.entry.inode_id) != space.shard.get_id();
+    Result<InodeReply> reply =
+        is_remote ? make_remote_reply(slot.entry)
+                  : load_and_open(space, identity, context, slot.entry.inode_id, request.open);
+    if (!reply || !request.open.should_lease) return reply;
+    if (auto lease = space.shard.get_leases().grant_lease(context, names_key)) {
+      lease->covers_name = true;
+      lease->covers_inode = reply->lease.has_value();
+      reply->lease = lease;
+    }
+    return reply;
   };
   co_return co_await space.shard.run_read<InodeReply>(identity, request.header, request.directory_id,
                                                       look_up);
@@ -62,6 +87,36 @@ Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& iden
       identity, request.header, request.inode_id, [&](RequestContext& context) {
         return load_and_open(space, identity, context, request.inode_id, request.open);
       });
+}
+
+Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Identity& identity,
+                                                      LeaseNameSetRequest request) {
+  const InodeId directory_id = request.directory_id;
+  const uint64_t name_set_id = request.header.name_set_id;
+  if (name_set_id == 0) co_return Error{ErrorCode::kInvalidArgument, "name_set_id must not be zero"};
+  const auto lease_name_set = [&](RequestContext& context) -> Result<LeaseNameSetReply> {
+    RIDGE_ASSIGN(const Inode* directory, load_partition(space.shard, context.transaction, directory_id));
+    RIDGE_TRY(check_access(context.caller, *directory, kReadAccess | kExecuteAccess));
+    RIDGE_TRY(check_entries_unlocked(space.shard, directory_id));
+    LeaseTable& leases = space.shard.get_leases();
+    const uint64_t leased_id = leases.find_name_set_id(context, directory_id);
+    const bool is_extension = request.is_extension && leased_id == name_set_id;
+    LeaseNameSetReply reply;
+    if (leased_id > name_set_id || directory->directory->partition_count > 0 ||
+        (!is_extension && directory->directory->entry_count > kMaxNameSetEntryCount)) {
+      return reply;
+    }
+    reply.lease = leases.grant_lease(context, {directory_id, LeaseKind::kAbsentNames});
+    if (!reply.lease || is_extension) return reply;
+    scan_entries(context.transaction, directory_id, {},
+                 [&](DirectoryCursor position, std::string_view, EntryRecord) {
+                   reply.name_hashes.push_back(position);
+                   return true;
+                 });
+    return reply;
+  };
+  co_return co_await space.shard.run_read<LeaseNameSetReply>(identity, request.header, directory_id,
+                                                             lease_name_set);
 }
 
 Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,

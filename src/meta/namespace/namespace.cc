@@ -30,6 +30,7 @@ void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_lookup);
   add_operation(service, *this, handle_get_inode);
   add_operation(service, *this, handle_get_links);
+  add_operation(service, *this, handle_lease_name_set);
   add_operation(service, *this, handle_set_attributes);
   add_operation(service, *this, handle_create);
   add_operation(service, *this, handle_remove);

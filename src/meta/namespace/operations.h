@@ -11,6 +11,8 @@ Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& iden
                                           GetInodeRequest request);
 Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,
                                              GetLinksRequest request);
+Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Identity& identity,
+                                                      LeaseNameSetRequest request);
 Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity& identity,
                                                SetAttributesRequest request);
 Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request);

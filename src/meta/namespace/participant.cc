@@ -38,10 +38,12 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
   const auto prepare = [&](RequestContext& server_context) -> Result<PrepareReply> {
     if (const auto found = prepared_.find(request.transaction_id); found != prepared_.end()) {
       space_.shard.get_leadership().mark_transaction_as_write();
+      recall_leases(space_.shard, found->second.record.changes);
       return PrepareReply{found->second.record.token};
     }
     RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
     RIDGE_TRY(check_changes(space_, context, request.changes));
+    recall_leases(space_.shard, request.changes);
     const uint64_t token = get_runtime().get_random()() | 1;
     PreparedRecord record{request.transaction_id, token, std::move(request.changes)};
     context.transaction.put(make_prepared_key(request.transaction_id), encode(record));

@@ -101,6 +101,9 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
     shard.get_intent_locks().take_wait_request();
     if (!co_await shard.get_intent_locks().wait_for_release(deadline)) co_return status;
   }
+  // The shards that get the names would not recall these leases.
+  shard.get_leases().recall_all_leases(directory_id);
+  co_await shard.get_leases().wait_for_recalls();
   RIDGE_CO_ASSIGN(Inode directory, shard.get_inodes().load(*BackgroundTransaction(leadership), directory_id));
   if (directory.directory->partition_count > 0 || directory.directory->entry_count > kMaxMovedEntryCount) {
     co_return {};

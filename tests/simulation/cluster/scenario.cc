@@ -16,6 +16,9 @@ MetaNodeOptions draw_meta_options() {
   meta.replica.fragment_bytes = draw_value({kKiB / 2, 256 * kKiB});
   meta.shard.session_timeout = draw_value<Duration>({3s, 8s});
   meta.shard.partition_entry_count = meta.shard.shared_partition_entry_count = draw_value({3, 6, 2048});
+  meta.shard.lease_validity_period = draw_value<Duration>({20ms, 80ms});
+  // The clock faults set rates from 0.2 to 5.
+  meta.shard.max_clock_rate_percent = 2500;
   meta.files.grant_lifetime = draw_value<Duration>({2s, 6s});
   meta.files.deletion_grace_period = draw_value<Duration>({20ms, 500ms, 4s});
   meta.files.max_job_count = draw_value({2, 4096, 4096});
@@ -62,6 +65,7 @@ Scenario draw_scenario() {
   scenario.max_fault_interval = scenario.duration / 4;
   if (scenario.max_cell_size < kMiB)
     scenario.cluster.target.capacity_bytes = draw_value({4 * kMiB, 16 * kMiB, kGiB});
+  scenario.lease_probability = draw_value({0.0, 0.5, 1.0});
   if (draw_boolean(0.03)) scenario.duration *= 4;
   return scenario;
 }

@@ -16,6 +16,7 @@ struct Scenario {
   uint64_t write_buffer_bytes = 0;
   uint64_t max_cell_size = 0;
   double cancellation_probability = 0;  // Of each operation.
+  double lease_probability = 0;         // That a client uses leases.
 
   Duration duration{};
   uint32_t concurrent_fault_count = 0;

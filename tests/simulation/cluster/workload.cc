@@ -44,7 +44,8 @@ Task<> WorkloadRunner::run_client() {
     const Identity identity{.role = draw_value({Role::kAdmin, Role::kUser}), .group_ids = {0}};
     ClientOptions options{.connection = cluster_.get_connection_options(identity),
                           .write_buffer_bytes = scenario_.write_buffer_bytes,
-                          .unavailable_timeout = draw_value<Duration>({100ms, 3s})};
+                          .unavailable_timeout = draw_value<Duration>({100ms, 3s}),
+                          .uses_leases = draw_boolean(scenario_.lease_probability)};
     // A short timeout leaves requests in flight whose caller has given up.
     options.connection.shard_timeout = draw_value<Duration>({2s, 60s, 60s});
     options.connection.write_shape = {.unstriped_below_bytes = draw_value<uint64_t>({0, 0, 0, 64 * kKiB}),
@@ -59,7 +60,13 @@ Task<> WorkloadRunner::run_client() {
     TaskGroup tasks;
     for (uint32_t index = 0; index < scenario_.tasks_per_client; ++index)
       tasks.spawn(run_operations(**client, end_time));
+    TaskGroup background_tasks;
+    for (auto workload = workloads_.begin(); workload != workloads_.end(); ++workload) {
+      if (std::ranges::find(workloads_, *workload) == workload)
+        background_tasks.spawn((*workload)->run_background_task(**client));
+    }
     co_await tasks.join();
+    background_tasks.cancel_all();
     // It reports the writes that failed during the faults, which the models already allow for.
     std::ignore = co_await (*client)->close();
   }

@@ -16,6 +16,8 @@ class Workload {
   // Runs before the faults.
   virtual Task<Status> create_files(Client& client) = 0;
   virtual Task<> run_operation(Client& client) = 0;
+  // Runs beside the operations of each client, and is cancelled when they end.
+  virtual Task<> run_background_task(Client& /*client*/) { co_return; }
   // Runs after the faults, so every file that is not in `lost_inode_ids` must be readable.
   virtual Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) = 0;
 };
@@ -26,6 +28,8 @@ std::unique_ptr<Workload> make_append_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_lock_workload(const Scenario& scenario);
 // Moves files and directories between the directories of several shards.
 std::unique_ptr<Workload> make_rename_workload();
+// Changes names and a size that the clients with leases poll.
+std::unique_ptr<Workload> make_lease_workload(const Scenario& scenario);
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

@@ -118,10 +118,16 @@ std::string format_round(const NamespaceModel& model, const std::vector<Operatio
 
 class ModelRun : public NamespaceFixture {
  public:
-  Task<> run_rounds() {
+  Task<> run_rounds(bool uses_leases) {
     CO_ASSERT_OK(co_await start({.partition_entry_count = 4}));
     for (size_t index = 0; index < kClientCount; ++index) clients_.push_back(co_await connect_client());
+    for (const auto& client : clients_) client->names.get_leases().set_enabled(uses_leases);
     for (int round = 1; round <= kRoundCount; ++round) {
+      if (uses_leases) {
+        // A recalled lease is not granted again at once.
+        co_await sleep_for(get_random_duration(0s, 1s));
+        co_await check_lookups();
+      }
       std::vector<Operation> operations(kClientCount);
       for (Operation& operation : operations) operation = draw_operation(*states_.begin());
       TaskGroup tasks;
@@ -134,7 +140,8 @@ class ModelRun : public NamespaceFixture {
       CO_ASSERT_FALSE(next_states.empty()) << "round " << round << "\n"
                                            << format_round(*states_.begin(), operations);
       states_ = std::move(next_states);
-      if (states_.size() > 1 || round % kRoundsPerComparison == 0) co_await compare_state();
+      if (states_.size() > 1 || round % kRoundsPerComparison == 0) co_await compare_state(uses_leases);
+      if (uses_leases) co_await check_lookups();
       if (testing::Test::HasFailure()) co_return;
     }
     co_await expect_consistent_namespace();
@@ -162,7 +169,33 @@ class ModelRun : public NamespaceFixture {
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
   }
 
-  Task<> compare_state() {
+  // Looks up every possible name, on two clients at once.
+  Task<> check_lookups() {
+    TaskGroup lookups;
+    for (const auto& [directory_id, parent_id] : states_.begin()->parent_ids) {
+      for (const char* name : {"a", "b", "c", "d", "e"}) {
+        for (const auto& client : std::span(clients_).first(2))
+          lookups.spawn(check_lookup(client->names, {directory_id, name}));
+      }
+    }
+    co_await lookups.join();
+  }
+
+  Task<> check_lookup(NamespaceClient& client_names, ModelName name) {
+    const NamespaceModel& model = *states_.begin();
+    const InodeId expected_id = model.find_inode(name);
+    const Result<InodeReply> reply = co_await client_names.lookup(kRoot, name.first, name.second);
+    if (expected_id == InodeId{}) {
+      EXPECT_ERROR(reply, ErrorCode::kNotFound);
+      co_return;
+    }
+    CO_ASSERT_OK(reply);
+    EXPECT_EQ(reply->attributes.inode_id, expected_id);
+    if (reply->attributes.type == FileType::kRegular)
+      EXPECT_EQ(reply->attributes.link_count, model.count_links(expected_id));
+  }
+
+  Task<> compare_state(bool uses_leases) {
     NamespaceModel actual;
     std::map<InodeId, uint32_t> link_counts;
     for (std::vector<InodeId> pending_ids{kRootInode}; !pending_ids.empty();) {
@@ -183,6 +216,8 @@ class ModelRun : public NamespaceFixture {
                                              << format_round(*states_.begin(), {});
     for (const auto& [inode_id, link_count] : link_counts)
       EXPECT_EQ(link_count, actual.count_links(inode_id));
+    // An unlinked file that was leased counts as open until the keep-alives say otherwise.
+    if (uses_leases) co_await sleep_for(4 * kKeepAliveInterval);
     CO_ASSERT_ASSIGN(const CheckNamespaceReply report, co_await names->check_namespace());
     EXPECT_THAT(report.violations, testing::IsEmpty());
     EXPECT_EQ(report.inode_count, link_counts.size() + actual.parent_ids.size());
@@ -193,11 +228,16 @@ class ModelRun : public NamespaceFixture {
   std::set<NamespaceModel> states_{NamespaceModel{}};
 };
 
-Task<> run_model_test(Simulator& /*simulator*/) { co_await ModelRun().run_rounds(); }
+Task<> run_model_test(Simulator& /*simulator*/) { co_await ModelRun().run_rounds(/*uses_leases=*/false); }
+Task<> run_model_test_with_leases(Simulator& /*simulator*/) {
+  co_await ModelRun().run_rounds(/*uses_leases=*/true);
+}
 
 class Model : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Model, ConcurrentOperationsAreSerializableUnderFaults) { run_simulation(run_model_test, GetParam()); }
+
+TEST_P(Model, LeasedLookupsAreCurrentUnderFaults) { run_simulation(run_model_test_with_leases, GetParam()); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Model, testing::ValuesIn(list_test_seeds(10)),
                          testing::PrintToStringParamName());

@@ -1,0 +1,257 @@
+#include "client/namespace/lease_cache.h"
+
+#include "base/simulation_hooks.h"
+#include "protocol/partitioning.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kMaxCacheBytes = 16 * kMiB;
+// Estimates of the memory of each item.
+constexpr uint64_t kInodeBytes = 512;
+constexpr uint64_t kLayerBytes = 256;
+constexpr uint64_t kNameBytes = 128;
+constexpr uint64_t kHashBytes = 16;
+
+// Leasing a name set costs the shard a listing, so it takes this many failed lookups.
+constexpr uint32_t kNameSetMissCount = RIDGE_STEP_SIZE(3);
+constexpr Duration kNameSetRetryDelay = 1s;
+
+uint64_t estimate_memory(const InodeReply& reply) {
+  uint64_t size_bytes = kInodeBytes + reply.symlink_target.size();
+  for (const Chunk& chunk : reply.chunks) {
+    for (const ChunkCopy& copy : chunk.copies) {
+      for (const Layer& layer : copy.layers)
+        size_bytes += kLayerBytes + layer.ranges.size() * sizeof(ByteRange);
+    }
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+void LeaseCache::set_enabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  if (is_enabled) return;
+  name_set_requests_.cancel_all();
+  for (const auto& [shard_id, shard] : shards_) {
+    shard->renewal.cancel_all();
+    shard->polling.cancel_all();
+    set_holder(*shard, 0);
+  }
+}
+
+LeaseCache::ShardLeases& LeaseCache::get_shard(ShardId shard_id) {
+  std::unique_ptr<ShardLeases>& shard = shards_[shard_id];
+  if (!shard) shard = std::make_unique<ShardLeases>(shard_id);
+  return *shard;
+}
+
+// Returns true if a lease that ends at `end_time` may be used now. Keeps the holder valid while it is in use.
+bool LeaseCache::use_lease(ShardLeases& shard, TimePoint end_time) {
+  if (RIDGE_IS_BUG_PLANTED("lease-used-after-expiry")) return end_time != TimePoint::min();
+  const TimePoint now = get_time();
+  if (now >= end_time) return false;
+  if (now + shard.validity_period / 4 >= shard.valid_until && shard.renewal.size() == 0) {
+    shard.renewal.spawn(renew_leases(shard));
+  }
+  // The monotonic clock stops while the host is suspended, and the wall clock does not.
+  const bool is_valid =
+      now < shard.valid_until && get_runtime().get_wall_time() < shard.valid_until_wall_time;
+  if (is_valid) RIDGE_RECORD_BRANCH("read answered from a lease");
+  return is_valid;
+}
+
+const InodeReply* LeaseCache::find_inode(const Credentials& credentials, InodeId inode_id) {
+  ShardLeases& shard = get_shard(get_shard_id(inode_id));
+  const auto inode = shard.inodes.find(inode_id);
+  if (inode == shard.inodes.end() || inode->second.credentials != credentials) return nullptr;
+  return use_lease(shard, inode->second.end_time) ? &inode->second.reply : nullptr;
+}
+
+const Attributes* LeaseCache::find_attributes(InodeId inode_id, uint64_t layout_version) {
+  ShardLeases& shard = get_shard(get_shard_id(inode_id));
+  const auto inode = shard.inodes.find(inode_id);
+  if (inode == shard.inodes.end() || inode->second.layout_version != layout_version) return nullptr;
+  return use_lease(shard, inode->second.end_time) ? &inode->second.reply.attributes : nullptr;
+}
+
+std::optional<LeaseCache::Entry> LeaseCache::find_entry(const Credentials& credentials, ShardId shard_id,
+                                                        InodeId directory_id, const std::string& name) {
+  ShardLeases& shard = get_shard(shard_id);
+  const auto names = shard.present_names.find(directory_id);
+  if (names == shard.present_names.end() || names->second.credentials != credentials) return std::nullopt;
+  const auto entry = names->second.entries.find(name);
+  if (entry == names->second.entries.end() || !use_lease(shard, names->second.end_time)) return std::nullopt;
+  return entry->second;
+}
+
+bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId directory_id, std::string_view name) {
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  const auto entry = shard.name_sets.find(directory_id);
+  if (entry == shard.name_sets.end()) return false;
+  NameSet& name_set = entry->second;
+  if (name_set.credentials != credentials || name_set.hashes.contains(hash_name(directory_id, name)) ||
+      !use_lease(shard, name_set.end_time)) {
+    return false;
+  }
+  RIDGE_RECORD_BRANCH("lookup answered from a name set");
+  if (get_time() >= name_set.next_request_time)
+    request_name_set(directory_id, name_set, /*is_extension=*/true);
+  return true;
+}
+
+LeaseCache::Ticket LeaseCache::take_ticket(ShardId shard_id) {
+  return {shard_id, get_shard(shard_id).holder_change_count, get_time(), get_runtime().get_wall_time()};
+}
+
+std::optional<TimePoint> LeaseCache::accept_grant(const Ticket& ticket, const LeaseGrant& grant) {
+  if (!is_enabled_) return std::nullopt;
+  ShardLeases& shard = get_shard(ticket.shard_id);
+  if (grant.holder_id != shard.holder_id) {
+    // The client may have had this holder since the request was sent, and acknowledged a recall of the grant.
+    if (ticket.holder_change_count != shard.holder_change_count) return std::nullopt;
+    shard.polling.cancel_all();
+    set_holder(shard, grant.holder_id);
+    shard.recall_sequence = grant.recall_sequence;
+    shard.validity_period = grant.validity_period;
+    caller_.join_shard(shard.shard_id);
+  }
+  if (grant.recall_sequence <= shard.recall_sequence &&
+      ticket.send_time + grant.validity_period > shard.valid_until) {
+    shard.valid_until = ticket.send_time + grant.validity_period;
+    shard.valid_until_wall_time = ticket.send_wall_time + grant.validity_period;
+  }
+  const TimePoint end_time = ticket.send_time + kLeaseLifetimePeriodCount * grant.validity_period;
+  shard.last_end_time = std::max(shard.last_end_time, end_time);
+  if (shard.polling.size() == 0) shard.polling.spawn(poll_recalls(shard));
+  if (grant.recall_sequence < shard.recall_sequence) return std::nullopt;
+  return end_time;
+}
+
+void LeaseCache::insert_reply(const Ticket& ticket, const Credentials& credentials, const InodeReply& reply,
+                              const Link* link) {
+  const std::optional<TimePoint> end_time = reply.lease ? accept_grant(ticket, *reply.lease) : std::nullopt;
+  if (!end_time) return;
+  ShardLeases& shard = get_shard(ticket.shard_id);
+  if (reply.lease->covers_inode) {
+    reserve_memory(shard, estimate_memory(reply));
+    shard.inodes[reply.attributes.inode_id] = {*end_time, reply.layout ? reply.layout->layout_version : 0,
+                                               credentials, reply};
+  }
+  if (link == nullptr || !reply.lease->covers_name) return;
+  reserve_memory(shard, kNameBytes + link->name.size());
+  PresentNames& names = shard.present_names[link->directory_id];
+  // The grant extends the lease of the other names only if that has not ended in between.
+  if (names.credentials != credentials || get_time() >= names.end_time) names = {*end_time, credentials};
+  names.end_time = std::max(names.end_time, *end_time);
+  names.entries[link->name] = {reply.attributes.inode_id, reply.attributes.type};
+}
+
+void LeaseCache::insert_attributes(const Ticket& ticket, const LeaseGrant& grant,
+                                   const Attributes& attributes, uint64_t layout_version) {
+  const std::optional<TimePoint> end_time = accept_grant(ticket, grant);
+  if (!end_time) return;
+  ShardLeases& shard = get_shard(ticket.shard_id);
+  reserve_memory(shard, kInodeBytes);
+  CachedInode& inode = shard.inodes[attributes.inode_id];
+  if (get_time() >= inode.end_time) inode = {*end_time, layout_version, std::nullopt, {attributes}};
+}
+
+void LeaseCache::record_missing_name(const Credentials& credentials, InodeId directory_id) {
+  if (!is_enabled_) return;
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  if (!shard.name_sets.contains(directory_id)) reserve_memory(shard, kNameBytes);
+  NameSet& name_set = shard.name_sets[directory_id];
+  if (++name_set.miss_count < kNameSetMissCount || get_time() < name_set.next_request_time) return;
+  name_set = {.credentials = credentials, .id = ++last_name_set_id_};
+  request_name_set(directory_id, name_set, /*is_extension=*/false);
+}
+
+uint64_t LeaseCache::add_to_name_set(InodeId directory_id, std::string_view name) {
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  if (shard.name_sets.contains(directory_id)) reserve_memory(shard, kHashBytes);
+  const auto entry = shard.name_sets.find(directory_id);
+  if (entry == shard.name_sets.end() || entry->second.id == 0) return 0;
+  entry->second.hashes.insert(hash_name(directory_id, name));
+  return entry->second.id;
+}
+
+void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension) {
+  name_set.next_request_time = TimePoint::max();
+  name_set_requests_.spawn(lease_name_set(
+      {{.credentials = name_set.credentials, .name_set_id = name_set.id}, directory_id, is_extension}));
+}
+
+Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
+  ShardLeases& shard = get_shard(get_shard_id(request.directory_id));
+  const Ticket ticket = take_ticket(shard.shard_id);
+  const Result<LeaseNameSetReply> reply = co_await caller_.call_read(shard.shard_id, request);
+  std::optional<TimePoint> end_time;
+  if (reply && reply->lease) {
+    end_time = accept_grant(ticket, *reply->lease);
+    reserve_memory(shard, reply->name_hashes.size() * kHashBytes);
+  }
+  const auto entry = shard.name_sets.find(request.directory_id);
+  if (entry == shard.name_sets.end() || entry->second.id != request.header.name_set_id) co_return;
+  NameSet& name_set = entry->second;
+  if (!end_time) {
+    name_set = {.next_request_time = get_time() + kNameSetRetryDelay};
+    co_return;
+  }
+  name_set.hashes.insert(reply->name_hashes.begin(), reply->name_hashes.end());
+  name_set.end_time = *end_time;
+  name_set.next_request_time = ticket.send_time + (*end_time - ticket.send_time) / 2;
+}
+
+// Entries end within seconds anyway, so the cache does not track which are used most.
+void LeaseCache::reserve_memory(ShardLeases& shard, uint64_t size_bytes) {
+  while (inserted_bytes_ > kMaxCacheBytes) {
+    const auto get_size = [](const auto& entry) { return entry.second->inserted_bytes; };
+    drop_entries(*std::ranges::max_element(shards_, {}, get_size)->second);
+  }
+  shard.inserted_bytes += size_bytes;
+  inserted_bytes_ += size_bytes;
+}
+
+void LeaseCache::drop_entries(ShardLeases& shard) {
+  shard.inodes.clear();
+  shard.present_names.clear();
+  shard.name_sets.clear();
+  inserted_bytes_ -= std::exchange(shard.inserted_bytes, 0);
+}
+
+void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
+  // Without a holder the maps have only name sets that wait for their first grant.
+  if (shard.holder_id != 0 || holder_id == 0) drop_entries(shard);
+  shard.holder_id = holder_id;
+  ++shard.holder_change_count;
+  shard.valid_until = shard.last_end_time = TimePoint::min();
+}
+
+Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
+  // The caller is inserting, so the entries must not be dropped yet.
+  co_await yield_now();
+  while (get_time() < shard.last_end_time) {
+    const Result<PollRecallsReply> reply = co_await caller_.get_connection().call_shard(
+        shard.shard_id, PollRecallsRequest{shard.holder_id, shard.recall_sequence});
+    if (!reply) break;
+    for (const auto& [inode_id, kind] : reply->keys) {
+      if (kind == LeaseKind::kInode) shard.inodes.erase(inode_id);
+      if (kind == LeaseKind::kPresentNames) shard.present_names.erase(inode_id);
+      if (kind == LeaseKind::kAbsentNames) shard.name_sets.erase(inode_id);
+    }
+    shard.recall_sequence += reply->keys.size();
+  }
+  set_holder(shard, 0);
+}
+
+// After a failure the next request that misses the cache gets a grant.
+Task<> LeaseCache::renew_leases(ShardLeases& shard) {
+  const Ticket ticket = take_ticket(shard.shard_id);
+  const Result<LeaseGrant> grant =
+      co_await caller_.get_connection().call_shard(shard.shard_id, RenewLeasesRequest{shard.holder_id});
+  if (grant) accept_grant(ticket, *grant);
+}
+
+}  // namespace ridge

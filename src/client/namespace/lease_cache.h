@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+
+#include "client/namespace/shard_caller.h"
+#include "protocol/namespace_messages.h"
+
+namespace ridge {
+
+// The names and inodes that a client holds leases on (protocol/lease_messages.h). What a find function
+// returns is current at the time of the call. A returned pointer is valid until the caller suspends or
+// inserts.
+class LeaseCache {
+ public:
+  // Taken before a request that may return a LeaseGrant is sent.
+  struct Ticket {
+    ShardId shard_id{};
+    uint64_t holder_change_count = 0;
+    TimePoint send_time;
+    WallTime send_wall_time;
+  };
+  struct Entry {
+    InodeId inode_id{};
+    FileType type = FileType::kRegular;
+  };
+
+  explicit LeaseCache(ShardCaller& caller) : caller_(caller) {}
+
+  // While the cache is disabled, it is empty and requests must not ask for leases.
+  void set_enabled(bool is_enabled);
+  bool is_enabled() const { return is_enabled_; }
+
+  // The reply has a layout if the inode is a regular file that `credentials` may open for reading.
+  const InodeReply* find_inode(const Credentials& credentials, InodeId inode_id);
+  // Returns null unless the file is known to have `layout_version`.
+  const Attributes* find_attributes(InodeId inode_id, uint64_t layout_version);
+  // `shard_id` is the shard of the name. `credentials` may search the directory.
+  std::optional<Entry> find_entry(const Credentials& credentials, ShardId shard_id, InodeId directory_id,
+                                  const std::string& name);
+  bool is_name_absent(const Credentials& credentials, InodeId directory_id, std::string_view name);
+
+  Ticket take_ticket(ShardId shard_id);
+  // `link` is the name of a lookup, or null.
+  void insert_reply(const Ticket& ticket, const Credentials& credentials, const InodeReply& reply,
+                    const Link* link = nullptr);
+  void insert_attributes(const Ticket& ticket, const LeaseGrant& grant, const Attributes& attributes,
+                         uint64_t layout_version);
+  // A lookup in the directory was kNotFound. After a few of these its name set is leased.
+  void record_missing_name(const Credentials& credentials, InodeId directory_id);
+  // Call it before creating the name. Returns the value for RequestHeader::name_set_id.
+  uint64_t add_to_name_set(InodeId directory_id, std::string_view name);
+
+ private:
+  struct CachedInode {
+    TimePoint end_time = TimePoint::min();
+    uint64_t layout_version = 0;
+    std::optional<Credentials> credentials;  // Absent if only find_attributes() may use it.
+    InodeReply reply;
+  };
+  struct PresentNames {
+    TimePoint end_time = TimePoint::min();
+    Credentials credentials;
+    absl::flat_hash_map<std::string, Entry> entries;
+  };
+  struct NameSet {
+    TimePoint end_time = TimePoint::min();
+    Credentials credentials;
+    uint64_t id = 0;  // Zero while no lease is held or requested.
+    absl::flat_hash_set<DirectoryCursor> hashes;
+    uint32_t miss_count = 0;
+    TimePoint next_request_time = TimePoint::min();
+  };
+  struct ShardLeases {
+    ShardId shard_id{};
+    uint64_t holder_id = 0;
+    uint64_t holder_change_count = 0;
+    uint64_t recall_sequence = 0;  // Of the last processed recall.
+    Duration validity_period{};
+    TimePoint valid_until = TimePoint::min();
+    WallTime valid_until_wall_time;
+    TimePoint last_end_time = TimePoint::min();
+    absl::node_hash_map<InodeId, CachedInode> inodes;
+    absl::flat_hash_map<InodeId, PresentNames> present_names;
+    absl::flat_hash_map<InodeId, NameSet> name_sets;
+    uint64_t inserted_bytes = 0;  // An estimate, since the maps were last empty.
+    TaskGroup renewal;
+    TaskGroup polling;
+  };
+
+  ShardLeases& get_shard(ShardId shard_id);
+  bool use_lease(ShardLeases& shard, TimePoint end_time);
+  // Returns when the granted leases end, or nullopt if they may have been recalled already.
+  std::optional<TimePoint> accept_grant(const Ticket& ticket, const LeaseGrant& grant);
+  void reserve_memory(ShardLeases& shard, uint64_t size_bytes);
+  void drop_entries(ShardLeases& shard);
+  void set_holder(ShardLeases& shard, uint64_t holder_id);
+  Task<> poll_recalls(ShardLeases& shard);
+  Task<> renew_leases(ShardLeases& shard);
+  void request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension);
+  Task<> lease_name_set(LeaseNameSetRequest request);
+
+  ShardCaller& caller_;
+  bool is_enabled_ = false;
+  uint64_t last_name_set_id_ = 0;
+  uint64_t inserted_bytes_ = 0;
+  absl::btree_map<ShardId, std::unique_ptr<ShardLeases>> shards_;
+  TaskGroup name_set_requests_;
+};
+
+}  // namespace ridge

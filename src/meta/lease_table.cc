@@ -1,0 +1,253 @@
+#include "meta/lease_table.h"
+
+#include "base/simulation_hooks.h"
+#include "meta/records.h"
+#include "meta/shard.h"
+#include "runtime/secret_id.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxLeaseCount = 131072;
+// A recalled key is not granted again for this many validity periods, so a busy file costs few recalls.
+constexpr int kGrantBackoffPeriodCount = 5;
+// Ended leases are removed, and the record is erased if no holder is valid, at this interval.
+constexpr int kMaintenancePeriodCount = 5;
+
+struct LeaseRecord {
+  Duration wait_period{};
+};
+
+std::string make_record_key() { return make_key(KeyPrefix::kLeaseRecord); }
+
+Error make_unknown_holder_error() {
+  return {ErrorCode::kNotFound, "holder_id names no lease holder of this leader"};
+}
+
+}  // namespace
+
+LeaseTable::LeaseTable(Leadership& leadership, const ShardOptions& options)
+    : leadership_(leadership), options_(options) {
+  const auto record = load_record<LeaseRecord>(*BackgroundTransaction(leadership_), make_record_key());
+  if (record) {
+    RIDGE_RECORD_BRANCH("leases of an earlier term waited out");
+    has_record_ = true;
+    last_valid_until_ = get_time() + record->wait_period;
+    add_barrier({std::make_shared<Holder>(0, SessionId{}, last_valid_until_), 1, last_valid_until_});
+    failover_barrier_ = get_last_barrier();
+  }
+  tasks_.spawn(maintain_record());
+}
+
+Duration LeaseTable::get_wait_period() const {
+  return options_.lease_validity_period * options_.max_clock_rate_percent / 100;
+}
+
+bool LeaseTable::can_grant(LeaseKey key) const {
+  if (std::max(lease_count_, keys_.size()) >= kMaxLeaseCount || !has_passed(failover_barrier_)) return false;
+  const auto state = keys_.find(key);
+  return state == keys_.end() || get_time() >= state->second.next_grant_time;
+}
+
+std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, LeaseKey key) {
+  if (!can_grant(key)) return std::nullopt;
+  std::shared_ptr<Holder>& holder = holders_[{context.session_id, context.caller.key_id}];
+  if (!holder || holder->id == 0) {
+    holder = std::make_shared<Holder>(generate_secret_id(), context.session_id);
+    holders_by_id_[holder->id] = holder;
+  }
+  auto& leases = keys_[key].leases;
+  auto* lease = std::ranges::find(leases, holder, &Lease::holder);
+  if (lease == leases.end()) {
+    lease = &leases.emplace_back(Lease{holder});
+    ++lease_count_;
+  }
+  lease->end_time = get_time() + kLeaseLifetimePeriodCount * get_wait_period();
+  lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? name_set_id_ : 0;
+  return extend_validity(context.transaction, *holder);
+}
+
+// The reply follows a confirmation of the leadership, so the next leader starts its wait later than now.
+LeaseGrant LeaseTable::extend_validity(Transaction& transaction, Holder& holder) {
+  if (!is_record_committed_) {
+    transaction.put(make_record_key(), encode(LeaseRecord{get_wait_period()}));
+    has_record_ = true;
+    record_written_.notify_all();
+  }
+  holder.valid_until = last_valid_until_ = get_time() + get_wait_period();
+  return {holder.id, holder.get_recall_sequence(), options_.lease_validity_period};
+}
+
+uint64_t LeaseTable::find_name_set_id(const RequestContext& context, InodeId directory_id) const {
+  const auto holder = holders_.find({context.session_id, context.caller.key_id});
+  const auto state = keys_.find({directory_id, LeaseKind::kAbsentNames});
+  if (holder == holders_.end() || holder->second->id == 0 || state == keys_.end()) return 0;
+  const auto* lease = std::ranges::find(state->second.leases, holder->second, &Lease::holder);
+  return lease == state->second.leases.end() ? 0 : lease->name_set_id;
+}
+
+void LeaseTable::release_holder(const RequestContext& context) {
+  const auto holder = holders_.find({context.session_id, context.caller.key_id});
+  if (holder == holders_.end()) return;
+  holder->second->valid_until = TimePoint::min();
+  remove_holder(*holder->second);
+}
+
+// The holder can no longer renew or acknowledge. Its leases stay until they are recalled or end.
+void LeaseTable::remove_holder(Holder& holder) {
+  holders_by_id_.erase(std::exchange(holder.id, 0));
+  holder.changed.notify_all();
+}
+
+void LeaseTable::end_lease(LeaseKey key, const Lease& lease) {
+  --lease_count_;
+  if (key.kind == LeaseKind::kInode) inode_release_hook_(lease.holder->session_id, key.inode_id);
+}
+
+void LeaseTable::record_read(InodeId inode_id) {
+  const auto barrier = inode_barriers_.find(inode_id);
+  if (barrier != inode_barriers_.end()) required_barrier_ = std::max(required_barrier_, barrier->second);
+}
+
+void LeaseTable::recall_leases(LeaseKey key) {
+  if (is_in_request_) changed_inode_ids_.push_back(key.inode_id);
+  record_read(key.inode_id);
+  const auto state = keys_.find(key);
+  if (state == keys_.end()) return;
+  const TimePoint now = get_time();
+  for (Lease& lease : std::exchange(state->second.leases, {})) {
+    Holder& holder = *lease.holder;
+    if (name_set_id_ != 0 && lease.name_set_id == name_set_id_ && holder.session_id == session_id_) {
+      state->second.leases.push_back(std::move(lease));
+      continue;
+    }
+    RIDGE_RECORD_BRANCH("lease recalled");
+    end_lease(key, lease);
+    state->second.next_grant_time = now + kGrantBackoffPeriodCount * options_.lease_validity_period;
+    holder.recalled_keys.push_back(key);
+    holder.changed.notify_all();
+    if (holder.recalled_keys.size() > kMaxLeaseCount) remove_holder(holder);
+    if (now >= holder.valid_until || RIDGE_IS_BUG_PLANTED("reply-before-recall")) continue;
+    add_barrier({lease.holder, holder.get_recall_sequence(), holder.valid_until});
+    required_barrier_ = inode_barriers_[key.inode_id] = get_last_barrier();
+  }
+}
+
+void LeaseTable::recall_all_leases(InodeId inode_id) {
+  for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kPresentNames, LeaseKind::kAbsentNames}) {
+    recall_leases({inode_id, kind});
+  }
+}
+
+void LeaseTable::begin_request(const RequestHeader& header) {
+  is_in_request_ = true;
+  session_id_ = header.session_id;
+  name_set_id_ = header.name_set_id;
+  required_barrier_ = 0;
+}
+
+uint64_t LeaseTable::finish_request(bool is_replay) {
+  // A change may depend on what the request read, so it is hidden for as long.
+  if (!has_passed(required_barrier_)) {
+    for (const InodeId inode_id : changed_inode_ids_) inode_barriers_[inode_id] = required_barrier_;
+  }
+  changed_inode_ids_.clear();
+  is_in_request_ = false;
+  name_set_id_ = 0;
+  // A stored result does not say which inodes it changed.
+  return is_replay ? get_last_barrier() : std::max(required_barrier_, failover_barrier_);
+}
+
+Task<> LeaseTable::wait_for_barrier(uint64_t barrier) {
+  while (!has_passed(barrier)) co_await barrier_passed_.wait();
+}
+
+void LeaseTable::add_barrier(Barrier barrier) {
+  barriers_.push_back(std::move(barrier));
+  if (barriers_.size() == 1) tasks_.spawn(pass_barriers());
+}
+
+Task<> LeaseTable::pass_barriers() {
+  while (!barriers_.empty()) {
+    const auto& [holder, recall_sequence, deadline] = barriers_.front();
+    while (holder->acknowledged_sequence < recall_sequence &&
+           get_time() < std::min(deadline, holder->valid_until)) {
+      co_await holder->changed.wait_until(deadline);
+    }
+    barriers_.pop_front();
+    ++passed_barrier_;
+    barrier_passed_.notify_all();
+  }
+  inode_barriers_.clear();
+}
+
+Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identity*/,
+                                                        PollRecallsRequest request) {
+  const auto entry = holders_by_id_.find(request.holder_id);
+  if (entry == holders_by_id_.end()) co_return make_unknown_holder_error();
+  const std::shared_ptr<Holder> holder = entry->second;
+  const uint64_t sequence = request.acknowledged_sequence;
+  if (sequence > holder->get_recall_sequence()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "acknowledged_sequence {} is above the last recall, {}",
+                         sequence, holder->get_recall_sequence());
+  }
+  for (; holder->acknowledged_sequence < sequence; ++holder->acknowledged_sequence) {
+    holder->recalled_keys.pop_front();
+  }
+  holder->changed.notify_all();
+  const TimePoint deadline = get_time() + kLeaseLifetimePeriodCount * options_.lease_validity_period;
+  while (holder->id != 0 && holder->get_recall_sequence() == sequence && get_time() < deadline) {
+    co_await holder->changed.wait_until(deadline);
+  }
+  // A later poll has superseded this one.
+  if (holder->acknowledged_sequence > sequence) co_return PollRecallsReply{};
+  co_return PollRecallsReply{{holder->recalled_keys.begin(), holder->recalled_keys.end()}};
+}
+
+Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& /*identity*/, RenewLeasesRequest request) {
+  const auto entry = holders_by_id_.find(request.holder_id);
+  if (entry == holders_by_id_.end()) co_return make_unknown_holder_error();
+  const LeaseGrant grant = extend_validity(leadership_.begin_transaction(), *entry->second);
+  co_await leadership_.commit_transaction();
+  co_return grant;
+}
+
+Task<> LeaseTable::maintain_record() {
+  while (true) {
+    if (!has_record_ && holders_.empty() && keys_.empty()) {
+      co_await record_written_.wait();
+    } else {
+      co_await record_written_.wait_for(kMaintenancePeriodCount * options_.lease_validity_period);
+    }
+    expire_leases();
+    if (has_record_ && get_time() >= last_valid_until_) {
+      BackgroundTransaction(leadership_)->erase(make_record_key());
+      has_record_ = is_record_committed_ = false;
+    } else if (has_record_ && !is_record_committed_ && !holders_.empty()) {
+      leadership_.begin_transaction().get(make_record_key());
+      co_await leadership_.commit_transaction();
+      is_record_committed_ = true;
+    }
+  }
+}
+
+void LeaseTable::expire_leases() {
+  const TimePoint now = get_time();
+  for (auto state = keys_.begin(); state != keys_.end();) {
+    auto& leases = state->second.leases;
+    const auto ended =
+        std::ranges::partition(leases, [now](const Lease& lease) { return now < lease.end_time; });
+    for (const Lease& lease : ended) end_lease(state->first, lease);
+    leases.erase(ended.begin(), ended.end());
+    const auto current = state++;
+    if (leases.empty() && now >= current->second.next_grant_time) keys_.erase(current);
+  }
+  absl::erase_if(inode_barriers_, [this](const auto& entry) { return has_passed(entry.second); });
+  absl::erase_if(holders_, [&](const auto& entry) {
+    Holder& holder = *entry.second;
+    if (now - kLeaseLifetimePeriodCount * get_wait_period() >= holder.valid_until) remove_holder(holder);
+    return holder.id == 0;
+  });
+}
+
+}  // namespace ridge

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "meta/shard_options.h"
+#include "protocol/lease_messages.h"
+#include "replica/transaction.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+struct RequestContext;
+
+// The leases that one leader has granted (protocol/lease_messages.h, specs/lease.pml).
+//
+// A change is applied and replicated while its recalls are in flight. Each change that recalls a lease adds a
+// barrier, and barriers pass in order. A request replies only after the barriers of all inodes that it read
+// or changed, so nobody sees a change while a holder may still serve the old state.
+//
+// Leases are only in the leader's memory. One stored record says that some may exist, and makes all requests
+// to the next leader wait for one validity period.
+class LeaseTable {
+ public:
+  // Reads the record in a transaction of its own.
+  LeaseTable(Leadership& leadership, const ShardOptions& options);
+
+  // `hook` runs when a session loses a LeaseKind::kInode lease, under which it may have opened the file.
+  void set_inode_release_hook(std::function<void(SessionId, InodeId)> hook) {
+    inode_release_hook_ = std::move(hook);
+  }
+
+  // False if the table is full or the key was recalled a short time ago.
+  bool can_grant(LeaseKey key) const;
+  // Returns nullopt unless can_grant(). No intent lock may cover the key.
+  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key);
+  // Returns the id of the session's leased name set of the directory, or zero.
+  uint64_t find_name_set_id(const RequestContext& context, InodeId directory_id) const;
+  // The client has stopped using its leases.
+  void release_holder(const RequestContext& context);
+
+  void record_read(InodeId inode_id);
+  void recall_leases(LeaseKey key);
+  void recall_all_leases(InodeId inode_id);
+  // Recalls what a change of one of the directory's names conflicts with.
+  void recall_name_leases(InodeId directory_id, bool name_exists) {
+    recall_leases({directory_id, name_exists ? LeaseKind::kPresentNames : LeaseKind::kAbsentNames});
+  }
+
+  // These two enclose the transaction of a request. The second returns the barrier that its reply waits for.
+  void begin_request(const RequestHeader& header);
+  uint64_t finish_request(bool is_replay);
+  bool has_passed(uint64_t barrier) const { return barrier <= passed_barrier_; }
+  Task<> wait_for_barrier(uint64_t barrier);
+  // Call it before another shard may reveal a change that recalled leases here.
+  Task<> wait_for_recalls() { return wait_for_barrier(get_last_barrier()); }
+
+  Task<Result<PollRecallsReply>> poll_recalls(const Identity& identity, PollRecallsRequest request);
+  Task<Result<LeaseGrant>> renew_leases(const Identity& identity, RenewLeasesRequest request);
+
+ private:
+  struct Holder {
+    uint64_t get_recall_sequence() const { return acknowledged_sequence + recalled_keys.size(); }
+
+    uint64_t id = 0;  // Zero once it is removed.
+    SessionId session_id{};
+    TimePoint valid_until;
+    uint64_t acknowledged_sequence = 0;
+    std::deque<LeaseKey> recalled_keys;  // Not acknowledged yet.
+    Condition changed;
+  };
+  struct Lease {
+    std::shared_ptr<Holder> holder;
+    TimePoint end_time;
+    uint64_t name_set_id = 0;
+  };
+  struct KeyState {
+    absl::InlinedVector<Lease, 1> leases;
+    TimePoint next_grant_time = TimePoint::min();
+  };
+  struct Barrier {
+    std::shared_ptr<Holder> holder;
+    uint64_t recall_sequence = 0;
+    TimePoint deadline;
+  };
+  using HolderKey = std::pair<SessionId, uint64_t>;  // With the id of the session's key.
+
+  Duration get_wait_period() const;
+  LeaseGrant extend_validity(Transaction& transaction, Holder& holder);
+  void end_lease(LeaseKey key, const Lease& lease);
+  void remove_holder(Holder& holder);
+  uint64_t get_last_barrier() const { return passed_barrier_ + barriers_.size(); }
+  void add_barrier(Barrier barrier);
+  Task<> pass_barriers();
+  Task<> maintain_record();
+  void expire_leases();
+
+  Leadership& leadership_;
+  const ShardOptions& options_;
+  std::function<void(SessionId, InodeId)> inode_release_hook_;
+
+  absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
+  absl::flat_hash_map<LeaseKey, KeyState> keys_;
+  size_t lease_count_ = 0;
+  TimePoint last_valid_until_ = TimePoint::min();  // Of all holders, also those of earlier terms.
+  bool has_record_ = false;
+  bool is_record_committed_ = false;
+  Condition record_written_;
+
+  std::deque<Barrier> barriers_;  // Numbered from `passed_barrier_` + 1.
+  uint64_t passed_barrier_ = 0;
+  uint64_t failover_barrier_ = 0;
+  absl::flat_hash_map<InodeId, uint64_t> inode_barriers_;
+  Condition barrier_passed_;
+
+  // Of the present request.
+  bool is_in_request_ = false;
+  SessionId session_id_{};
+  uint64_t name_set_id_ = 0;
+  uint64_t required_barrier_ = 0;
+  std::vector<InodeId> changed_inode_ids_;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,88 @@
+#pragma once
+
+// Leases let a client answer reads from its cache (docs/namespace.md#leases).
+//
+// A session that has leases on a shard is a holder there. The client uses a lease only while the holder's
+// short validity period runs, which each LeaseGrant extends. The shard reveals a conflicting change only once
+// the holder has acknowledged the recall or that period has ended.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/namespace_types.h"
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+// A lease ends this many validity periods after it was granted, even without a recall.
+inline constexpr int kLeaseLifetimePeriodCount = 25;
+
+enum class LeaseKind : uint8_t {
+  kInode = 0,     // The attributes and layout of an inode that is not a directory do not change.
+  kPresentNames,  // No name is removed from the directory or replaced, and its permissions do not change.
+  kAbsentNames,   // The directory gets no name outside the holder's name set, and keeps its permissions.
+};
+
+// For a directory it covers the partition on the granting shard.
+struct LeaseKey {
+  InodeId inode_id{};
+  LeaseKind kind = LeaseKind::kInode;
+
+  bool operator==(const LeaseKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const LeaseKey& key) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), key.inode_id, key.kind);
+  }
+};
+
+struct LeaseGrant {
+  uint64_t holder_id = 0;        // Secret. Leases under any other id of this shard have ended.
+  uint64_t recall_sequence = 0;  // The number of recalls that the holder had been sent before this grant.
+  // Counts from when the request was sent. It applies only once the client has processed those recalls.
+  Duration validity_period{};
+  bool covers_inode = false;  // LeaseKind::kInode, for the inode of the reply.
+  bool covers_name = false;   // LeaseKind::kPresentNames, for the directory of the request.
+};
+
+struct PollRecallsReply {
+  std::vector<LeaseKey> keys;  // The recalls that follow `acknowledged_sequence`, in order.
+};
+
+// Acknowledges recalls, and waits for some seconds for later ones. An unknown holder is kNotFound. Safe to
+// retry.
+struct PollRecallsRequest {
+  static constexpr MethodId kMethod = 405;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = PollRecallsReply;
+
+  uint64_t holder_id = 0;
+  uint64_t acknowledged_sequence = 0;
+};
+
+// A read that extends the validity period. An unknown holder is kNotFound.
+struct RenewLeasesRequest {
+  static constexpr MethodId kMethod = 406;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = LeaseGrant;
+
+  uint64_t holder_id = 0;
+};
+
+struct LeaseNameSetReply {
+  std::optional<LeaseGrant> lease;           // Absent if the directory is too large or is being changed.
+  std::vector<DirectoryCursor> name_hashes;  // Empty if an existing lease was extended.
+};
+
+// A read that takes a LeaseKind::kAbsentNames lease on a directory that is not partitioned. The name set has
+// the hashes of the reply, and of each name that the client creates with RequestHeader::name_set_id.
+struct LeaseNameSetRequest {
+  static constexpr MethodId kMethod = 407;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = LeaseNameSetReply;
+
+  RequestHeader header;  // `name_set_id` is not zero, and rises with each new name set of the session.
+  InodeId directory_id{};
+  bool is_extension = false;  // The client has the hashes of an earlier reply for this name set.
+};
+
+}  // namespace ridge
