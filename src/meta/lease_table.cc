@@ -67,7 +67,8 @@ std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, Lease
   return extend_validity(context.transaction, *holder);
 }
 
-// The reply follows a confirmation of the leadership, so the next leader starts its wait later than now.
+// The client extends its period only if the reply follows a confirmation of the leadership, so the next
+// leader starts its wait later than now.
 LeaseGrant LeaseTable::extend_validity(Transaction& transaction, Holder& holder) {
   if (!is_record_committed_) {
     transaction.put(make_record_key(), encode(LeaseRecord{get_wait_period()}));

@@ -41,6 +41,7 @@ class LeaseTable {
   std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key);
   // Returns the id of the session's leased name set of the directory, or zero.
   uint64_t find_name_set_id(const RequestContext& context, InodeId directory_id) const;
+  bool has_holder(uint64_t holder_id) const { return holders_by_id_.contains(holder_id); }
   // The client has stopped using its leases.
   void release_holder(const RequestContext& context);
 

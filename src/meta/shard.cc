@@ -102,7 +102,8 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
       co_return result;
     }
     const uint64_t inode_version = inodes_.get_version();
-    co_await leadership_.commit_transaction();
+    co_await (leases_.has_holder(header.valid_holder_id) ? leadership_.commit_transaction_unconfirmed()
+                                                         : leadership_.commit_transaction());
     // A successful mutation is a write, so every earlier transaction is committed with it.
     if (is_mutation && result) inodes_.mark_committed(inode_version);
     if (!leases_.has_passed(lease_barrier)) co_await leases_.wait_for_barrier(lease_barrier);

@@ -31,7 +31,7 @@ struct Credentials {
   bool operator==(const Credentials&) const = default;
 };
 
-// A request carries it in a member named `header`. ShardCaller fills all but `credentials` and `name_set_id`.
+// A request carries it in a member named `header`. ShardCaller fills the members about the session.
 //
 // A shard stores the result of a mutation, success or error, until the client acknowledges it, and returns
 // that result to every retry. Errors for which is_transient_error() holds are not stored.
@@ -49,6 +49,9 @@ struct RequestHeader {
   // If not zero, the client has added the name that the request creates to this name set (lease_messages.h),
   // whose lease therefore is not recalled.
   uint64_t name_set_id = 0;
+  // If not zero, this lease holder was valid after the read started. Its leader then needs no ReadIndex
+  // round, and a LeaseGrant in the reply does not extend the validity period.
+  uint64_t valid_holder_id = 0;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.

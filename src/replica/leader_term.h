@@ -37,6 +37,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   uint64_t get_term() const override { return term_; }
   Transaction& begin_transaction() override;
   Task<> commit_transaction() override;
+  Task<> commit_transaction_unconfirmed() override { return wait_for_result(required_batch_, 0); }
   void commit_transaction_without_waiting() override {}
   void mark_transaction_as_write() override;
   Task<> wait_for_capacity() override;

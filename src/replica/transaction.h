@@ -49,6 +49,9 @@ class Leadership {
   // have been the leader after it began. A read of committed keys only never waits for a disk. If the term
   // ends first, the task never finishes, and is cancelled with the LeaderService.
   virtual Task<> commit_transaction() = 0;
+  // The same without confirming the leadership. For a read whose sender knows that, when the read started, no
+  // later leader had revealed anything.
+  virtual Task<> commit_transaction_unconfirmed() = 0;
   // Ends the transaction without waiting. For background work that reveals nothing outside the leader.
   virtual void commit_transaction_without_waiting() = 0;
   // Makes the present transaction count as a write even if it wrote no key, because it changed state that

@@ -47,6 +47,12 @@ LeaseCache::ShardLeases& LeaseCache::get_shard(ShardId shard_id) {
   return *shard;
 }
 
+// The monotonic clock stops while the host is suspended, and the wall clock does not.
+bool LeaseCache::ShardLeases::is_valid_for(Duration duration) const {
+  return get_time() + duration < valid_until &&
+         get_runtime().get_wall_time() + duration < valid_until_wall_time;
+}
+
 // Returns true if a lease that ends at `end_time` may be used now. Keeps the holder valid while it is in use.
 bool LeaseCache::use_lease(ShardLeases& shard, TimePoint end_time) {
   if (RIDGE_IS_BUG_PLANTED("lease-used-after-expiry")) return end_time != TimePoint::min();
@@ -55,9 +61,7 @@ bool LeaseCache::use_lease(ShardLeases& shard, TimePoint end_time) {
   if (now + shard.validity_period / 4 >= shard.valid_until && shard.renewal.size() == 0) {
     shard.renewal.spawn(renew_leases(shard));
   }
-  // The monotonic clock stops while the host is suspended, and the wall clock does not.
-  const bool is_valid =
-      now < shard.valid_until && get_runtime().get_wall_time() < shard.valid_until_wall_time;
+  const bool is_valid = shard.is_valid_for({});
   if (is_valid) RIDGE_RECORD_BRANCH("read answered from a lease");
   return is_valid;
 }
@@ -102,7 +106,10 @@ bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId director
 }
 
 LeaseCache::Ticket LeaseCache::take_ticket(ShardId shard_id) {
-  return {shard_id, get_shard(shard_id).holder_change_count, get_time(), get_runtime().get_wall_time()};
+  const ShardLeases& shard = get_shard(shard_id);
+  // Late in the period a request is confirmed, so that it renews the holder.
+  return {shard_id, shard.holder_change_count, get_time(), get_runtime().get_wall_time(),
+          shard.is_valid_for(shard.validity_period / 3) ? shard.holder_id : 0};
 }
 
 std::optional<TimePoint> LeaseCache::accept_grant(const Ticket& ticket, const LeaseGrant& grant) {
@@ -117,7 +124,7 @@ std::optional<TimePoint> LeaseCache::accept_grant(const Ticket& ticket, const Le
     shard.validity_period = grant.validity_period;
     caller_.join_shard(shard.shard_id);
   }
-  if (grant.recall_sequence <= shard.recall_sequence &&
+  if (ticket.valid_holder_id == 0 && grant.recall_sequence <= shard.recall_sequence &&
       ticket.send_time + grant.validity_period > shard.valid_until) {
     shard.valid_until = ticket.send_time + grant.validity_period;
     shard.valid_until_wall_time = ticket.send_wall_time + grant.validity_period;
@@ -186,6 +193,7 @@ void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool 
 Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   ShardLeases& shard = get_shard(get_shard_id(request.directory_id));
   const Ticket ticket = take_ticket(shard.shard_id);
+  request.header.valid_holder_id = ticket.valid_holder_id;
   const Result<LeaseNameSetReply> reply = co_await caller_.call_read(shard.shard_id, request);
   std::optional<TimePoint> end_time;
   if (reply && reply->lease) {
@@ -248,7 +256,8 @@ Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
 
 // After a failure the next request that misses the cache gets a grant.
 Task<> LeaseCache::renew_leases(ShardLeases& shard) {
-  const Ticket ticket = take_ticket(shard.shard_id);
+  Ticket ticket = take_ticket(shard.shard_id);
+  ticket.valid_holder_id = 0;
   const Result<LeaseGrant> grant =
       co_await caller_.get_connection().call_shard(shard.shard_id, RenewLeasesRequest{shard.holder_id});
   if (grant) accept_grant(ticket, *grant);

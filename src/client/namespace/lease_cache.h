@@ -23,6 +23,7 @@ class LeaseCache {
     uint64_t holder_change_count = 0;
     TimePoint send_time;
     WallTime send_wall_time;
+    uint64_t valid_holder_id = 0;  // For the RequestHeader.
   };
   struct Entry {
     InodeId inode_id{};
@@ -76,6 +77,8 @@ class LeaseCache {
     TimePoint next_request_time = TimePoint::min();
   };
   struct ShardLeases {
+    bool is_valid_for(Duration duration) const;
+
     ShardId shard_id{};
     uint64_t holder_id = 0;
     uint64_t holder_change_count = 0;

@@ -59,6 +59,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     }
     prepare_open(shard_id, request.open);
     const LeaseCache::Ticket ticket = leases_.take_ticket(shard_id);
+    request.header.valid_holder_id = ticket.valid_holder_id;
     Result<InodeReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
     finish_open(reply, open);
     if (reply && reply->lease) {
@@ -90,8 +91,10 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
   if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
   prepare_open(get_shard_id(inode_id), open);
   const LeaseCache::Ticket ticket = leases_.take_ticket(get_shard_id(inode_id));
-  Result<InodeReply> reply =
-      co_await caller_.call_read(get_shard_id(inode_id), GetInodeRequest{{credentials}, inode_id, open});
+  Result<InodeReply> reply = co_await caller_.call_read(
+      get_shard_id(inode_id),
+      GetInodeRequest{
+          {.credentials = credentials, .valid_holder_id = ticket.valid_holder_id}, inode_id, open});
   if (reply) leases_.insert_reply(ticket, credentials, *reply);
   finish_open(reply, open);
   co_return reply;

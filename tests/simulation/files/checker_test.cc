@@ -18,6 +18,7 @@ class MemoryLeadership final : public Leadership, public Transaction {
   uint64_t get_term() const override { return 1; }
   Transaction& begin_transaction() override { return *this; }
   Task<> commit_transaction() override { co_return; }
+  Task<> commit_transaction_unconfirmed() override { co_return; }
   void commit_transaction_without_waiting() override {}
   void mark_transaction_as_write() override {}
   Task<> wait_for_capacity() override { co_return; }

@@ -125,6 +125,22 @@ SIMULATION_TEST_F(Leases, AreWaitedOutByANewLeader) {
   EXPECT_GE(get_time() - start_time, kLongPeriod);
 }
 
+SIMULATION_TEST_F(Leases, LetALeaderWithoutAQuorumAnswerOnlyWhileTheHolderIsValid) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(get_shard_id(file_id)));
+  const TimePoint start_time = get_time();
+  CO_ASSERT_OK(co_await get_names().get_inode(root_user, file_id));
+  for (const std::string& name : cluster.get_meta_names()) {
+    if (name != leader_name) cluster.get_host(name).pause();
+  }
+  // Each user misses the cache, and gets a new grant.
+  uint32_t reply_count = 0;
+  while (co_await with_timeout(50ms, get_names().get_inode({.user_id = reply_count + 1}, file_id)))
+    ++reply_count;
+  EXPECT_GT(reply_count, 10);
+  EXPECT_LT(get_time() - start_time, kValidityPeriod);
+}
+
 SIMULATION_TEST_F(Leases, KeepAnUnlinkedFileThatWasOpenedWithoutARequest) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_OK(co_await lease_name(in_root("a")));
