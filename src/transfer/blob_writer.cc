@@ -9,7 +9,8 @@
 namespace ridge {
 namespace {
 
-// A writer gives up on a silent target sooner than resync, because an application is waiting.
+// A writer gives up on a silent target sooner than resync, because an application is waiting. That
+// holds only for its first attempt, so that it still succeeds if all targets are this slow.
 constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
@@ -104,10 +105,10 @@ Task<Result<std::vector<BlobWriter::Choice>>> BlobWriter::choose_targets_by_load
   co_return choose(preferred_target_ids);
 }
 
-Task<Result<EmptyReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request) {
+Task<Result<EmptyReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request,
+                                              CallOptions options) {
   const auto pending_put = selector_.track_pending_put(target_id, request.data.size());
-  co_return co_await connection_.call_target(
-      target_id, request, request.io_class == IoClass::kClient ? kClientCallOptions : CallOptions());
+  co_return co_await connection_.call_target(target_id, request, options);
 }
 
 Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
@@ -140,15 +141,16 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, (*choices)[index].domain_id);
-      puts.push_back(
-          put_blob(unit.blob->target_id,
-                   PutBlobRequest{.blob_id = unit.blob->blob_id,
-                                  .checksum = unit.blob->checksum,
-                                  .unit_set_id = unit.unit_set_id,
-                                  .io_class = options.io_class,
-                                  .redundancy_bytes = options.redundancy_bytes,
-                                  .data = unit.data,
-                                  .capability = blob_ids.get_write_capability(unit.blob->blob_id)}));
+      puts.push_back(put_blob(
+          unit.blob->target_id,
+          PutBlobRequest{.blob_id = unit.blob->blob_id,
+                         .checksum = unit.blob->checksum,
+                         .unit_set_id = unit.unit_set_id,
+                         .io_class = options.io_class,
+                         .redundancy_bytes = options.redundancy_bytes,
+                         .data = unit.data,
+                         .capability = blob_ids.get_write_capability(unit.blob->blob_id)},
+          options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions()));
     }
     const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
 

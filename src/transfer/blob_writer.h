@@ -62,7 +62,7 @@ class BlobWriter {
                                                            const ChunkPlacement& placement,
                                                            const std::vector<TargetId>& failed_target_ids,
                                                            const StoreOptions& options);
-  Task<Result<EmptyReply>> put_blob(TargetId target_id, PutBlobRequest request);
+  Task<Result<EmptyReply>> put_blob(TargetId target_id, PutBlobRequest request, CallOptions options);
   // Stores what it can without waiting, and leaves the rest in `units`.
   Task<Status> store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
                                    BlobIdSource& blob_ids, const StoreOptions& options);

@@ -62,5 +62,13 @@ SIMULATION_TEST_F(FailoverTime, PausedLeader) {
   co_await expect_max_latency(&SimulatedHost::pause, true, 3s);
 }
 
+SIMULATION_TEST_F(FailoverTime, ShortTimeoutsDoNotFailRequestsOnASlowNetwork) {
+  CO_ASSERT_OK(co_await start());
+  simulator.get_network().set_latency({200ms, 220ms});
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("contents")));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "contents"));
+}
+
 }  // namespace
 }  // namespace ridge
