@@ -40,7 +40,8 @@ struct CheckpointOptions {
   std::string config_path;
   uint32_t host_index = 0;
   uint32_t host_count = 1;
-  bool keeps_files = false;  // Leaves the run's files in the existing cluster.
+  bool has_analyst_host = false;  // The last host runs the only analyst, and no writers.
+  bool keeps_files = false;       // Leaves the run's files in the existing cluster.
   // Writes no burst, and reads back the files that an earlier run with the same workload options kept.
   bool is_verify_only = false;
 };

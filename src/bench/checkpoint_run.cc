@@ -11,6 +11,7 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kWarmUpPeriod = 1s;
 constexpr Duration kIdlePeriod = 3s;
 constexpr Duration kProtectionTimeout = 30min;
 // `steady` keeps this many bursts, the one being written included.
@@ -88,7 +89,8 @@ Command CheckpointRun::make_command(Action action, const FileSet& files) const {
           .files = files,
           .max_operation_count = options_.max_operation_count,
           .max_byte_count = options_.max_byte_count,
-          .mean_read_interval = Duration(1s) * options_.host_count / options_.analyst_reads_per_second};
+          .mean_read_interval = Duration(1s) * (options_.has_analyst_host ? 1 : options_.host_count) /
+                                options_.analyst_reads_per_second};
 }
 
 Result<Report> CheckpointRun::finish_command(ClientPool& pool, std::optional<TimePoint> start_time) {
@@ -144,10 +146,14 @@ Status CheckpointRun::set_up() {
   if (!options_.is_verify_only) RIDGE_TRY(runtime_.run(create_root_directory(*client_, root_path, policy_)));
 
   const uint32_t client_count = options_.workload.client_count;
-  const uint32_t first_index = client_count * options_.host_index / options_.host_count;
-  const uint32_t local_count = client_count * (options_.host_index + 1) / options_.host_count - first_index;
+  const uint32_t writer_host_count = options_.host_count - (options_.has_analyst_host ? 1 : 0);
+  const bool has_writers = options_.host_index < writer_host_count;
+  const uint32_t first_index = client_count * options_.host_index / writer_host_count;
+  const uint32_t local_count =
+      has_writers ? client_count * (options_.host_index + 1) / writer_host_count - first_index : 0;
+  const uint32_t analyst_count = options_.has_analyst_host && has_writers ? 0 : 1;
   RIDGE_TRY(writers_.start_clients(options_.config_path, first_index, local_count));
-  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, 1, /*needs_own_session=*/true));
+  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, analyst_count, /*needs_own_session=*/true));
   if (plan_.bursts.size() > kKeptBurstCount)
     RIDGE_TRY(deleters_.start_clients(options_.config_path, first_index, local_count));
   return {};
@@ -157,8 +163,8 @@ Status CheckpointRun::measure_idle_analysts() {
   RIDGE_TRY(run_command(Action::kWrite, plan_.analyst_files));
   RIDGE_TRY(wait_until_protected());
 
-  // The first period resolves the directories.
-  for (const Duration period : {Duration(), kIdlePeriod}) {
+  // The first period resolves the directories and opens the connections.
+  for (const Duration period : {kWarmUpPeriod, kIdlePeriod}) {
     RIDGE_TRY(analysts_.send_command(make_command(Action::kReadContinuously, plan_.analyst_files)));
     std::this_thread::sleep_for(period);
     RIDGE_ASSIGN(Report report, stop_analyst());

@@ -52,6 +52,8 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
         "--cache, --resync-share and --client-setting apply only to a cluster that the benchmark starts; "
         "omit --config");
   }
+  if (options.has_analyst_host && options.host_count < 2)
+    return report_usage_error("--analyst-host needs at least 2 --hosts");
   if (options.is_verify_only && (options.config_path.empty() || !bench_options.seed))
     return report_usage_error("--verify-only needs --config, and the --seed of a run with --keep-files");
   if (options.keeps_files && options.config_path.empty())
@@ -147,6 +149,8 @@ void add_bench_command(CommandLine& command_line) {
                    "Only read back the files that a run with --keep-files and the same options left");
   command.add_option("--hosts", options.host_count, "Hosts that run this command together")
       ->check(CLI::Range(1, 1000));
+  command.add_flag("--analyst-host", options.has_analyst_host,
+                   "The last host runs the only analyst, and no writers");
   command.add_option("--host-index", options.host_index, "Of this host, from 0");
 }
 

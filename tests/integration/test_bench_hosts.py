@@ -29,7 +29,8 @@ def test_hosts_agree_and_remove_their_files(start_cluster: Callable[..., Cluster
     assert cluster.run("ls", "ridge:/").stdout == b""
 
     # The seed can be used again.
-    run_coordinators(cluster, "--keep-files")
+    results = run_coordinators(cluster, "--keep-files", "--analyst-host")
+    assert results[-1]["process_count"] == 1
     assert cluster.run("ls", "ridge:/").stdout.split() == [b"bench-7"]
 
     results = run_coordinators(cluster, "--verify-only")
