@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kZipfExponent = 0.99;
 constexpr uint64_t kLookupSampleSize = 2000;
+constexpr Duration kMaxLookupPeriod = 3s;
 constexpr uint32_t kDirectoryMode = 0755;
 
 Task<> receive_command(MessageChannel& channel, std::optional<Command>& command, Event& received) {
@@ -58,7 +59,7 @@ Task<Status> LoadGenerator::execute(const Command& command, Event& stop_event) {
   co_return {};
 }
 
-Task<Status> LoadGenerator::prepare_directory(const std::string& path) {
+Task<Status> LoadGenerator::prepare_directory(std::string path) {
   if (directory_ids_.contains(path)) co_return {};
   RIDGE_CO_ASSIGN(const Attributes directory,
                   co_await make_directories(client_.get_namespace(), {}, path, kDirectoryMode));
@@ -68,9 +69,11 @@ Task<Status> LoadGenerator::prepare_directory(const std::string& path) {
 }
 
 Task<Status> LoadGenerator::prepare_all_directories(const FileSet& files) {
-  for (uint32_t index = 0; index < files.client_count; ++index) {
-    RIDGE_CO_TRY(co_await prepare_directory(get_directory_path(files, index)));
-  }
+  std::vector<Task<Status>> preparations;
+  preparations.reserve(files.client_count);
+  for (uint32_t index = 0; index < files.client_count; ++index)
+    preparations.push_back(prepare_directory(get_directory_path(files, index)));
+  for (const Status& status : co_await when_all(std::move(preparations))) RIDGE_CO_TRY(status);
   co_return {};
 }
 
@@ -114,7 +117,9 @@ Task<Status> LoadGenerator::process_own_records(const Command& command) {
 Task<Status> LoadGenerator::look_up_sample(const FileSet& files) {
   RIDGE_CO_TRY(co_await prepare_all_directories(files));
   std::uniform_int_distribution<uint64_t> file_index(0, get_file_count(files) - 1);
-  for (uint64_t count = std::min(kLookupSampleSize, get_file_count(files)); count > 0; --count) {
+  const TimePoint deadline = get_time() + kMaxLookupPeriod;
+  for (uint64_t count = std::min(kLookupSampleSize, get_file_count(files));
+       count > 0 && get_time() < deadline; --count) {
     Link link = get_link(files, file_index(get_runtime().get_random()));
     const TimePoint start_time = get_time();
     RIDGE_CO_TRY(co_await client_.get_namespace().lookup({}, link.directory_id, std::move(link.name)));

@@ -19,7 +19,7 @@ class LoadGenerator {
 
  private:
   Task<Status> execute(const Command& command, Event& stop_event);
-  Task<Status> prepare_directory(const std::string& path);
+  Task<Status> prepare_directory(std::string path);
   Task<Status> prepare_all_directories(const FileSet& files);
   Task<> process_own_files(const Command& command);
   Task<Status> process_own_records(const Command& command);
