@@ -35,9 +35,6 @@ class ChunkPlacement {
   void add_unit(UnitSlot slot, DomainId domain_id);
   void remove_unit(const UnitSlot& slot, DomainId domain_id);
   bool is_allowed(const UnitSlot& slot, DomainId domain_id) const;
-  std::optional<DomainId> get_first_domain() const {
-    return units_.empty() ? std::nullopt : std::optional(units_.front().domain_id);
-  }
   size_t get_unit_count() const { return units_.size(); }
 
   // Gives each slot its own candidate, or returns nullopt if the rule allows no such choice. `candidates` are

@@ -31,7 +31,7 @@ Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
     std::span<const TargetId> preferred_target_ids) {
   const std::vector<const TargetInfo*> candidates =
       selector_.list_candidates(*connection_.get_map(), slots.size() + placement.get_unit_count(),
-                                failed_target_ids, preferred_target_ids, placement.get_first_domain());
+                                failed_target_ids, preferred_target_ids);
   const auto targets = placement.match_targets(slots, candidates);
   if (!targets && (candidates.empty() || !allows_weak_placement)) {
     return make_error(

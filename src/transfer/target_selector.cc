@@ -11,10 +11,6 @@ namespace {
 constexpr uint64_t kVisitBytes = 4 * kMiB;
 // A target is busy while this writer has at least this much pending there.
 constexpr uint64_t kBusyBytes = kMiB;
-// A chunk stays within one group of this many failure domains while the group has enough writable targets.
-constexpr uint64_t kGroupSize = 16;
-
-uint64_t get_group_index(DomainId domain_id) { return (to_integer(domain_id) - 1) / kGroupSize; }
 
 }  // namespace
 
@@ -40,10 +36,9 @@ void TargetSelector::shuffle_targets(const ClusterMap& map) {
   pending_bytes_.resize(order_.size());
 }
 
-std::vector<const TargetInfo*> TargetSelector::list_candidates(const ClusterMap& map, size_t count,
-                                                               std::span<const TargetId> excluded_target_ids,
-                                                               std::span<const TargetId> preferred_target_ids,
-                                                               std::optional<DomainId> group_domain_id) {
+std::vector<const TargetInfo*> TargetSelector::list_candidates(
+    const ClusterMap& map, size_t count, std::span<const TargetId> excluded_target_ids,
+    std::span<const TargetId> preferred_target_ids) {
   if (order_.size() != map.targets.size() || cursor_ >= selected_count_) shuffle_targets(map);
   std::vector<const TargetInfo*> candidates;
   candidates.reserve(count);
@@ -54,15 +49,13 @@ std::vector<const TargetInfo*> TargetSelector::list_candidates(const ClusterMap&
       if (is_target_writable(target) && is_eligible(target) &&
           std::ranges::count(excluded_target_ids, target.id) == 0 &&
           std::ranges::count(candidates, target.domain_id, &TargetInfo::domain_id) == 0) {
-        if (!group_domain_id) group_domain_id = target.domain_id;
         candidates.push_back(&target);
       }
     }
   };
   const auto is_healthy = [&](const TargetInfo& target) {
     return target.available_bytes > 0 && target.health == TargetHealth::kHealthy &&
-           !monitor_.is_suspect(target.id) &&
-           get_group_index(group_domain_id.value_or(target.domain_id)) == get_group_index(target.domain_id);
+           !monitor_.is_suspect(target.id);
   };
   const auto can_take_more = [&](const TargetInfo& target) {
     return get_pending_bytes(target.id) < kBusyBytes && is_healthy(target);

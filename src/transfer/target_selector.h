@@ -20,8 +20,7 @@ class TargetSelector {
   // Returns up to `count` writable targets in distinct domains, best first. They point into `map`.
   std::vector<const TargetInfo*> list_candidates(const ClusterMap& map, size_t count,
                                                  std::span<const TargetId> excluded_target_ids,
-                                                 std::span<const TargetId> preferred_target_ids = {},
-                                                 std::optional<DomainId> group_domain_id = {});
+                                                 std::span<const TargetId> preferred_target_ids = {});
   // True if a candidate takes part in the present round, and few of this writer's puts are pending there.
   bool is_ready(TargetId target_id);
   bool is_visited(TargetId target_id) const;
