@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "meta/intent_locks.h"
 #include "meta/records.h"
 #include "protocol/namespace_messages.h"
 
@@ -9,6 +10,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kCacheLifetime = 1s;
+constexpr Duration kIntentLockTimeout = 5s;
 constexpr size_t kMaxCachedDirectoryCount = 16384;
 
 }  // namespace
@@ -17,6 +19,9 @@ Task<Status> AncestorChecker::check_reachability(const Caller& caller, InodeId i
   if (!caller.is_user_key || is_privileged(caller) || inode_id == kRootInode) co_return {};
   absl::InlinedVector<InodeId, 1> parent_ids;
   if (get_shard_id(inode_id) == shard_.get_id()) {
+    // A link or rename that has returned may still be only prepared on this shard.
+    RIDGE_CO_TRY(
+        co_await shard_.get_intent_locks().wait_for_inode(inode_id, get_time() + kIntentLockTimeout));
     const BackgroundTransaction transaction(shard_.get_leadership());
     const Result<Inode> inode = shard_.get_inodes().load(*transaction, inode_id);
     if (inode) {

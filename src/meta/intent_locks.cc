@@ -12,6 +12,14 @@ Status IntentLocks::check_inode(InodeId inode_id) {
   return {};
 }
 
+Task<Status> IntentLocks::wait_for_inode(InodeId inode_id, TimePoint deadline) {
+  for (Status status; !(status = check_inode(inode_id));) {
+    take_wait_request();
+    if (!co_await wait_for_release(deadline)) co_return status;
+  }
+  co_return {};
+}
+
 Status IntentLocks::check_entry(const std::string& key) {
   if (entry_keys_.contains(key)) return request_wait();
   return {};

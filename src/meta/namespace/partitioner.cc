@@ -80,11 +80,7 @@ Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
 
 Task<Status> Partitioner::partition_directory(InodeId directory_id) {
   IntentLocks& locks = space_.shard.get_intent_locks();
-  const TimePoint deadline = get_time() + kStepTimeout;
-  for (Status status; !(status = locks.check_inode(directory_id));) {
-    locks.take_wait_request();
-    if (!co_await locks.wait_for_release(deadline)) co_return status;
-  }
+  RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);
   const Status status = co_await partition_locked_directory(directory_id);

@@ -114,6 +114,20 @@ SIMULATION_TEST_F(Permissions, UserKeyIsBoundToItsUidAndToReachableInodes) {
   EXPECT_OK(co_await user->names.link(asserted, file_id, kRootInode, "link"));
 }
 
+// A link returns once it is decided, which can be before the shard of the file has applied it.
+SIMULATION_TEST_F(Permissions, NewLinkMakesAFileReachableAtOnce) {
+  CO_ASSERT_OK(co_await start());
+  const std::unique_ptr<TestClient> user =
+      co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 2000, .group_ids = {200}});
+  for (int index = 0; index < 300; ++index) {
+    const InodeId directory_id =
+        co_await create_directory(kRootInode, fmt::format("private-{}", index), 0700, kOwner);
+    const InodeId file_id = co_await create_file(directory_id, "file", 0666, kOwner);
+    CO_ASSERT_OK(co_await names->link(kRoot, file_id, kRootInode, fmt::format("public-{}", index)));
+    CO_ASSERT_OK(co_await user->names.get_inode({}, file_id));
+  }
+}
+
 SIMULATION_TEST_F(Permissions, SessionBelongsToItsFirstKey) {
   CO_ASSERT_OK(co_await start());
   co_await create_file(kRootInode, "file");
