@@ -122,7 +122,7 @@ JOBS: dict[str, tuple[Job, int, int]] = {
     "appends": (run_appends, 20, 1_000),
     "small-files": (run_small_files, 200, 20_000),
     "large-files": (run_large_files, 4, 200),
-    "one-file": (run_one_file, 16, 2048),
+    "one-file": (run_one_file, 16, 1024),
 }
 
 
@@ -145,7 +145,7 @@ def measure_job(job: Job, size: int, interfaces: dict[str, Interface]) -> dict[s
 def main() -> None:
     interface_names = ["mount", "cli", "c", "python"]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="holds the cluster: about 25 GB for all jobs")
+    parser.add_argument("directory", type=Path, help="holds the cluster: about 18 GB for all jobs")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--interfaces", nargs="+", choices=interface_names, default=interface_names)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the large size of each job")

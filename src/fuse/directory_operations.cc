@@ -67,8 +67,12 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info f
 Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacity, off_t offset) {
   request.mark_as_repeatable();
   const std::shared_ptr<DirectoryHandle> handle = request.get_context().directories.get(handle_id);
+  LookupPrefetcher& prefetcher = request.get_context().prefetcher;
   // rewinddir(3) must see the present contents.
-  if (offset == 0) handle->page.reset();
+  if (offset == 0) {
+    handle->page.reset();
+    prefetcher.forget_directory(handle->inode_id);
+  }
   const DirectoryCursor cursor = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
   const auto entries = co_await read_entries(request.get_namespace(), *handle, cursor);
   // A directory that was removed is empty.
@@ -82,6 +86,7 @@ Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacit
   for (const DirectoryEntry& entry : *entries) {
     const off_t next_offset = static_cast<off_t>(entry.next_cursor) + kFirstEntryOffset;
     if (!buffer.add_entry(entry.name, entry.inode_id, entry.type, next_offset)) break;
+    prefetcher.add_entry(handle->inode_id, entry);
   }
   request.reply(fuse_reply_buf, buffer.data(), buffer.size());
   co_return {};

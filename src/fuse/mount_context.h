@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/namespace/file_watcher.h"
+#include "client/namespace/lookup_prefetcher.h"
 #include "fuse/bounded_cache.h"
 #include "fuse/inode_refresher.h"
 #include "runtime/task_group.h"
@@ -67,6 +68,7 @@ struct MountContext {
                       std::bind_front(&InodeRefresher::refresh_inode, &refresher)};
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
+  LookupPrefetcher prefetcher{client.get_namespace()};
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;

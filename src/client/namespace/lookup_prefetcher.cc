@@ -1,0 +1,69 @@
+#include "client/namespace/lookup_prefetcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxListingCount = 16;
+constexpr size_t kMaxNameCount = 10'000;
+// A lookup of a later name than these does not follow the listing.
+constexpr size_t kMaxSkippedNameCount = 8;
+constexpr size_t kMaxBatchSize = 256;
+
+}  // namespace
+
+LookupPrefetcher::Listing* LookupPrefetcher::find_listing(InodeId directory_id) {
+  const auto listing = std::ranges::find(listings_, directory_id, &Listing::directory_id);
+  if (listing == listings_.end()) return nullptr;
+  listings_.splice(listings_.begin(), listings_, listing);
+  return &*listing;
+}
+
+void LookupPrefetcher::add_entry(InodeId directory_id, const DirectoryEntry& entry) {
+  // The attributes of a directory are not leased.
+  if (entry.type == FileType::kDirectory || !names_.get_leases().is_enabled()) return;
+  Listing* listing = find_listing(directory_id);
+  if (listing == nullptr) {
+    if (listings_.size() == kMaxListingCount) listings_.pop_back();
+    listing = &listings_.emplace_front(directory_id);
+  }
+  // The kernel asks again for the entries that did not fit in the program's buffer.
+  if (entry.next_cursor <= listing->end_cursor) return;
+  // The program is not looking up names as it lists them.
+  if (listing->names.size() == kMaxNameCount) *listing = {directory_id};
+  listing->names.push_back(entry.name);
+  listing->end_cursor = entry.next_cursor;
+}
+
+void LookupPrefetcher::forget_directory(InodeId directory_id) {
+  if (find_listing(directory_id) != nullptr) listings_.pop_front();
+}
+
+Task<> LookupPrefetcher::prefetch_files(const Credentials& credentials, const Link& link) {
+  Listing* listing = find_listing(link.directory_id);
+  if (listing == nullptr) co_return;
+  const auto candidates = std::views::take(listing->names, kMaxSkippedNameCount);
+  const auto match = std::ranges::find(candidates, link.name);
+  if (match == candidates.end()) co_return;
+  const auto passed_count = static_cast<size_t>(match - candidates.begin()) + 1;
+  listing->names.erase(listing->names.begin(), match + 1);
+  const size_t earlier_lookup_count = listing->lookup_count++;
+  if (passed_count <= listing->prefetched_count) {
+    listing->prefetched_count -= passed_count;
+    co_return;
+  }
+
+  listing->prefetched_count = std::min({4 * earlier_lookup_count, kMaxBatchSize, listing->names.size()});
+  if (listing->prefetched_count == 0) co_return;
+  std::vector<Task<Result<InodeReply>>> lookups;
+  lookups.push_back(names_.lookup(credentials, link.directory_id, link.name));
+  for (size_t index = 0; index < listing->prefetched_count; ++index) {
+    lookups.push_back(names_.lookup(credentials, link.directory_id, listing->names[index]));
+  }
+  // The caller's own lookup reports any failure.
+  co_await when_all(std::move(lookups));
+}
+
+}  // namespace ridge

@@ -1,0 +1,61 @@
+#include "client/namespace/lookup_prefetcher.h"
+
+#include "unit/client/client_fixture.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kFileCount = 100;
+
+// `client` has listed the root directory, which `other_client` filled.
+class LookupPrefetching : public ClientFixture {
+ public:
+  Task<Status> create_and_list_files() {
+    RIDGE_CO_TRY(co_await start(kTwoMirrors, {.uses_leases = true}));
+    for (size_t index = 0; index < kFileCount; ++index) {
+      RIDGE_CO_TRY(co_await other_client->put_file(root_user, in_root(std::to_string(index)), ByteChain()));
+    }
+    // A shard does not lease what has just changed.
+    co_await sleep_for(30s);
+    prefetcher.emplace(client->get_namespace());
+    for (DirectoryCursor cursor = 0; cursor < kEndCursor;) {
+      RIDGE_CO_ASSIGN(const DirectoryPage page,
+                      co_await client->get_namespace().read_directory(root_user, kRootInode, cursor, false));
+      entries.insert(entries.end(), page.entries.begin(), page.entries.end());
+      cursor = page.next_cursor;
+    }
+    for (const DirectoryEntry& entry : entries) prefetcher->add_entry(kRootInode, entry);
+    co_return {};
+  }
+
+  bool is_leased(const DirectoryEntry& entry) {
+    return client->get_namespace().get_leases().find_inode(root_user, entry.inode_id) != nullptr;
+  }
+
+  Task<Result<InodeReply>> look_up_entry(const DirectoryEntry& entry) {
+    co_await prefetcher->prefetch_files(root_user, in_root(entry.name));
+    co_return co_await client->get_namespace().lookup(root_user, kRootInode, entry.name);
+  }
+
+  std::vector<DirectoryEntry> entries;
+  std::optional<LookupPrefetcher> prefetcher;
+};
+
+SIMULATION_TEST_F(LookupPrefetching, LookupsInListingOrderAreMostlyLeased) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  size_t leased_count = 0;
+  for (const DirectoryEntry& entry : entries) {
+    leased_count += is_leased(entry) ? 1 : 0;
+    CO_ASSERT_OK(co_await look_up_entry(entry));
+  }
+  EXPECT_GE(leased_count, kFileCount - 10);
+}
+
+SIMULATION_TEST_F(LookupPrefetching, OtherLookupsLeaseOnlyTheirOwnFiles) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  for (const size_t index : {0, 50, 30}) CO_ASSERT_OK(co_await look_up_entry(entries[index]));
+  EXPECT_EQ(std::ranges::count_if(entries, std::bind_front(&LookupPrefetching::is_leased, this)), 3);
+}
+
+}  // namespace
+}  // namespace ridge
