@@ -19,6 +19,7 @@ Mapped pages were also never dropped. No FUSE flag makes these paths ask. Before
 | Option | Outcome |
 | --- | --- |
 | Keep `i_size` above the real size, so that every call asks | Rejected from the source. `lseek(SEEK_END)` returns `i_size` after a GETATTR whose reply the kernel discards if any other reply came first, and `O_APPEND` takes its offset from it. |
+| Raise `i_size` only while the mount is cut off | Rejected from the source. A mount cannot tell a cut from a failover. An `O_APPEND` write takes its offset from `i_size` before it sends its request, so a write that rides out the failover would leave a wrong file offset, or fail with EFBIG at the maximum size. Restoring the size before the reply is too late. |
 | fanotify permission events before each read | Rejected from the source. They need root, and `copy_file_range` clamps before them. |
 | A save waits for the other mounts that have the file open | Chosen. |
 
@@ -45,6 +46,14 @@ unshared file costs nothing. The watch's existence is stored, so a new leader wa
 
 A window remains that the mount cannot observe: the kernel applies the reply to a create or `O_TRUNC` unconditionally,
 so a thread that is descheduled for a whole remote save just then keeps the old size until the next save or `stat`.
+
+## Checks on real processes
+
+| Check | Result |
+| --- | --- |
+| The other mount's `i_size` after each `O_SYNC` append, while each metadata node is killed, then paused | Current after all 3,406 saves; with leases, after all 2,579. The slowest save took 1.2 s and 1.7 s |
+| An `open` that races with another mount's save | Current in 500 of 500 |
+| Two mounts read one shared mapping in a loop, and each calls `msync` 200 times | No lost store; the slowest call took 0.3 s, so none reached the timeout |
 
 ## sendfile still fails with EINVAL, and `-o page_cache` is removed
 

@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kMaxViewAge = 5s;
 constexpr int kMaxConversionAttemptCount = 8;
+// A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
+constexpr uint64_t kMaxConcurrentChangeCount = 256;
 
 // Accumulates the health of a file over the pages of its chunks.
 class ReportBuilder {
@@ -135,6 +137,7 @@ class FileAdmin::Implementation {
 
   LayoutFetcher fetcher;
   MirrorReader reader{fetcher};
+  Semaphore change_permits{kMaxConcurrentChangeCount};
 
  private:
   Semaphore probe_mutex_{1};
@@ -164,6 +167,7 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, Mir
   if (change.is_dry_run && change.action == MirrorAction::kSplit) {
     RIDGE_CO_TRY(co_await implementation_->check_name_is_free(change.new_link));
   }
+  const Semaphore::Permit permit = co_await implementation_->change_permits.acquire();
   ChangeMirrorsRequest request{fetcher.make_header(), inode_id, std::move(change)};
   co_return co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request));
 }
