@@ -125,12 +125,7 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
     GrantLease lease(context_.get_grant_pool(shard_id));
-    const TimePoint start_time = get_time();
     RIDGE_CO_ASSIGN(FileWrite write, co_await store_source(layout, source, lease));
-    constexpr Duration kCommitPeriod = 16ms;
-    if (get_time() - start_time >= 8 * kCommitPeriod) {
-      co_await sleep_for(kCommitPeriod - get_runtime().get_wall_time().time_since_epoch() % kCommitPeriod);
-    }
     auto commit = remote_inode_id ? commit_by_inode(credentials, *remote_inode_id, std::move(write), options)
                                   : commit_by_name(credentials, link, std::move(write), options);
     Result<InodeReply> reply = co_await commit;

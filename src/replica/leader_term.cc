@@ -12,8 +12,6 @@ namespace {
 
 // Bounds the maps that a read searches. While the pipeline is full, the open batch keeps growing.
 constexpr size_t kMaxSealedBatchCount = 4;
-// A batch that no caller waits for stays open this long, and then until the group's next message or tick.
-constexpr Duration kUnawaitedBatchDelay = 20ms;
 // An estimate of the memory of a map slot.
 constexpr uint64_t kWriteOverheadBytes = 80;
 constexpr uint64_t kMaxWriteBytes = kMaxAttachmentSize / 4;
@@ -97,16 +95,12 @@ void LeaderTerm::write(std::string key, std::optional<std::string> value) {
 
 void LeaderTerm::mark_transaction_as_write() {
   depend_on(batches_.back());
-  if (!std::exchange(batches_.back().has_transactions, true))
-    batches_.back().seal_time = get_time() + kUnawaitedBatchDelay;
+  if (!std::exchange(batches_.back().has_transactions, true)) request_processing_();
 }
 
 Task<> LeaderTerm::commit_transaction() {
   // The commit of the open batch proves the leadership, because its entry is appended later than now.
-  if (required_batch_ == batches_.back().sequence) {
-    if (std::exchange(batches_.back().seal_time, TimePoint::min()) != TimePoint::min()) request_processing_();
-    return wait_for_result(required_batch_, 0);
-  }
+  if (required_batch_ == batches_.back().sequence) return wait_for_result(required_batch_, 0);
   request_processing_();
   if (RIDGE_IS_BUG_PLANTED("read-from-deposed-leader")) return wait_for_result(required_batch_, 0);
   const bool is_current = node_.is_leader() && node_.get_term() == term_;
@@ -130,7 +124,7 @@ void LeaderTerm::seal_batch() {
   if (node_.is_transferring_leadership()) return;
   // An entry costs every replica messages and a share of a sync, whatever its size. While one is uncommitted
   // the followers' disks are busy anyway, so a small batch gains nothing by leaving now.
-  if ((committed_batch_ + 1 < batch.sequence || get_time() < batch.seal_time) && is_small(batch)) return;
+  if (committed_batch_ + 1 < batch.sequence && is_small(batch)) return;
   if (service_) service_->flush_deferred_writes(begin_transaction());
   std::string list;
   const auto append_fragment = [&](bool is_continued) {

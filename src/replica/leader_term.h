@@ -51,7 +51,6 @@ class LeaderTerm final : public Leadership, private Transaction {
     uint64_t last_index = 0;  // Zero while it is open.
     uint64_t size_bytes = 0;
     bool has_transactions = false;
-    TimePoint seal_time;  // While the batch is small, it is not sealed earlier.
     WriteMap writes;
     Condition committed;
   };
