@@ -22,3 +22,9 @@ Five first connections of the 30-minute black-box run failed at a load average o
 | A silence timeout that doubles with each attempt at one node, up to 8 s | Chosen for the second. A call to another leader does not extend it. |
 
 `tests/unit/node/connection_test.cc` has a simulation of each cause.
+
+## On real processes
+
+A client that was stopped for 15 s in the middle of its handshake connected. Two black-box runs with 45 nodes and 42 clients confined to one core of a
+host with a load average of 40 to 110 (120 and 240 s; 50,848 requests) had no violation. The failed run's logs are gone,
+so the two causes are inferred from the code and its timings.

@@ -26,3 +26,9 @@ failure domain would stop protecting files.
   the test polled `ridge status`, which adds probes, and the last one fell into the server's 20 ms of running time. A round now takes the maximum.
 - The test of racks destroyed two of four racks under 2+1. `unprotected_file_count` counted the files without redundancy while their servers
   were down, and returned to 0 once they were failed, although `ridge layout` said `"protected": false`. The counter now includes them.
+
+## False alarms
+
+Three benchmarks (`large` and twice `small`, 50 clients each) ran in loops for 60 s against 100 servers, all confined to 4 cores of a host with
+a load average of 110 to 170. In their 12 bursts the median close took 135 to 662 ms and the slowest 1.8 s. No target was marked. Each burst lasted under 6 s, so
+saturation that lasts longer is covered only by the simulations in `tests/unit/root` and `tests/unit/client`.

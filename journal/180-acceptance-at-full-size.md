@@ -33,3 +33,13 @@ newer metadata exists, `ridge backup diff` does. Otherwise the restore says what
 Splitting 40,000 files under writers took 2.57 s at a load average of 340; it was not profiled.
 
 `ridge cat` of 2,000 lost files took 106 s to fail them all, because a read of a lost chunk waits 3 s for its server.
+
+## Repeated as a script
+
+These runs had no recorded commands. `tests/integration/full_size_healing.py` now holds four of them, and docs/repair.md has its
+results. An earlier run of the script, at a load average of about 90, also passed: drained in 8.2 s with 36,384 files lost; 1.5 to 2.5 s
+and 171 to 207 MB for each pair; 9.6% over the layouts after 24 s (the check ends at the first sample within 10%).
+
+Checked once by hand on local clusters: 5 of 12 servers killed for twice the failure delay start no repair; a lost 4 KiB patch is listed
+with its exact range while the rest of the file is repaired and readable, and recovers when its server returns; a cluster filled to ENOSPC with resync
+paused finishes resync and frees its space; one target is drained; a deleted segment file is rebuilt; a dead metadata node's replicas move.
