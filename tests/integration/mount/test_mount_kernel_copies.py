@@ -1,5 +1,6 @@
 """Calls that use the kernel's cached size or pages, on a descriptor that was open before a remote save."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -9,9 +10,10 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import termios
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -34,6 +36,16 @@ ASYNCHRONOUS_FUNCTIONS = [
 def get_kernel_size(descriptor: int) -> int:
     """Returns the kernel's cached size of a file whose offset is zero. Unlike fstat, it changes nothing."""
     return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+
+
+@contextlib.contextmanager
+def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
+    process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
 
 
 def check_each_version(directories: Directories, flags: int, read_function: ReadFunction) -> None:
@@ -159,17 +171,33 @@ def test_paused_mount_has_the_old_kernel_size_until_it_resumes(
     (directories[0] / "file").write_bytes(b"old")
     with (open_descriptor(paused_directory / "file", os.O_RDONLY) as reader,
           open_descriptor(paused_directory / "copy", os.O_WRONLY | os.O_CREAT) as copy):
-        process.send_signal(signal.SIGSTOP)
-        try:
-            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        with pause_process(process):
             (directories[0] / "file").write_bytes(b"the new bytes")
             # The call returns although the mount is stopped, so no file system could have changed its result.
             assert os.copy_file_range(reader, copy, 100, len(b"old")) == 0
-        finally:
-            process.send_signal(signal.SIGCONT)
         assert kernel_reads.read_with_copy_file_range(reader) == b"the new bytes"
         os.truncate(directories[0] / "file", 100)
         wait_until(lambda: get_kernel_size(reader) == 100, "the mount watches the file again")
+
+
+def test_paused_mount_delays_the_calls_that_ask_it(shared_cluster: Cluster, directories: Directories,
+                                                   mount_point: Path) -> None:
+    def stat_and_read(descriptor: int) -> bytes:
+        os.fstat(descriptor)
+        return kernel_reads.read_with_libaio(descriptor)
+
+    def seek_and_read(descriptor: int) -> bytes:
+        return os.pread(descriptor, os.lseek(descriptor, 0, os.SEEK_END), 0)
+
+    read_functions = [*SPLICE_FUNCTIONS, stat_and_read, seek_and_read]
+    process = mount_in_foreground(shared_cluster, mount_point)
+    (directories[0] / "file").touch()
+    with (open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY | os.O_DIRECT) as reader,
+          ThreadPoolExecutor(len(read_functions)) as pool):
+        with pause_process(process):
+            (directories[0] / "file").write_bytes(b"new")
+            reads = [pool.submit(read_function, reader) for read_function in read_functions]
+        assert [read.result() for read in reads] == [b"new"] * len(reads)
 
 
 def test_killed_mount_exits_during_refreshes(shared_cluster: Cluster, directories: Directories,
