@@ -1,6 +1,7 @@
 #include "fuse/mount.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -33,6 +34,13 @@ fuse_lowlevel_ops make_operations() {
   add_file_operations(operations);
   add_lock_operations(operations);
   return operations;
+}
+
+// Under SCHED_BATCH a request does not preempt its caller, so the mount handles more requests for each
+// wake-up (journal/172-mount-small-files.md). A refusal costs only that gain.
+void disable_wakeup_preemption() {
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 Task<> stop_on_signal(Event& stopped) {
@@ -97,6 +105,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
 }
 
 Task<Status> run_mount(MountOptions options, std::function<void()> report_ready) {
+  disable_wakeup_preemption();
   RIDGE_CO_ASSIGN(const auto client, co_await Client::connect(options.client));
   // A mount that cannot read its root would only fail later, with less explanation.
   Status status;
