@@ -7,11 +7,12 @@ namespace {
 
 // Bounds both the credit and the debt, so that the past matters only briefly.
 constexpr auto kMaxCreditBytes = static_cast<int64_t>(32 * kMiB);
-// A put counts as concurrent with a task if it arrived at most this long before the task started.
-constexpr Duration kPutLifetime = 300ms;
-// The limit falls while more than one task in eight is contended.
+// A write counts as concurrent with a task if it was at most this long before the task started.
+constexpr Duration kMinWriterIdleTime = 300ms;
+// Single task times are too uneven: the fast tasks would end the pacing.
+constexpr int kTaskTimeSampleCount = 16;
+// The limit grows fourfold with each round of uncontended tasks.
 constexpr uint64_t kLimitIncrement = 3;
-constexpr uint64_t kLimitDecrement = 7 * kLimitIncrement;
 // The limit doubles at this interval while no task ends, so that a stalled worker does not stop resync.
 constexpr Duration kLimitDoublingInterval = 250ms;
 
@@ -23,16 +24,20 @@ ResyncPacer::Charge::Charge(ResyncPacer& pacer, uint64_t byte_count) : pacer_(pa
 }
 
 void ResyncPacer::record_commit(uint64_t byte_count) {
+  if (byte_count == 0) return;
+  last_write_time_ = get_time();
   const auto earned_bytes = static_cast<int64_t>(byte_count * options_.resync_share_percent / 100);
   credit_bytes_ = std::min(credit_bytes_ + earned_bytes, kMaxCreditBytes);
 }
 
 void ResyncPacer::record_task(Duration task_time, Duration writer_idle_time) {
+  mean_task_time_ += (task_time - mean_task_time_) / kTaskTimeSampleCount;
+  const Duration concurrent_period = task_time + kMinWriterIdleTime;
+  if (writer_idle_time < concurrent_period)
+    last_write_time_ = std::max(last_write_time_, get_time() - writer_idle_time);
   const bool is_contended =
-      task_time > options_.contended_task_time && writer_idle_time < task_time + kPutLifetime;
-  const uint64_t limit = get_task_limit();
-  task_limit_ =
-      is_contended ? std::max(limit, kLimitDecrement + 1) - kLimitDecrement : limit + kLimitIncrement;
+      mean_task_time_ > options_.contended_task_time && last_write_time_ + concurrent_period > get_time();
+  task_limit_ = is_contended ? 1 : get_task_limit() + kLimitIncrement;
   last_task_end_time_ = get_time();
 }
 

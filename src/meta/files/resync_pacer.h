@@ -7,9 +7,9 @@
 namespace ridge {
 
 // Lets writers go first on contended disks. Client commits earn credit, and resync tasks spend it. Without
-// credit, background resync is held to a task limit. The limit falls, to one, with each task that was slow
-// while clients of any shard wrote to its worker, and rises with every other task. It does not apply once a
-// file has waited long, or while a file needs repair.
+// credit, background resync is held to a task limit. That is one while tasks are slow and clients of any
+// shard write, and rises with every other task. It does not apply once a file has waited long, or while a
+// file needs repair.
 class ResyncPacer {
  public:
   // How often to ask should_wait() again.
@@ -45,6 +45,8 @@ class ResyncPacer {
   uint64_t task_count_ = 0;
   uint64_t task_limit_ = options_.max_task_count;
   TimePoint last_task_end_time_ = get_time();
+  TimePoint last_write_time_ = TimePoint::min();
+  Duration mean_task_time_{};
   Duration queue_age_{};
 };
 

@@ -29,11 +29,12 @@ SIMULATION_TEST_F(Pacer, WaitsForTheWritersOfOtherShardsAndResumesGradually) {
   EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
   record_tasks(100ms, 0ms);
   EXPECT_EQ(count_admitted_tasks(), 1);
+  co_await sleep_for(200ms);
+  record_tasks(100ms, Duration::max());
+  EXPECT_EQ(count_admitted_tasks(), 1);
+  co_await sleep_for(210ms);
   record_tasks(100ms, Duration::max(), 3);
   EXPECT_EQ(count_admitted_tasks(), 10);
-  record_tasks(1ms, 0ms, 4);
-  EXPECT_EQ(count_admitted_tasks(), 22);
-  co_return;
 }
 
 SIMULATION_TEST_F(Pacer, SpendsItsShareOfCommittedBytes) {
@@ -43,12 +44,11 @@ SIMULATION_TEST_F(Pacer, SpendsItsShareOfCommittedBytes) {
   co_return;
 }
 
-SIMULATION_TEST_F(Pacer, IgnoresWritersOnFewWorkers) {
-  record_tasks(100ms, 0ms);
-  for (int round = 0; round < 100; ++round) {
-    record_tasks(1s, 0ms, 1);
-    record_tasks(1s, 10s, 19);
-  }
+SIMULATION_TEST_F(Pacer, ResumesOnlyIfTheMeanTaskTimeIsShort) {
+  record_tasks(1s, 0ms);
+  record_tasks(1ms, 0ms, 20);
+  EXPECT_EQ(count_admitted_tasks(), 1);
+  record_tasks(1ms, 0ms, 400);
   EXPECT_EQ(count_admitted_tasks(), kMaxTaskCount);
   co_return;
 }

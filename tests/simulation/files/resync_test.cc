@@ -234,22 +234,20 @@ SIMULATION_TEST_F(Resync, PatchesStayBoundedWhileResyncIsPaused) {
 }
 
 SIMULATION_TEST_F(Resync, WritersGoFirstOnSlowDisksUntilTheQueueIsOld) {
-  // The writer uses three of the four servers, and the share covers the parity of 36% of its files.
-  const Policy policy{.geometry = {3, 1}};
-  co_await start_cluster({.meta = {.files = {.resync_share_percent = 12, .max_paced_age = 10s}}});
+  co_await start_cluster({.meta = {.files = {.resync_share_percent = 35, .max_paced_age = 10s}}});
   for (const std::string& name : cluster->get_storage_names()) {
     cluster->get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
   }
   const TimePoint start_time = get_time();
   int round = 0;
   for (; get_time() < start_time + 8s; ++round)
-    co_await put_files(40, 24 * kKiB, policy, fmt::format("{}-", round));
+    co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
   ShardStatus status = co_await get_status(StatusDetail::kCounters);
   EXPECT_GT(status.counts.stale_file_count, status.counts.file_count / 2);
   EXPECT_LT(status.counts.stale_file_count, status.counts.file_count * 3 / 4);
 
   for (; get_time() < start_time + 40s; ++round)
-    co_await put_files(40, 24 * kKiB, policy, fmt::format("{}-", round));
+    co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
   status = co_await get_status(StatusDetail::kCounters);
   EXPECT_LT(status.oldest_queue_age, 12s);
   co_await sleep_for(3s);
