@@ -16,7 +16,8 @@ on the 32):
 | Two more (chosen), because many tests wait for a timeout | 220 s, 269 tests; 287 s on a later tree |
 
 The other large cost was a planted bug that few seeds reached: 103 s on one tree, and not found in 3,000 seeds on the
-next. A planted bug needs a fault that reaches it often.
+next. A planted bug needs a fault that reaches it often. With one, it takes 8 s, and all of `make test` passed on
+7743604 in 534 s.
 
 ## Seeds
 
