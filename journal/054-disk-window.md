@@ -40,3 +40,19 @@ The device is one FIFO queue, so a read waits for the bytes in flight. In its sl
    The probe slowed from 2.5 to 3.8 s during the `small` runs, so their loss is overstated.
 2. **Wait, then form the batch.** A batch then holds all that arrived during the wait. With 300 targets the mean batch of
    `large` grew from 0.85 MB without a window to 2.6 MB. It is capped at 1,920 KiB, which needs one huge page: zeroing huge pages was 15% of the storage CPU.
+3. **A window of 5 ms, a read cache, and an own session for the analyst.** Timing the two steps of each read showed that the targets now
+   answered within 6 to 10 ms at p99, and that the rest was the lookup. `small --scale 0.25` with 300 targets, on a machine
+   with other load, one run each:
+
+   | Window | Resync jobs started in one loop iteration | Protected, s | Analyst p99, ms | Flushes a second | Device idle |
+   | --- | --- | --- | --- | --- | --- |
+   | None | 128 | 4.4 | 43 | 70 to 300 | 4 to 10% |
+   | 5 ms | 128 | 5.6 | 33 | 1,200 to 1,500 | 8 to 14% |
+   | 5 ms | 8 | 6.2 | 15 | 1,150 to 1,600 | 9 to 15% |
+   | 12 ms | 8 | 5.2 | 37 | 300 to 580 | 4 to 8% |
+
+   The scheduler now starts 16. Idle time explains only a quarter of the window's cost. With a short queue the kernel merges few flushes.
+4. **Aligned flushes.** While the backlog exceeds 64 MiB, targets and metadata logs sync at multiples of 20 ms.
+   In one pair of the runs above, write requests fell from 10,000 to 6,000 a second, flushes from 1,150 to 500, write amplification from
+   2.12 to 2.08 and metadata CPU from 125 to 110 µs a file. Wrong guess: the time did not fall (5.3 and 5.4 s, against 4.7 s
+   without a window). The device was idle for 15 to 21% instead, probably between a group of completions and the next polls.

@@ -211,6 +211,7 @@ class ReplicaHost::Implementation {
   Task<> run_log_writer() {
     while (true) {
       while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
+      co_await log_file_.wait_for_flush_time();
       while (std::exchange(context_.needs_store_flush, false))
         assert_success(co_await context_.store.flush());
       const bool is_segment_full = log_file_.get_appended_bytes() >= context_.options.segment_bytes;

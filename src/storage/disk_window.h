@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "runtime/file_system.h"
+#include "runtime/flush_aligner.h"
 #include "runtime/synchronization.h"
 
 namespace ridge::storage {
@@ -41,10 +42,12 @@ class DiskWindow {
   Task<Permit> admit_read(uint64_t byte_count);
   // Whether the transfer that was admitted last had to wait.
   bool is_contended() const { return is_contended_; }
+  Task<> wait_for_flush_time() { return flush_aligner_.wait_for_flush_time(); }
 
  private:
   std::shared_ptr<DiskCounters> counters_;
   uint64_t min_window_size_;
+  FlushAligner flush_aligner_{counters_};
   bool is_contended_ = false;
   Semaphore read_mutex_{1};
   uint64_t waiting_read_bytes_ = 0;

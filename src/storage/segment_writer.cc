@@ -193,6 +193,7 @@ Task<Status> SegmentWriter::write_durably(Bytes contents, DiskWindow::Permit per
   // The sync is outside of the window, so that more writes share one flush.
   RIDGE_CO_TRY(co_await segment_->file->write(segment_->end_offset, std::move(contents)));
   permit.reset();
+  co_await disk_window_.wait_for_flush_time();
   co_return co_await segment_->file->sync();
 }
 

@@ -11,7 +11,8 @@ namespace {
 
 constexpr size_t kRecentPassCount = 4093;  // A prime, because inode ids come in aligned runs.
 constexpr size_t kMaxExpeditedFileCount = 1024;
-constexpr int kDispatchBatchSize = 128;
+// Jobs started in one iteration of the event loop, for which the lookups of this thread wait.
+constexpr int kDispatchBatchSize = 16;
 // Of this many files, one comes from kRedundant and one from a parked section, even if exposed ones wait.
 constexpr uint64_t kSharePeriod = 8;
 // Bounds the rate at which a long parked section is retried without a cause.

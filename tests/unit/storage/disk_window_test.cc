@@ -86,5 +86,24 @@ SIMULATION_TEST_F(SharedDisk, PausedAndKilledProcessesDelayOnlyOneTransfer) {
   }
 }
 
+SIMULATION_TEST_F(SharedDisk, FlushesAreAlignedOnlyWhileALongBacklogProgresses) {
+  FlushAligner aligner(counters);
+  for (const bool is_backlog_long : {false, true}) {
+    for (const bool has_progressed : {true, false}) {
+      if (has_progressed) counters->completed_bytes += kMiB;
+      counters->requested_bytes = counters->completed_bytes + (is_backlog_long ? 100 : 10) * kMiB;
+      co_await sleep_for(3ms);
+      const TimePoint start_time = get_time();
+      co_await aligner.wait_for_flush_time();
+      if (is_backlog_long && has_progressed) {
+        EXPECT_GT(get_time(), start_time);
+        EXPECT_LT(get_time().time_since_epoch() % FlushAligner::kFlushPeriod, 1ms);
+      } else {
+        EXPECT_EQ(get_time(), start_time);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridge::storage
