@@ -15,6 +15,7 @@ all: configure
 
 configure:
 	@scripts/install-packages build
+	@$(if $(SANITIZER),scripts/install-packages sanitizer)
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DRIDGE_SANITIZER=$(SANITIZER)
 
@@ -26,7 +27,7 @@ package: all
 	$(BUILD) --target ridge_manual
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
-test: export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
+test: export TSAN_OPTIONS ?= die_after_fork=0:suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 test: configure
 	@scripts/install-packages test
 	@scripts/install-packages package

@@ -8,6 +8,7 @@ namespace ridge {
 namespace {
 
 constexpr uint32_t kCellCount = FileModel::kCellCount;
+constexpr size_t kMaxBackgroundReadCount = 4;
 using WriteId = FileModel::WriteId;
 
 WriteId begin_write(SharedFile& file, FileModel::Change change) {
@@ -161,6 +162,10 @@ Task<Status> read_file(Client& client, SharedFile& file) {
   co_return {};
 }
 
+Task<> observe_file(Client& client, SharedFile& file) {
+  record_outcome("read around a change", co_await read_file(client, file));
+}
+
 // Sequential reads of one descriptor, which start read-ahead.
 Task<Status> read_open_file(Client& client, SharedFile& file, Duration max_interval) {
   RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, file.link, O_RDONLY));
@@ -245,13 +250,32 @@ Task<> FileWorkload::run_operation(Client& client) {
   if (!file.is_frozen() && !draw_boolean(read_probability_)) {
     const WriteOperation* operation = &kWriteOperations[write_mix_.draw_index()];
     if (operation->changes_inode && file.has_fixed_inode) operation = &kWriteOperations[draw_integer(0, 1)];
+    const bool is_observed = scenario_.lease_probability > 0 && draw_boolean(0.3);
+    if (is_observed) {
+      request_reads(file);
+      co_await sleep_for(get_random_duration(0s, 4 * scenario_.network_latency.maximum));
+    }
     record_outcome(operation->name, co_await operation->run(client, file));
+    if (is_observed) request_reads(file);
   } else if (file.is_frozen() && draw_boolean(0.3)) {
     record_outcome("describe layout", co_await record_protection(client, file));
   } else if (file.has_fixed_inode && draw_boolean(0.1)) {
     record_outcome("read open file", co_await read_open_file(client, file, scenario_.max_think_time / 4));
   } else {
     record_outcome("read", co_await read_file(client, file));
+  }
+}
+
+void FileWorkload::request_reads(SharedFile& file) {
+  requested_file_ = &file;
+  read_requested_.notify_all();
+}
+
+Task<> FileWorkload::run_background_task(Client& client) {
+  TaskGroup reads;
+  while (client.get_namespace().get_leases().is_enabled()) {
+    co_await read_requested_.wait();
+    if (reads.size() < kMaxBackgroundReadCount) reads.spawn(observe_file(client, *requested_file_));
   }
 }
 

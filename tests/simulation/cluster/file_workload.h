@@ -37,15 +37,21 @@ class FileWorkload final : public Workload {
 
   Task<Status> create_files(Client& client) override;
   Task<> run_operation(Client& client) override;
+  // A client with leases reads some files just before a change, and again at its acknowledgement.
+  Task<> run_background_task(Client& client) override;
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override;
 
   SharedFile& draw_file();
   std::deque<SharedFile>& get_files() { return files_; }
 
  private:
+  void request_reads(SharedFile& file);
+
   const Scenario& scenario_;
   std::deque<SharedFile> files_;
   RandomMix write_mix_;
+  Condition read_requested_;
+  SharedFile* requested_file_ = nullptr;
   double read_probability_ = draw_value({0.2, 0.5});
 };
 

@@ -36,13 +36,16 @@ class LeaseWorkload final : public Workload {
   }
 
   Task<> run_operation(Client& client) override {
+    poll_requested_.notify_all();
+    co_await sleep_for(get_random_duration(0ms, 20ms));
     record_outcome("change polled value", co_await change_value(client));
+    poll_requested_.notify_all();
   }
 
   Task<> run_background_task(Client& client) override {
     while (client.get_namespace().get_leases().is_enabled()) {
       co_await with_timeout(kPollTimeout, check_values(client));
-      co_await sleep_for(get_random_duration(1ms, max_poll_interval_));
+      co_await poll_requested_.wait_for(get_random_duration(1ms, max_poll_interval_));
     }
   }
 
@@ -99,6 +102,7 @@ class LeaseWorkload final : public Workload {
   }
 
   Duration max_poll_interval_;
+  Condition poll_requested_;  // Just before a change, and at its acknowledgement.
   InodeId directory_id_{};
   InodeId file_id_{};
   uint64_t size_ = 0;
