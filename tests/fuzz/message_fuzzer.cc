@@ -1,8 +1,10 @@
 // The decoders of what a peer or a user sends. The first byte of the input selects one.
 
 #include "fuzz/fuzz_support.h"
+#include "protocol/change_log.h"
 #include "protocol/file_messages.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/relay_messages.h"
 #include "protocol/root_messages.h"
 #include "replica/messages.h"
 #include "rpc/frame.h"
@@ -74,7 +76,9 @@ void fuzz_keys(std::string_view input) {
 constexpr void (*kTargets[])(std::string_view) = {fuzz_frames,
                                                   fuzz_keys,
                                                   fuzz_layer,
+                                                  fuzz_message<ChangeLogPage>,
                                                   fuzz_message<CreateRequest>,
+                                                  fuzz_message<DelegatedRequest>,
                                                   fuzz_message<GetMapReply>,
                                                   fuzz_message<InodeReply>,
                                                   fuzz_message<PutBlobRequest>,

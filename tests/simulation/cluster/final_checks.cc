@@ -19,8 +19,8 @@ class FinalChecker {
 
   Task<> run_checks() {
     using Step = Task<> (FinalChecker::*)();
-    const Step last_step =
-        draw_boolean(0.85) ? &FinalChecker::check_fault_tolerance : &FinalChecker::check_space_returns;
+    const Step last_step = run_.should_delete_all_files ? &FinalChecker::check_space_returns
+                                                        : &FinalChecker::check_fault_tolerance;
     for (const Step step :
          {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
           &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,

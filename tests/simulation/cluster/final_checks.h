@@ -11,6 +11,7 @@ struct FinishedRun {
   FaultInjector& faults;
   FileWorkload& files;
   std::vector<Workload*> workloads;
+  bool should_delete_all_files = false;
 };
 
 // For a cluster whose faults and clients have stopped. It must converge without an operator; each file must

@@ -10,6 +10,8 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/cluster_admin.h"
+#include "admin/cluster_view.h"
+#include "protocol/change_log.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 
@@ -43,6 +45,9 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
       const auto client,
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
 
+  if (scenario.should_log_changes)
+    CO_ASSERT_OK(co_await call_all_shards(client->get_connection(), StartChangeLogRequest{}));
+
   FileWorkload files(scenario);
   const std::array others = {make_mirror_workload(scenario, files), make_append_workload(scenario),
                              make_rename_workload(), make_lock_workload(scenario),
@@ -70,7 +75,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
   CO_ASSERT_OK(co_await faults.recover_cluster()) << "no convergence";
   co_await clients.wait_for_clients();
   spdlog::info("the clients have stopped");
-  co_await run_final_checks({cluster, *client, faults, files, workloads});
+  co_await run_final_checks({cluster, *client, faults, files, workloads, scenario.should_delete_all_files});
   increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
 }
 

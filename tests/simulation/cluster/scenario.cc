@@ -66,6 +66,8 @@ Scenario draw_scenario() {
   if (scenario.max_cell_size < kMiB)
     scenario.cluster.target.capacity_bytes = draw_value({4 * kMiB, 16 * kMiB, kGiB});
   scenario.lease_probability = draw_value({0.0, 0.5, 1.0});
+  scenario.should_delete_all_files = draw_boolean(0.15);
+  scenario.should_log_changes = !scenario.should_delete_all_files && draw_boolean(0.3);
   if (draw_boolean(0.03)) scenario.duration *= 4;
   return scenario;
 }

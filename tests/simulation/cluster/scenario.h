@@ -23,6 +23,8 @@ struct Scenario {
   Duration max_fault_interval{};
   // The number of failure domains that may lose synced data. It can exceed what any layout tolerates.
   uint32_t max_damaged_domain_count = 0;
+  bool should_delete_all_files = false;  // As the last check.
+  bool should_log_changes = false;       // As after a metadata backup. The log's blobs outlive the files.
 
   uint32_t get_domain_count() const { return cluster.storage_count / cluster.servers_per_domain; }
 };

@@ -1,0 +1,38 @@
+# Gaps in the simulation
+
+## Harness changes of journal 101
+
+| Change | Now |
+| --- | --- |
+| Exemptions for unplaceable files, late commands and stray blobs | Removed, with the defects (journals 102 and 103) |
+| No restarts during `old-meta-disk` with a spare node | Restarts are allowed in 70% of these faults. The disk is then rolled back unless the node may have joined a group since the snapshot |
+| Each `delay-messages` fault waited for its messages | One wait, after all faults. The seeds that had failed no longer exist, because the code has changed |
+| A corrupt superblock | Each scrub rewrites it from memory. Reading it would check the page cache |
+
+The regression tests of the rearrangement, the dropped deletion, the conversion and the superblock were each run without their
+fix, and failed.
+
+## Additions
+
+Locks, a metadata node that joins or is removed, a new storage server, the power loss of a rack, the loss of whole
+domains in the last check, and the change log.
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| 1 of 1,500 seeds | A metadata node that had no map yet answered a relay request with "no method", which reached the application | It answers `kUnreachable`, which is retried |
+| Reading the root group's requests for late copies | A delayed registration of a replaced metadata node displaced its running successor at the same address | The successor is probed first |
+
+## A planted bug that is seldom caught shows a weak check
+
+| Planted bug | Caught at first | Change | Then |
+| --- | --- | --- | --- |
+| `no-lock-fence` | First by seed 759 | A lock holder is sometimes cut off for about one session timeout | 7 of 200 |
+| `unordered-operator-commands` | By seed 5, and after an unrelated change by none of 3,000 | `duplicate-messages` also pauses and resumes resync | 7 of 120 |
+| `reply-before-recall` | 3 of 1,080 | Lease holders read just before a change and at its acknowledgement, not only at random times | 7 of 200 |
+
+The early catch of the second was wrongly taken as a high rate. Measure the rate: `scripts/simulate --bug NAME --seed-count 300`.
+
+## Sanitizers
+
+An instrumented Python module needs the sanitizer's runtime in the interpreter, so sanitizer builds link their own from
+`libpython`. Without `llvm-symbolizer-19`, TSan's suppressions for RocksDB match nothing, and one run gave 246 reports.
