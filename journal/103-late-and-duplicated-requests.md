@@ -26,5 +26,10 @@ A shard skips deletions for a failed target, because the target checks all of it
 map skipped them after that check. A second check 60 s later hid most cases, and `fsck` had been given 90 s to wait for it. A map
 that was older than 60 s still leaked the blob for up to 6 hours.
 
-Now the target's query carries its map epoch, which the shard must reach before it answers, and the shard repeats a deletion if
-the target returned or restarted while it was in progress. The second check is removed, and `fsck` waits 45 s again.
+Now the target's query carries its map epoch, which the shard must reach before it answers. The second check is removed, and
+`fsck` waits 45 s again.
+
+A first version also repeated a deletion if its target had returned or restarted meanwhile. That missed a case which the second check
+had hidden, seen in 1 of about 75,000 seeds: a duplicated put restores a deleted blob, and the target asks about its grant
+before the shard has recorded the deletion. Now the shard reports a grant as open while it deletes blobs of it, which covers both, and
+a target asks again if a put arrived during its query.

@@ -20,6 +20,7 @@ domains in the last check, and the change log.
 | Found by | Defect | Fix |
 | --- | --- | --- |
 | 1 of 1,500 seeds | A metadata node that had no map yet answered a relay request with "no method", which reached the application | It answers `kUnreachable`, which is retried |
+| 1 of 1,500 seeds with the change log | `fsck` reported expired blobs of the change log as leaked, although only a full pass deletes them | It skips them |
 | Reading the root group's requests for late copies | A delayed registration of a replaced metadata node displaced its running successor at the same address | The successor is probed first |
 
 ## A planted bug that is seldom caught shows a weak check

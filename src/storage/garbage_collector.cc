@@ -15,6 +15,8 @@ constexpr uint64_t kMaxConcurrentQueryCount = 16;
 constexpr Duration kQueryTimeout = 5s;
 // Grants that one iteration of the event loop visits.
 constexpr size_t kScanStepSize = 4096;
+// The value in `pending_grants_` of a grant that has had no put since its last query was sent.
+constexpr TimePoint kQueried = TimePoint::min();
 
 BlobId get_last_blob_id(GrantId grant_id) { return make_blob_id(grant_id, kBlobsPerGrant - 1); }
 
@@ -34,7 +36,9 @@ GarbageCollector::GarbageCollector(BlobStore& store, GrantQuery query)
 
 void GarbageCollector::record_put(BlobId blob_id) {
   // Later puts do not postpone the query.
-  pending_grants_.try_emplace(get_grant_id(blob_id), get_time() + kRoundInterval);
+  TimePoint& due_time =
+      pending_grants_.try_emplace(get_grant_id(blob_id), get_time() + kRoundInterval).first->second;
+  if (due_time == kQueried) due_time = get_time();
   work_added_.notify_all();
 }
 
@@ -85,7 +89,9 @@ Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
     for (; entry != pending_grants_.end() && get_shard_id(entry->first) == shard_id &&
            grant_ids.size() < kMaxRequestGrantCount;
          ++entry) {
-      if (entry->second <= get_time()) grant_ids.push_back(entry->first);
+      if (entry->second > get_time()) continue;
+      entry->second = kQueried;
+      grant_ids.push_back(entry->first);
     }
     if (grant_ids.empty()) break;
 
@@ -107,9 +113,11 @@ Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
 }
 
 // A blob outside the bitmap of a closed grant never becomes live, so the state also holds for blobs that
-// arrived after the query.
+// arrived after the query. A blob inside it may have been deleted and put again since, which needs another
+// query.
 void GarbageCollector::apply_grant_state(const GrantState& state) {
-  pending_grants_.erase(state.grant_id);
+  const auto pending = pending_grants_.find(state.grant_id);
+  if (pending != pending_grants_.end() && pending->second == kQueried) pending_grants_.erase(pending);
   if (RIDGE_IS_BUG_PLANTED("no-garbage-collection")) return;
   const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
   std::vector<BlobId> garbage_ids;

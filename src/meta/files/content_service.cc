@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
@@ -210,7 +211,11 @@ Task<Result<GetGrantStatesReply>> ContentService::get_grant_states(const Identit
   GetGrantStatesReply reply;
   Transaction& transaction = state_.leadership.begin_transaction();
   for (const GrantId grant_id : request.grant_ids) {
-    reply.grants.push_back(state_.grants.get_grant_state(transaction, grant_id));
+    // A restart or a late put can undo a deletion, so the target must ask again when that has ended.
+    const bool is_deleting = state_.deleting_grant_ids.contains(grant_id);
+    if (is_deleting) RIDGE_RECORD_BRANCH("grant queried during a deletion");
+    reply.grants.push_back(is_deleting ? GrantState{grant_id}
+                                       : state_.grants.get_grant_state(transaction, grant_id));
   }
   co_await state_.leadership.commit_transaction();
   co_return reply;

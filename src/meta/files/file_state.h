@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 #include <vector>
 
@@ -54,6 +56,8 @@ struct FileState {
   ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;
+  // They have blobs that still count as live, although their last deletion may have been sent or skipped.
+  absl::flat_hash_set<GrantId> deleting_grant_ids;
 
  private:
   // Direct-mapped by inode id. The size is a prime, because ids come in aligned runs.

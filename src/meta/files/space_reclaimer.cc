@@ -132,7 +132,7 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
 
   absl::btree_map<TargetId, std::vector<BlobId>> blob_ids_by_target;
   for (const DroppedBlob& blob : page.blobs) blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
-  const std::shared_ptr<const ClusterMap> old_map = state_.connection.get_map();
+  for (const DroppedBlob& blob : page.blobs) state_.deleting_grant_ids.insert(get_grant_id(blob.blob_id));
   TargetSet failed_target_ids;
   TaskGroup requests;
   for (auto& [target_id, blob_ids] : blob_ids_by_target) {
@@ -143,16 +143,7 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   co_await state_.leadership.wait_for_capacity();
   const BackgroundTransaction transaction(state_.leadership);
   state_.deletions.erase_page(*transaction, page);
-  // A target that has returned or restarted meanwhile may have made its full pass while the blobs were live.
-  for (const auto& [target_id, blob_ids] : blob_ids_by_target) {
-    const TargetInfo* old_target = old_map->find_target(target_id);
-    if (old_target != nullptr &&
-        old_target->reconcile_sequence !=
-            state_.connection.get_map()->find_target(target_id)->reconcile_sequence) {
-      RIDGE_RECORD_BRANCH("deletion repeated for a returned target");
-      failed_target_ids.insert(target_id);
-    }
-  }
+  state_.deleting_grant_ids.clear();
   std::vector<BlobId> deleted_blob_ids;
   for (const DroppedBlob& blob : page.blobs) {
     if (failed_target_ids.contains(blob.target_id)) {

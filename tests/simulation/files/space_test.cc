@@ -1,4 +1,6 @@
 #include "base/checksum.h"
+#include "protocol/change_log.h"
+#include "protocol/collection_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/storage_messages.h"
@@ -203,6 +205,40 @@ SIMULATION_TEST_F(Space, AShardWithAnOldMapDropsNoDeletionForAReturnedTarget) {
   get_simulator().get_network().unblock(root_name, leader_name);
   co_await expect_clean_check();
   EXPECT_EQ((co_await get_disk_totals()).blob_count, 0);
+}
+
+SIMULATION_TEST_F(Space, ABlobIsNotReportedAsLiveAfterItsLastDeletionWasSent) {
+  co_await start_cluster();
+  const TestFile file = co_await put_file("file", 100'000, kParityPolicy);
+  co_await sleep_for(5min);
+  CO_ASSERT_ASSIGN(
+      const GetLayoutReply page,
+      co_await client->get_shard_caller().call_read(
+          kShard, GetLayoutRequest{.inode_id = file.id, .end_chunk_index = 1, .chunk_limit = 1}));
+  const BlobList& units = page.chunks.at(0).copies.at(0).layers.at(0).units;
+  const GetGrantStatesRequest query{{get_grant_id(units.at(0).blob_id)}};
+  CO_ASSERT_TRUE((co_await get_connection().call_shard(kShard, query)).value().grants.at(0).is_closed);
+  // The shard waits for the second target after the first has deleted its unit.
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(kShard));
+  co_await remove_file(file);
+  co_await sleep_for(FileOptions().deletion_grace_period - 100ms);
+  get_simulator().get_network().block(leader_name,
+                                      get_server_name(*get_connection().get_map(), units.at(1).target_id));
+  const CheckBlobsRequest check{{units[0].blob_id}};
+  while ((co_await get_connection().call_target(units[0].target_id, check)).value().missing_blob_ids.empty())
+    co_await sleep_for(10ms);
+  EXPECT_FALSE((co_await get_connection().call_shard(kShard, query)).value().grants.at(0).is_closed);
+}
+
+SIMULATION_TEST_F(Space, AnExpiredChangeLogIsNotReportedAsALeak) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await get_connection().call_shard(kShard, StartChangeLogRequest{}));
+  co_await put_file("file", 0, kOneMirror);
+  co_await sleep_for(2min);
+  CO_ASSERT_NE((co_await get_disk_totals()).blob_count, 0U);
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_clock().jump_wall_time(kChangeLogRetention + 48h);
+  co_await expect_clean_check();
 }
 
 }  // namespace
