@@ -46,7 +46,6 @@ struct Upload {
     if (!data) status = data.error();
     if (!data || data->empty()) co_return;
     RIDGE_ASSERT(data->size() <= range.size());
-    if (resync_job) resync_job->data = *data;
     ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data), true};
     Result<ChunkWrite> chunk = co_await writer.write_chunk(layout, std::move(chunk_data), lease);
     if (chunk) {
@@ -60,7 +59,6 @@ struct Upload {
   const FileLayout& layout;
   const FileSource& source;
   GrantLease& lease;
-  std::optional<WriterResync::Job>& resync_job;
   FileWrite write;
   Status status;
 };
@@ -127,18 +125,11 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
     GrantLease lease(context_.get_grant_pool(shard_id));
-    std::optional<WriterResync::Job> resync_job =
-        co_await writer_resync_.try_reserve_job(layout, source.size);
-    RIDGE_CO_ASSIGN(FileWrite write, co_await store_source(layout, source, lease, resync_job));
+    RIDGE_CO_ASSIGN(FileWrite write, co_await store_source(layout, source, lease));
     auto commit = remote_inode_id ? commit_by_inode(credentials, *remote_inode_id, std::move(write), options)
                                   : commit_by_name(credentials, link, std::move(write), options);
     Result<InodeReply> reply = co_await commit;
-    if (reply && reply->is_written) {
-      if (resync_job && reply->layout && has_same_shape(*reply->layout, layout))
-        writer_resync_.start_job(std::move(*resync_job), credentials, reply->attributes.inode_id,
-                                 *reply->layout);
-      co_return reply;
-    }
+    if (reply && reply->is_written) co_return reply;
     if (reply) {
       RIDGE_CO_TRY(require_regular_file(reply->attributes));
       remote_inode_id = reply->attributes.inode_id;
@@ -157,9 +148,8 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
 }
 
 Task<Result<FileWrite>> FilePutter::store_source(const FileLayout& layout, const FileSource& source,
-                                                 GrantLease& lease,
-                                                 std::optional<WriterResync::Job>& resync_job) {
-  Upload upload{context_.chunk_writer, layout, source, lease, resync_job, {.minimum_size = source.size}};
+                                                 GrantLease& lease) {
+  Upload upload{context_.chunk_writer, layout, source, lease, {.minimum_size = source.size}};
   TaskGroup group;
   for (uint64_t offset = 0; offset < source.size && upload.status; offset += kChunkSize) {
     const ByteRange range{offset, std::min(offset + kChunkSize, source.size)};
@@ -173,9 +163,6 @@ Task<Result<FileWrite>> FilePutter::store_source(const FileLayout& layout, const
   co_await group.join();
   RIDGE_CO_TRY(upload.status);
   std::ranges::sort(upload.write.chunks, {}, &ChunkWrite::index);
-  if (upload.write.chunks.empty()) resync_job.reset();
-  if (resync_job) resync_job->primary_layer = upload.write.chunks.front().layer;
-  upload.write.is_resynced_by_writer = resync_job.has_value();
   co_return std::move(upload.write);
 }
 

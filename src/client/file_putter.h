@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "client/client_context.h"
-#include "client/writer_resync.h"
 
 namespace ridge {
 
@@ -27,8 +26,7 @@ class FilePutter {
   void store_hint(InodeId directory_id, std::shared_ptr<LayoutHint> hint);
   std::shared_ptr<LayoutHint> get_hint(const Credentials& credentials, InodeId directory_id,
                                        const PutOptions& options);
-  Task<Result<FileWrite>> store_source(const FileLayout& layout, const FileSource& source, GrantLease& lease,
-                                       std::optional<WriterResync::Job>& resync_job);
+  Task<Result<FileWrite>> store_source(const FileLayout& layout, const FileSource& source, GrantLease& lease);
   Task<Result<InodeReply>> commit_by_name(const Credentials& credentials, const Link& link, FileWrite write,
                                           const PutOptions& options);
   Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, InodeId inode_id, FileWrite write,
@@ -39,7 +37,6 @@ class FilePutter {
 
   ClientContext& context_;
   absl::flat_hash_map<InodeId, std::shared_ptr<LayoutHint>> hints_;
-  WriterResync writer_resync_{context_};
   TaskGroup tasks_;
 };
 

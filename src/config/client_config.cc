@@ -41,7 +41,6 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   reader.read_size("unstriped_below", options.write_shape.unstriped_below_bytes);
   reader.read_size("immediate_below", options.write_shape.immediate_below_bytes);
   reader.read_size("immediate_above", options.write_shape.immediate_above_bytes);
-  reader.read_size("writer_resync_size", options.write_shape.writer_resync_bytes);
   if (reader.has_key("key") == reader.has_key("key_file")) {
     reader.reject_value("key", "exactly one of key and key_file is required");
   }

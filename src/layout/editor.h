@@ -41,7 +41,6 @@ struct FileWrite {
   uint64_t minimum_size = 0;       // Extends the file, for contents that end in a hole.
   // If set, the chunks were cut for a file of this size, and are shifted to its real end.
   std::optional<uint64_t> assumed_append_offset;
-  bool is_resynced_by_writer = false;  // A CommitWriterResyncRequest follows.
 };
 
 struct MirrorFlagChange {

@@ -16,9 +16,6 @@ struct WriteShapeOptions {
   // them if the time to durable has slack (journal/075-immediate-sync-by-size.md).
   uint64_t immediate_below_bytes = 0;
   uint64_t immediate_above_bytes = UINT64_MAX;
-  // Memory for files that the client resyncs itself after their commit. Targets then need no cache. Off
-  // because it is not paced (journal/074-resync-source.md).
-  uint64_t writer_resync_bytes = 0;
 };
 
 }  // namespace ridge

@@ -88,18 +88,6 @@ struct PunchHoleRequest {
   ByteRange range;
 };
 
-// A mutation that attaches the copies and parity of chunk 0 that its writer stored after the commit.
-struct CommitWriterResyncRequest {
-  static constexpr MethodId kMethod = 519;
-  static constexpr Role kMinimumRole = Role::kMount;
-  using Reply = EmptyReply;
-
-  RequestHeader header;
-  InodeId inode_id{};
-  Generation generation = 0;
-  std::vector<CopyResult> copies;
-};
-
 struct GetLayoutReply {
   Attributes attributes;
   uint64_t map_epoch = 0;            // A map of this epoch has every target of `chunks`.

@@ -65,32 +65,4 @@ Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, Chun
   co_return write;
 }
 
-Task<Result<std::vector<CopyResult>>> ChunkWriter::write_redundancy(const FileLayout& layout,
-                                                                    const Layer& primary_layer,
-                                                                    const ByteChain& data,
-                                                                    BlobIdSource& blob_ids) {
-  const std::vector<MirrorId> mirror_ids = list_written_mirrors(layout, true);
-  ChunkPlacement placement(Chunk{.copies = {{.mirror_id = mirror_ids.front(), .layers = {primary_layer}}}},
-                           {}, *connection_.get_map());
-  std::vector<CopyResult> copies;
-  copies.reserve(mirror_ids.size());
-  std::vector<Task<Status>> stores;
-  for (const MirrorId mirror_id : mirror_ids) {
-    const bool is_primary = mirror_id == mirror_ids.front();
-    const Geometry geometry = get_mirror_geometry(layout, mirror_id);
-    if (is_primary && !geometry.has_parity()) continue;
-    copies.push_back({.mirror_id = mirror_id, .has_new_data = !is_primary});
-    Layer& layer = copies.back().layer.emplace(
-        is_primary ? primary_layer
-                   : make_layer_shape(primary_layer.generation, primary_layer.ranges, geometry));
-    if (geometry.has_parity())
-      add_parity_shape(layer, find_parity_mirror(layout, mirror_id)->id, geometry.parity_unit_count);
-    std::vector<PendingUnit> units = encode_layer(mirror_id, layer, data);
-    if (is_primary) units.erase(units.begin(), units.begin() + std::ssize(layer.units));
-    stores.push_back(blob_writer_.store_units(std::move(units), placement, blob_ids, {}));
-  }
-  for (const Status& status : co_await when_all(std::move(stores))) RIDGE_CO_TRY(status);
-  co_return copies;
-}
-
 }  // namespace ridge

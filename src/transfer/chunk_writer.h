@@ -20,19 +20,14 @@ struct ChunkData {
 class ChunkWriter {
  public:
   explicit ChunkWriter(ClusterConnection& connection, WriteShapeOptions shape = {})
-      : connection_(connection), blob_writer_(connection), shape_(shape) {}
+      : blob_writer_(connection), shape_(shape) {}
 
   // Returns once the blobs are durable. `layout` may be out of date: it only decides their shape, and with
   // immediate sync the further copies and parity of a whole chunk.
   Task<Result<ChunkWrite>> write_chunk(const FileLayout& layout, ChunkData chunk_data,
                                        BlobIdSource& blob_ids);
 
-  // Stores the other copies and the parity of a committed whole chunk, whose bytes are `data`.
-  Task<Result<std::vector<CopyResult>>> write_redundancy(const FileLayout& layout, const Layer& primary_layer,
-                                                         const ByteChain& data, BlobIdSource& blob_ids);
-
  private:
-  ClusterConnection& connection_;
   BlobWriter blob_writer_;
   WriteShapeOptions shape_;
 };

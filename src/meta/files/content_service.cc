@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxListedGrantCount = 4096;
 // The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
 constexpr uint64_t kMaxParkedLoadPercent = 400;
-constexpr size_t kMaxWriterResyncCount = 65536;
 constexpr Duration kResyncRequestTime = 5s;
 
 // Returns the blobs of `write`, sorted by id.
@@ -73,7 +72,6 @@ void ContentService::add_handlers(RpcService& service) {
   service.add_handler(this, &ContentService::get_grant_states);
   service.add_handler(this, &ContentService::commit_write);
   service.add_handler(this, &ContentService::punch_hole);
-  service.add_handler(this, &ContentService::commit_writer_resync);
   service.add_handler(this, &ContentService::get_layout);
   service.add_handler(this, &ContentService::resync_file);
 }
@@ -141,8 +139,6 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   FileLayout& layout = inode.contents.layout;
   if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
   LayoutEditor& editor = edit.get_editor();
-  if (write.is_resynced_by_writer && state_.writer_resyncs.size() < kMaxWriterResyncCount)
-    state_.writer_resyncs.try_emplace(inode.id, std::make_shared<Event>());
   const bool should_keep_snapshot = options.should_keep_snapshot && write.should_truncate;
   RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
                            [&] { return editor.apply_write(std::move(write)); }));
@@ -268,36 +264,6 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
         return ChangeContentsReply{
             get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
             inode.contents.layout.size, state_.shard.get_watches().is_watched(inode.id, context.session_id)};
-      });
-}
-
-Task<Result<EmptyReply>> ContentService::commit_writer_resync(const Identity& identity,
-                                                              CommitWriterResyncRequest request) {
-  std::vector<BlobRef> blobs;
-  for (const CopyResult& copy : request.copies) {
-    if (!copy.layer)
-      co_return make_error(ErrorCode::kInvalidArgument, "the copy for mirror {} has no layer",
-                           copy.mirror_id);
-    if (copy.has_new_data) std::ranges::copy(copy.layer->units, std::back_inserter(blobs));
-    if (copy.layer->parity) std::ranges::copy(copy.layer->parity->units, std::back_inserter(blobs));
-  }
-  std::ranges::sort(blobs, {}, &BlobRef::blob_id);
-  co_return co_await state_.shard.run_mutation<EmptyReply>(
-      identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<EmptyReply> {
-        RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
-        RIDGE_TRY(state_.grants.check_claim(context.session_id, blobs));
-        RIDGE_TRY(check_targets(blobs));
-        const FileLayout snapshot = inode.contents.layout;
-        FileEdit edit(state_, context.transaction, inode);
-        RIDGE_ASSIGN(const bool is_accepted,
-                     edit.get_editor().apply_resync(
-                         snapshot, {}, {.chunk_generation = request.generation, .copies = request.copies}));
-        if (is_accepted) {
-          state_.claim_blobs(context.transaction, blobs);
-          edit.finish_and_store();
-        }
-        if (const auto entry = state_.writer_resyncs.extract(request.inode_id)) entry.mapped()->set();
-        return EmptyReply();
       });
 }
 

@@ -39,7 +39,6 @@ class ContentService {
   Task<Result<GetGrantStatesReply>> get_grant_states(const Identity& identity, GetGrantStatesRequest request);
   Task<Result<ChangeContentsReply>> commit_write(const Identity& identity, CommitWriteRequest request);
   Task<Result<ChangeContentsReply>> punch_hole(const Identity& identity, PunchHoleRequest request);
-  Task<Result<EmptyReply>> commit_writer_resync(const Identity& identity, CommitWriterResyncRequest request);
   Task<Result<GetLayoutReply>> get_layout(const Identity& identity, GetLayoutRequest request);
   Task<Result<ResyncFileReply>> resync_file(const Identity& identity, ResyncFileRequest request);
 

@@ -58,8 +58,6 @@ struct FileState {
   WriteHolds write_holds;
   // They have blobs that still count as live, although their last deletion may have been sent or skipped.
   absl::flat_hash_set<GrantId> deleting_grant_ids;
-  // The files that their writers resync. Each event is set when the result is committed.
-  absl::flat_hash_map<InodeId, std::shared_ptr<Event>> writer_resyncs;
 
  private:
   // Direct-mapped by inode id. The size is a prime, because ids come in aligned runs.

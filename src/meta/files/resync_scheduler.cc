@@ -20,7 +20,6 @@ constexpr Duration kRetryTimePerFile = 200us;
 constexpr Duration kMaxTransientRetryDelay = 4s;
 constexpr Duration kMaxDeferral = 1min;
 constexpr int kIdleSettleTimeCount = 4;
-constexpr Duration kWriterResyncTimeout = 5s;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -271,11 +270,6 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
 Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
   Job job(*this, inode_id);
   if (is_expedited) job.expedited_before = state_.queue.take_timestamp();
-  if (const auto entry = state_.writer_resyncs.find(inode_id); entry != state_.writer_resyncs.end()) {
-    const std::shared_ptr<Event> committed = entry->second;
-    co_await committed->wait_until(get_time() + kWriterResyncTimeout);
-    state_.writer_resyncs.erase(inode_id);
-  }
   const auto [recent_inode_id, recent_time] = get_recent_pass(inode_id);
   if (const TimePoint start_time = recent_time + state_.options.settle_time;
       recent_inode_id == inode_id && !is_expedited && get_time() < start_time) {
