@@ -56,3 +56,4 @@ The device is one FIFO queue, so a read waits for the bytes in flight. In its sl
    In one pair of the runs above, write requests fell from 10,000 to 6,000 a second, flushes from 1,150 to 500, write amplification from
    2.12 to 2.08 and metadata CPU from 125 to 110 µs a file. Wrong guess: the time did not fall (5.3 and 5.4 s, against 4.7 s
    without a window). The device was idle for 15 to 21% instead, probably between a group of completions and the next polls.
+5. **No window without readers.** It cost 13 to 27% of the time in the runs above, so it applies only for 10 s after a client's read from the device.

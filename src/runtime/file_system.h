@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace ridge {
@@ -47,8 +48,15 @@ struct DiskSpace {
 
 // The state of storage::DiskWindow, in memory that the processes that write to one disk share.
 struct DiskCounters {
+  static constexpr Duration kReaderTimeout = 10s;
+
+  bool has_recent_client_read(TimePoint now) const {
+    return now - kReaderTimeout < last_client_read_time.load();
+  }
+
   std::atomic<uint64_t> requested_bytes;
   std::atomic<uint64_t> completed_bytes;
+  std::atomic<TimePoint> last_client_read_time;
 };
 
 // Creating, renaming and removing a name is durable only after sync_directory() of its directory.

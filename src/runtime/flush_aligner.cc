@@ -7,7 +7,7 @@
 namespace ridge {
 
 Task<> FlushAligner::wait_for_flush_time() {
-  if (!counters_) co_return;
+  if (!counters_ || !counters_->has_recent_client_read(get_time())) co_return;
   const uint64_t completed_bytes = counters_->completed_bytes;
   // A backlog that makes no progress may be that of killed processes.
   const bool has_progressed = std::exchange(last_completed_bytes_, completed_bytes) != completed_bytes;

@@ -8,8 +8,8 @@
 
 namespace ridge {
 
-// While a shared disk has a long backlog, its processes sync at common times, so that the kernel merges their
-// flushes. Each flush takes device time from the backlog (journal/054-disk-window.md).
+// While a long backlog waits for the window of a shared disk, its processes sync at common times, so that the
+// kernel merges their flushes. Each flush takes device time from the backlog (journal/054-disk-window.md).
 class FlushAligner {
  public:
   static constexpr uint64_t kMinBacklogBytes = 64 * kMiB;

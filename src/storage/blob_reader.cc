@@ -47,7 +47,9 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
 
 Task<BlobReader::ReadPermit> BlobReader::admit_read(DiskClass disk_class, uint64_t byte_count) {
   ReadPermit permit{co_await scheduler_.acquire_read(disk_class, byte_count)};
-  if (disk_class != DiskClass::kClientRead)
+  if (disk_class == DiskClass::kClientRead)
+    window_.record_client_read();
+  else
     permit.window_permit = co_await window_.admit_read(DiskScheduler::kReadCost + byte_count);
   co_return permit;
 }

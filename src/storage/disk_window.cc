@@ -37,6 +37,10 @@ Duration compute_poll_interval(QueueSample earlier, QueueSample current, uint64_
 
 }  // namespace
 
+void DiskWindow::record_client_read() {
+  if (min_window_size_ != 0) counters_->last_client_read_time = get_time();
+}
+
 Task<DiskWindow::Permit> DiskWindow::admit_transfer(uint64_t byte_count) {
   if (min_window_size_ == 0) co_return {};
   const uint64_t start_position = counters_->requested_bytes.fetch_add(byte_count);
@@ -54,7 +58,7 @@ Task<DiskWindow::Permit> DiskWindow::admit_transfer(uint64_t byte_count) {
     const uint64_t window_size =
         std::max(min_window_size_, static_cast<uint64_t>(rate * to_seconds(kQueueDuration)));
     const int64_t stall_count = std::min<int64_t>((current.time - last_progress.time) / kStallInterval, 63);
-    if (current.distance >> stall_count <= window_size) {
+    if (current.distance >> stall_count <= window_size || !counters_->has_recent_client_read(current.time)) {
       is_contended_ = has_waited;
       co_return Permit(counters_.get(), {start_position + byte_count});
     }

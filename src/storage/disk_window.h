@@ -36,7 +36,9 @@ class DiskWindow {
   DiskWindow(std::shared_ptr<DiskCounters> counters, uint64_t min_window_size)
       : counters_(std::move(counters)), min_window_size_(min_window_size) {}
 
-  // Never waits if the disk has no other transfer pending.
+  void record_client_read();
+  // Never waits if the disk has no other transfer pending, or no recent client read: the window costs
+  // throughput.
   Task<Permit> admit_transfer(uint64_t byte_count);
   // Like admit_transfer(), but concurrent calls share one range, and only the first of them polls.
   Task<Permit> admit_read(uint64_t byte_count);

@@ -1,7 +1,7 @@
 #include "storage/disk_window.h"
 
 #include "runtime/task_group.h"
-#include "support/simulation_test.h"
+#include "unit/storage/store_fixture.h"
 
 namespace ridge::storage {
 namespace {
@@ -11,6 +11,7 @@ struct SharedDisk {
   static constexpr uint64_t kWindowSize = 4 * kMiB;
 
   Task<> transfer_bytes(DiskWindow& window, uint64_t byte_count, bool is_read) {
+    if (has_client_reads) window.record_client_read();
     auto admission = is_read ? window.admit_read(byte_count) : window.admit_transfer(byte_count);
     const DiskWindow::Permit permit = co_await admission;
     queued_bytes += byte_count;
@@ -41,6 +42,7 @@ struct SharedDisk {
   }
 
   std::shared_ptr<DiskCounters> counters = std::make_shared<DiskCounters>();
+  bool has_client_reads = true;
   Duration time_per_mib = 2ms;
   Semaphore device{1};
   uint64_t queued_bytes = 0;
@@ -59,6 +61,27 @@ SIMULATION_TEST_F(SharedDisk, WindowGrowsOnAFastDevice) {
   EXPECT_GT(co_await run_targets(false), 0.95);
   EXPECT_GE(max_queued_bytes, 20 * kMiB);
   EXPECT_LE(max_queued_bytes, 40 * kMiB);
+}
+
+SIMULATION_TEST_F(SharedDisk, WindowEndsAfterTheLastClientRead) {
+  DiskWindow(counters, kWindowSize).record_client_read();
+  has_client_reads = false;
+  co_await sleep_for(DiskCounters::kReaderTimeout);
+  co_await run_targets(false);
+  EXPECT_EQ(max_queued_bytes, 100 * kMiB);
+}
+
+SIMULATION_TEST_F(SharedDisk, OnlyAClientReadOfATargetEnablesTheWindow) {
+  StoreFixture target;
+  const TestBlob blob{1, 1000};
+  CO_ASSERT_OK(co_await target.open_store());
+  CO_ASSERT_OK(co_await target.store->put_blob(blob.make_put()));
+  CO_ASSERT_ASSIGN(counters, StoreFixture::get_disk().map_disk_counters(target.options.directory));
+  co_await sleep_for(DiskCounters::kReaderTimeout);
+  for (const IoClass io_class : {IoClass::kScrub, IoClass::kClient}) {
+    CO_ASSERT_OK(co_await target.verify_blob(blob, io_class));
+    EXPECT_EQ(counters->has_recent_client_read(get_time()), io_class == IoClass::kClient);
+  }
 }
 
 SIMULATION_TEST_F(SharedDisk, SingleWriterNeverWaits) {
@@ -92,6 +115,7 @@ SIMULATION_TEST_F(SharedDisk, FlushesAreAlignedOnlyWhileALongBacklogProgresses) 
     for (const bool has_progressed : {true, false}) {
       if (has_progressed) counters->completed_bytes += kMiB;
       counters->requested_bytes = counters->completed_bytes + (is_backlog_long ? 100 : 10) * kMiB;
+      counters->last_client_read_time = get_time();
       co_await sleep_for(3ms);
       const TimePoint start_time = get_time();
       co_await aligner.wait_for_flush_time();
