@@ -21,6 +21,7 @@ struct Options {
   uint64_t blob_count = 100000;
   uint32_t blob_size = 32 * kKiB;
   uint32_t concurrency = 64;
+  uint32_t read_stride = 1;
   bool should_resync = false;
 };
 
@@ -116,6 +117,7 @@ class Worker {
   }
 
   Task<Status> read_blob(uint64_t number) {
+    if (number % options_.read_stride != 0) co_return {};
     const std::string_view expected = get_contents(number).view();
     RIDGE_CO_ASSIGN(const ReadBlobReply reply,
                     co_await store_->read_blob({get_blob_id(number), compute_checksum(expected), 0,
@@ -183,7 +185,7 @@ int run_benchmark(const Options& options) {
       "\n",
       byte_count / write_s / 1e6, blob_count / write_s, static_cast<double>(shared.cpu_us) / blob_count,
       static_cast<double>(shared.stored_bytes) / byte_count, restart_s, usage.ru_maxrss * kKiB,
-      byte_count / read_s / 1e6, shared.failure_count.load());
+      byte_count / options.read_stride / read_s / 1e6, shared.failure_count.load());
   return shared.failure_count == 0 ? 0 : 1;
 }
 
@@ -201,6 +203,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--blobs", options.blob_count, "Of all processes together")->check(CLI::PositiveNumber);
   app.add_option("--size", options.blob_size)->check(CLI::Range(1U, ridge::storage::kMaxBlobSize));
   app.add_option("--concurrency", options.concurrency, "Requests in progress in each process")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--read-stride", options.read_stride, "After the restart, read one in this many blobs")
       ->check(CLI::PositiveNumber);
   app.add_flag("--resync", options.should_resync, "Read half of the blobs back as resync would");
   CLI11_PARSE(app, argument_count, arguments);
