@@ -116,7 +116,8 @@ Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange chang
   if (mirror.kind == MirrorKind::kParity && mirror.is_preferred) {
     return make_error(ErrorCode::kRefused, "mirror {} is a parity mirror and cannot be preferred", mirror_id);
   }
-  if (mirror.kind == MirrorKind::kData && mirror.is_nosync) RIDGE_TRY(check_remaining_copy(mirror_id, {}));
+  if (mirror.kind == MirrorKind::kData && mirror.is_nosync && !RIDGE_IS_BUG_PLANTED("nosync-counts-as-copy"))
+    RIDGE_TRY(check_remaining_copy(mirror_id, {}));
   const bool changes_scope = mirror.is_nosync != old_mirror->is_nosync;
   get_mirror(mirror_id) = mirror;
   if (changes_scope) start_sweep(kRecheckSweep);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 
 namespace ridge {
 namespace {
@@ -102,6 +103,8 @@ bool is_mirror_nosync(const FileLayout& layout, const Mirror& mirror) {
 }
 
 MirrorState get_mirror_state(const FileLayout& layout, const Mirror& mirror) {
+  if (RIDGE_IS_BUG_PLANTED("nosync-counts-as-copy") && is_mirror_current(layout, mirror))
+    return MirrorState::kInSync;
   if (is_mirror_nosync(layout, mirror)) return MirrorState::kNoSync;
   return is_mirror_current(layout, mirror) ? MirrorState::kInSync : MirrorState::kStale;
 }

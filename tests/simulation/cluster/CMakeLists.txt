@@ -45,6 +45,7 @@ ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file re
 ridge_add_planted_bug_test(no-lock-fence "two lock holders" --fault pause)
 ridge_add_planted_bug_test(no-parity-identity-check "no convergence|wrong mirror|fsck")
 ridge_add_planted_bug_test(no-reconciliation "hidden loss|wrong mirror" --fault old-storage-disk)
+ridge_add_planted_bug_test(nosync-counts-as-copy "last copy")
 ridge_add_planted_bug_test(participant-aborts-alone "wrong names|stale read|fsck" --fault one-way-partition)
 ridge_add_planted_bug_test(read-from-deposed-leader "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(read-from-stale-mirror "stale read|two versions")
