@@ -21,6 +21,7 @@ domains in the last check, and the change log.
 | --- | --- | --- |
 | 1 of 1,500 seeds | A metadata node that had no map yet answered a relay request with "no method", which reached the application | It answers `kUnreachable`, which is retried |
 | 1 of 1,500 seeds with the change log | `fsck` reported expired blobs of the change log as leaked, although only a full pass deletes them | It skips them |
+| 1 of 26,000 seeds with leases | A client whose timeout was shorter than the long poll for recalls stopped polling, so changes waited for its leases to expire | It polls again after a timeout |
 | Reading the root group's requests for late copies | A delayed registration of a replaced metadata node displaced its running successor at the same address | The successor is probed first |
 
 ## A planted bug that is seldom caught shows a weak check

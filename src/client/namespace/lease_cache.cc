@@ -243,6 +243,8 @@ Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
   while (get_time() < shard.last_end_time) {
     const Result<PollRecallsReply> reply = co_await caller_.get_connection().call_shard(
         shard.shard_id, PollRecallsRequest{shard.holder_id, shard.recall_sequence});
+    // A poll can outlast `shard_timeout`. The shard still counts the holder as valid, and would wait for it.
+    if (reply.has_error_code(ErrorCode::kTimeout)) continue;
     if (!reply) break;
     for (const auto& [inode_id, kind] : reply->keys) {
       if (kind == LeaseKind::kInode) shard.inodes.erase(inode_id);

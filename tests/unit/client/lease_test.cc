@@ -86,6 +86,17 @@ SIMULATION_TEST_F(Leases, AreRecalledByAWriteWithoutWaitingForTheirExpiry) {
   EXPECT_TRUE(has_bytes(co_await file.read(0, 10), "newer"));
 }
 
+SIMULATION_TEST_F(Leases, OutlastAPollThatTimesOut) {
+  CO_ASSERT_OK(co_await start_with_file());
+  ClientOptions options{.connection = cluster.get_connection_options(), .uses_leases = true};
+  options.connection.shard_timeout = 1s;
+  CO_ASSERT_ASSIGN(client, co_await Client::connect(options));
+  CO_ASSERT_OK(co_await lease_name(in_root("a")));
+  for (const TimePoint deadline = get_time() + 3s; get_time() < deadline;
+       co_await sleep_for(kValidityPeriod / 10))
+    EXPECT_TRUE(co_await is_lookup_cached(in_root("a")));
+}
+
 SIMULATION_TEST_F(Leases, SilentHolderHidesAWriteForOneWaitPeriod) {
   CO_ASSERT_OK(co_await start_with_file());
   const TimePoint start_time = get_time();
