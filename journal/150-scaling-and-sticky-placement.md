@@ -42,6 +42,23 @@ writers' phase, when the pacer still held resync back for the last few commits. 
 There is no switch. Short visits give the same balance for three times the extra CPU. A busy bound of 2 MiB saves 6% of CPU and misses the
 goal of 85%.
 
+## Width: repair speed against the chance of any loss
+
+f0aa9af keeps each chunk within one group of 16 failure domains, and ca89b76 removes that. Both sides stored 3,456 `large` files on 64 capped
+servers, 0.26 GB on each. The last two columns count all 41,664 sets of three servers against the output of `ridge layout`.
+
+| Placement | Burst, s | Repair of one server, s | Sets of three that lose a file | Files lost by such a set |
+| --- | --- | --- | --- | --- |
+| **Any servers** (chosen) | 21.0 to 21.7 | 9.4, 9.5 | 100% | 10 |
+| Groups of 16 | 21.6 to 23.0 | 33.1 to 34.5 | 5.4% | 185 |
+
+Three simultaneous losses cost the same number of files on average. Groups make that rare and large, and repair four times slower here;
+by the same ratio it would be 40 times on 600 servers, which is hours instead of minutes. Bursts are 5% slower, and a group's
+free space can run out before the cluster's.
+
+Groups would suit a site that expects correlated losses and counts any loss as a total one. They are not a switch yet: every writer must agree on
+the groups, so they belong in the cluster map, and the experiment derives them from domain ids. Until then, such a site should make the rack its failure domain.
+
 ## Repair
 
 Rebuilding a unit of 8+2 needs 8 of 9 sources. Share of the survivors' read cap that repair uses:
