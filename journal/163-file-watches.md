@@ -47,6 +47,17 @@ unshared file costs nothing. The watch's existence is stored, so a new leader wa
 A window remains that the mount cannot observe: the kernel applies the reply to a create or `O_TRUNC` unconditionally,
 so a thread that is descheduled for a whole remote save just then keeps the old size until the next save or `stat`.
 
+## Two faults in the first version
+
+An independent audit found healthy mounts that lost their watches, and then had stale mappings of other files.
+
+| Cause | Fix |
+| --- | --- |
+| During a truncation, `fallocate` or copy, `FUSE_I_SIZE_UNSTABLE` makes the kernel discard other replies. Two mounts that resized one file each waited 3 s for the other's refresh. I had read that flag and missed the cycle. | Neither kernel can take a size before its own call returns, so one side cannot wait. The refresh then drops the pages with an `open`, and is repeated after the call. A setattr reply carries the newest size. |
+| Every accepted getattr or lookup reply discards the refresh's, as a write does. Eight processes that called `fstat` starved it. | A repeated refresh delays those replies too. |
+
+A refresh that is stuck for another reason is now acknowledged after 2.5 s and continues, so it affects only its file.
+
 ## Checks on real processes
 
 | Check | Result |

@@ -15,18 +15,26 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
-Task<Status> handle_getattr(Request& request, InodeId inode_id) {
-  request.mark_as_repeatable();
+Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id) {
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  co_await request.get_context().refresher.wait_for_repeated_refresh(inode_id);
   request.get_client().apply_buffered_writes(reply.attributes);
   reply_with_attributes(request, reply.attributes);
   co_return {};
 }
 
+Task<Status> handle_getattr(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
+  return reply_with_current_attributes(request, inode_id);
+}
+
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher, inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
+  // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
+  if (scope.has_deferred_refresh() && co_await reply_with_current_attributes(request, inode_id)) co_return {};
   reply_with_attributes(request, attributes);
   co_return {};
 }

@@ -13,6 +13,8 @@ namespace {
 // The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
 constexpr int kExecuteFlag = 0x20;
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
+// For an open by the InodeRefresher. HandleTable starts at 1.
+constexpr uint64_t kNoHandleId = 0;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
@@ -55,6 +57,12 @@ void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delive
 }
 
 Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
+  if (request.get_context().refresher.is_refresh_thread(request.get_thread_id())) {
+    info.fh = kNoHandleId;
+    info.direct_io = 1;
+    request.reply(fuse_reply_open, &info);
+    co_return {};
+  }
   if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
   // If the previous close ends a lock fence, this handle must not extend it.
   co_await wait_for_lock_releases(request.get_context(), inode_id);
@@ -138,6 +146,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
                          uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher,
+                                          destination_handle->file.get_inode_id());
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
@@ -163,6 +173,7 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
 
 // Each close(2) waits for this request, and gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
+  if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
@@ -174,6 +185,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
 
 // Follows the last close(2) or munmap(2), which does not wait for it.
 Task<Status> handle_release(Request& request, uint64_t handle_id) {
+  if (handle_id == kNoHandleId) co_return {};
   const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
   if (!handle->lock_owners.empty()) co_await release_handle_locks(request.get_context(), *handle);
@@ -187,6 +199,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   }
   const auto handle = get_handle(request, handle_id);
   const Credentials credentials = request.get_credentials();
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) RIDGE_CO_TRY(co_await handle->file.punch_hole(range));
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(

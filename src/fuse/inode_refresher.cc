@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "protocol/watch_messages.h"
 #include "runtime/secret_id.h"
 
 namespace ridge {
@@ -15,14 +16,21 @@ namespace {
 constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink.
 constexpr Duration kMaxWriteDelay = 100ms;
+constexpr Duration kRefreshTimeout = kWatchAcknowledgementTimeout - 500ms;
 
 // Looks up `path`, and returns the modification time that the kernel has cached afterwards.
 //
 // A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
 // descriptor table. The thread of a pool does need that table, so this starts another.
-Result<WallTime> look_up_cached_time(const std::string& path) {
-  const auto look_up = [&path]() -> Result<WallTime> {
+Result<WallTime> look_up_cached_time(const std::string& path, bool should_open) {
+  const auto look_up = [&]() -> Result<WallTime> {
     if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
+    // An open drops the cached pages.
+    if (should_open) {
+      const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+      if (descriptor < 0) return make_system_error(errno, "open");
+      ::close(descriptor);
+    }
     struct statx status{};
     if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME, &status) != 0) {
       return make_system_error(errno, "statx");
@@ -43,8 +51,14 @@ Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
   };
   for (;; attempt->is_repeated = true) {
     attempt->reply.reset();
+    const auto resize = resizes_.find(inode_id);
+    const bool is_deferred = resize != resizes_.end();
+    if (is_deferred) {
+      resize->second.has_deferred_refresh = true;
+      mark_size_as_uncertain(inode_id);
+    }
     const Result<WallTime> cached_time =
-        co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name));
+        co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name, is_deferred));
     if (!cached_time && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
                    cached_time.error().message);
@@ -54,15 +68,51 @@ Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
       reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
     }
+    if (const auto entry = resizes_.find(inode_id); is_deferred && entry != resizes_.end()) {
+      entry->second.has_deferred_refresh = true;
+      break;
+    }
   }
+}
+
+Task<> InodeRefresher::refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished) {
+  co_await refresh_inode(inode_id);
+  finished->set();
+}
+
+Task<> InodeRefresher::refresh_changed_inode(InodeId inode_id) {
+  const auto finished = std::make_shared<Event>();
+  tasks_.spawn(refresh_and_signal(inode_id, finished));
+  if (!co_await finished->wait_until(get_time() + kRefreshTimeout)) {
+    spdlog::warn("the kernel's cache of inode {} was not refreshed within {} s", inode_id,
+                 to_seconds(kRefreshTimeout));
+  }
+}
+
+InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
+    : refresher_(refresher), inode_id_(inode_id) {
+  ++refresher_.resizes_[inode_id_].scope_count;
+}
+
+InodeRefresher::ResizeScope::~ResizeScope() {
+  if (--refresher_.resizes_.at(inode_id_).scope_count > 0) return;
+  if (refresher_.resizes_.extract(inode_id_).mapped().has_deferred_refresh) {
+    refresher_.tasks_.spawn(refresher_.refresh_inode(inode_id_));
+  }
+}
+
+bool InodeRefresher::is_refresh_thread(pid_t thread_id) const {
+  return std::ranges::any_of(attempts_,
+                             [&](const auto& entry) { return entry.second->thread_id == thread_id; });
 }
 
 bool InodeRefresher::is_refresh_lookup(const Link& link) const {
   return link.directory_id == kRootInode && attempts_.contains(link.name);
 }
 
-Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name) {
+Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name, pid_t thread_id) {
   const std::shared_ptr<Attempt> attempt = attempts_.at(name);
+  attempt->thread_id = thread_id;
   Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, attempt->inode_id);
   if (!reply) co_return attempt->reply.emplace(reply.error());
   client_.apply_buffered_writes(reply->attributes);

@@ -16,15 +16,34 @@ namespace ridge {
 // pages and shows whether it applied the reply. They expire at once, so stat(2) never returns them.
 class InodeRefresher {
  public:
+  // Spans a setattr, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
+  // and the request may be waiting for a mount that is in the same state. So a refresh only drops the pages,
+  // and is repeated when the scope ends.
+  class ResizeScope {
+   public:
+    ResizeScope(InodeRefresher& refresher, InodeId inode_id);
+    ResizeScope(const ResizeScope&) = delete;
+    ~ResizeScope();
+    bool has_deferred_refresh() const { return refresher_.resizes_.at(inode_id_).has_deferred_refresh; }
+
+   private:
+    InodeRefresher& refresher_;
+    const InodeId inode_id_;
+  };
+
   // The FUSE session must end before `threads` is destroyed, because a thread may be waiting for a reply.
   InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point)
       : client_(client), threads_(threads), mount_point_(std::move(mount_point)) {}
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
   Task<> refresh_inode(InodeId inode_id);
+  // The same, but it returns before the shard would end the watch of all other files. The refresh continues.
+  Task<> refresh_changed_inode(InodeId inode_id);
 
   bool is_refresh_lookup(const Link& link) const;
-  Task<Result<Attributes>> handle_refresh_lookup(std::string name);
+  Task<Result<Attributes>> handle_refresh_lookup(std::string name, pid_t thread_id);
+  // Such a thread opens the file only to drop its pages, so the open must succeed and needs no handle.
+  bool is_refresh_thread(pid_t thread_id) const;
 
   // Call it for the attributes in each reply to another lookup or to a getattr.
   void record_reported_size(const Attributes& attributes);
@@ -34,16 +53,24 @@ class InodeRefresher {
   // Returns the size in the replies since the last refresh, if they are known and all had the same.
   std::optional<uint64_t> find_reported_size(InodeId inode_id) const;
 
-  // The kernel discards the reply to a lookup if a write finished meanwhile. Call this before replying to a
-  // write, so that a stream of writes cannot starve a refresh. The wait is bounded.
+  // The kernel discards the reply to a lookup if a write, lookup or getattr finished meanwhile. Call this
+  // before replying to those, so that a stream of them cannot starve a refresh. The wait is bounded.
   Task<> wait_for_repeated_refresh(InodeId inode_id);
 
  private:
   struct Attempt {
     InodeId inode_id{};
     bool is_repeated = false;
+    std::optional<pid_t> thread_id;           // Of the last lookup.
     std::optional<Result<Attributes>> reply;  // The last one.
   };
+
+  struct Resize {
+    uint32_t scope_count = 0;
+    bool has_deferred_refresh = false;
+  };
+
+  Task<> refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished);
 
   Client& client_;
   ThreadPool& threads_;
@@ -53,6 +80,8 @@ class InodeRefresher {
   uint64_t reply_count_ = 0;
   bool has_logged_failure_ = false;
   BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;
+  absl::flat_hash_map<InodeId, Resize> resizes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ridge

@@ -65,7 +65,7 @@ struct MountContext {
   InodeRefresher& refresher;
 
   FileWatcher watcher{client.get_namespace(), client.get_shard_caller(),
-                      std::bind_front(&InodeRefresher::refresh_inode, &refresher)};
+                      std::bind_front(&InodeRefresher::refresh_changed_inode, &refresher)};
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace()};

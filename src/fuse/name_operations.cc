@@ -59,8 +59,8 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
 }
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
-  RIDGE_CO_ASSIGN(const Attributes attributes,
-                  co_await request.get_context().refresher.handle_refresh_lookup(std::move(name)));
+  RIDGE_CO_ASSIGN(const Attributes attributes, co_await request.get_context().refresher.handle_refresh_lookup(
+                                                   std::move(name), request.get_thread_id()));
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
   co_return {};
@@ -89,6 +89,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
+  if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
   co_return reply_with_entry(request, std::move(reply));
 }
 

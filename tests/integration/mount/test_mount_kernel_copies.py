@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -20,7 +21,8 @@ from pathlib import Path
 import kernel_reads
 import pytest
 from harness import Cluster, wait_until
-from mount_support import KERNEL_VERSION, Directories, mount_in_foreground, open_descriptor, run_program
+from mount_support import (KERNEL_VERSION, Directories, mount_in_foreground, open_descriptor, run_program,
+                           start_python)
 
 ReadFunction = Callable[[int], bytes]
 
@@ -162,6 +164,55 @@ def test_kernel_size_follows_saves_during_local_writes(directories: Directories)
         finally:
             is_finished.set()
         local_writes.result()
+
+
+def assert_no_refresh_timeout(cluster: Cluster) -> None:
+    for path in cluster.directory.glob("logs/*.log"):
+        assert not re.search("ends the watch|was not refreshed", path.read_text()), path
+
+
+def mount_with_logs(cluster: Cluster, mount_count: int) -> list[Path]:
+    return [cluster.mount("--log-file", cluster.directory / f"logs/mount-{index}.log")
+            for index in range(mount_count)]
+
+
+@pytest.mark.parametrize("resize_file", [
+    pytest.param(os.ftruncate, id="ftruncate"),
+    pytest.param(lambda descriptor, size: os.posix_fallocate(descriptor, 0, size), id="fallocate"),
+    pytest.param(lambda descriptor, size: os.copy_file_range(descriptor, descriptor, 1, 0, size - 1),
+                 id="copy_file_range"),
+])
+def test_mappings_follow_saves_while_two_mounts_resize_the_file(
+        start_cluster: Callable[..., Cluster], resize_file: Callable[[int, int], object]) -> None:
+    cluster = start_cluster(storage_count=2)
+    mounts = mount_with_logs(cluster, 3)
+    (mounts[0] / "file").write_bytes(b"x")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        writer, *resizers = [stack.enter_context(open_descriptor(mount / "file", os.O_RDWR | os.O_SYNC))
+                             for mount in mounts]
+        mapping = stack.enter_context(mmap.mmap(resizers[0], 1, mmap.MAP_PRIVATE))
+        for size in range(2, 40):
+            resizes = pool.map(resize_file, resizers, (size, size + 1))
+            os.pwrite(writer, bytes([size]), 0)
+            assert mapping[0] == size
+            list(resizes)
+            expected_sizes = [os.fstat(writer).st_size] * 2
+            wait_until(lambda: list(map(get_kernel_size, resizers)) == expected_sizes, "the sizes agree")
+    assert_no_refresh_timeout(cluster)
+
+
+def test_kernel_size_follows_saves_during_stats(start_cluster: Callable[..., Cluster]) -> None:
+    source = "import os, sys\nfile = os.open(sys.argv[1], 0)\nprint()\nwhile True: os.fstat(file)"
+    cluster = start_cluster(storage_count=2)
+    writer_path, reader_path = [mount / "file" for mount in mount_with_logs(cluster, 2)]
+    writer_path.touch()
+    with contextlib.ExitStack() as stack, open_descriptor(reader_path, os.O_RDONLY) as reader:
+        for _ in range(8):
+            stack.enter_context(start_python(source, reader_path)).stdout.readline()
+        for size in range(100):
+            os.truncate(writer_path, size)
+            assert get_kernel_size(reader) == size
+    assert_no_refresh_timeout(cluster)
 
 
 def test_paused_mount_has_the_old_kernel_size_until_it_resumes(
