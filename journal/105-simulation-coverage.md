@@ -22,6 +22,7 @@ domains in the last check, and the change log.
 | 1 of 1,500 seeds | A metadata node that had no map yet answered a relay request with "no method", which reached the application | It answers `kUnreachable`, which is retried |
 | 1 of 1,500 seeds with the change log | `fsck` reported expired blobs of the change log as leaked, although only a full pass deletes them | It skips them |
 | 1 of 26,000 seeds with leases | A client whose timeout was shorter than the long poll for recalls stopped polling, so changes waited for its leases to expire | It polls again after a timeout |
+| 1 of about 25,000 further seeds | The same wait, after polling had ended while a new grant was in flight | Each request that may get a grant extends the polling |
 | Reading the root group's requests for late copies | A delayed registration of a replaced metadata node displaced its running successor at the same address | The successor is probed first |
 
 ## A planted bug that is seldom caught shows a weak check
@@ -38,3 +39,11 @@ The early catch of the second was wrongly taken as a high rate. Measure the rate
 
 An instrumented Python module needs the sanitizer's runtime in the interpreter, so sanitizer builds link their own from
 `libpython`. Without `llvm-symbolizer-19`, TSan's suppressions for RocksDB match nothing, and one run gave 246 reports.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| ASan and UBSan: unit tests, 300 seeds, both fuzzers, and 263 integration tests with those of C, Python and mounts | 4827f65 | No report |
+| TSan: the runtime and RPC tests, and 147 integration tests of C, Python, mounts, copies, durability, monitoring and backups | 1a4c648 | No report |
+| Fuzzers for 400 s each: 16.8 million messages and 2.3 million stored files | 7e0ec17 | No failure |
+
+All new messages and the change log use the one codec, so no new decoder needs a fuzzer of its own.

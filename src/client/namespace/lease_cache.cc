@@ -106,7 +106,10 @@ bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId director
 }
 
 LeaseCache::Ticket LeaseCache::take_ticket(ShardId shard_id) {
-  const ShardLeases& shard = get_shard(shard_id);
+  ShardLeases& shard = get_shard(shard_id);
+  // The request may renew the holder, and the shard then waits for its recalls, so polling must continue.
+  shard.last_end_time =
+      std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * shard.validity_period);
   // Late in the period a request is confirmed, so that it renews the holder.
   return {shard_id, shard.holder_change_count, get_time(), get_runtime().get_wall_time(),
           shard.is_valid_for(shard.validity_period / 3) ? shard.holder_id : 0};

@@ -97,6 +97,24 @@ SIMULATION_TEST_F(Leases, OutlastAPollThatTimesOut) {
     EXPECT_TRUE(co_await is_lookup_cached(in_root("a")));
 }
 
+SIMULATION_TEST_F(Leases, AGrantThatFollowsTheLastPollIsRecalledWithoutWaiting) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await get_names().lookup(root_user, kRootInode, "a"));
+  co_await sleep_for(kLeaseLifetimePeriodCount * kValidityPeriod - 100ms);
+  // The reply to the poll arrives just before the grant.
+  get_simulator().get_network().block("*", "test");
+  co_await sleep_for(200ms);
+  TaskGroup lookup;
+  std::optional<bool> is_cached;
+  lookup.spawn(task_internal::store_result(is_lookup_cached(in_root("a")), is_cached));
+  co_await sleep_for(20ms);
+  get_simulator().get_network().unblock("*", "test");
+  co_await lookup.join();
+  const TimePoint start_time = get_time();
+  co_await overwrite_file();
+  EXPECT_LT(get_time() - start_time, kValidityPeriod / 2);
+}
+
 SIMULATION_TEST_F(Leases, SilentHolderHidesAWriteForOneWaitPeriod) {
   CO_ASSERT_OK(co_await start_with_file());
   const TimePoint start_time = get_time();
