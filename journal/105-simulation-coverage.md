@@ -25,6 +25,11 @@ domains in the last check, and the change log.
 | 1 of about 25,000 further seeds | The same wait, after polling had ended while a new grant was in flight | Each request that may get a grant extends the polling |
 | Reading the root group's requests for late copies | A delayed registration of a replaced metadata node displaced its running successor at the same address | The successor is probed first |
 
+One such wait remains. A client that cancels the request with its first grant never learns that it is a holder. The simulation's
+clock margin makes that wait 2 s, which equals its shortest client timeout, so a seed can fail with "error without a fault". With
+no faults, and leases and that timeout for every client, 2 of 7,000 seeds did, both with cancelled operations. The fix is to let
+that request outlive its caller.
+
 ## A planted bug that is seldom caught shows a weak check
 
 | Planted bug | Caught at first | Change | Then |
