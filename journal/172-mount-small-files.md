@@ -7,9 +7,9 @@ journal/170 measured 12,000, 18,000 and 1.45 ms.
 
 ## Roofline
 
-400 threads at 28,800 files a second leave 13.9 ms for a file. A FUSE server that does nothing needs 0.07 ms of CPU, and
-two mirrors at that rate are 1.9 GB/s, so neither is the limit. A file needs three durable writes in series: its name,
-its blob and its commit.
+400 threads at 28,800 files a second leave 13.9 ms for a file. A FUSE server that does nothing needs 0.07 ms of CPU.
+Two mirrors at that rate are 1.9 GB/s, and the disk takes 2.5 to 2.8 GB/s in 4 MiB writes. A file needs three durable
+writes in series: its name, its blob and its commit.
 
 What one file costs the mount, by `strace` with one thread:
 
@@ -27,7 +27,7 @@ There is no getattr or getxattr, the flush sends nothing, and FUSE and the clien
 idle 32-core virtual machine with ext4. Variants alternated. CPU is in µs for a file, for the metadata, storage and mount
 processes, and for writes it runs until the files are protected.
 
-## First session (d2253b8)
+## First comparison (the code of d2253b8, before its rebase)
 
 | Variant | Runs | Durable/s | CPU | Reads/s | CPU |
 | --- | --- | --- | --- | --- | --- |
@@ -46,3 +46,47 @@ processes, and for writes it runs until the files are protected.
 
 `SCHED_BATCH` might delay a mount on a host whose cores are all busy. With a load average above 90, one thread and both
 versions running at once, the median read took 0.60, 1.74 and 0.51 ms with it, and 0.61, 1.56 and 0.67 ms without.
+
+## Second comparison (3b60a0d)
+
+Three runs each; CPU is the median. This machine was about 5% slower than the first.
+
+| Variant | Durable/s | Protected/s | CPU | Reads/s | CPU |
+| --- | --- | --- | --- | --- | --- |
+| `-o noleases` | 13,298 to 14,783 | 12,955 to 14,334 | 440, 281, 471 | 21,628 to 22,192 | 240, 134, 451 |
+| Leases, with ReadIndex for each miss | 15,879 to 17,408 | 15,399 to 16,856 | 323, 265, 409 | 38,757 to 39,792 | 85, 112, 292 |
+| No ReadIndex for a valid holder (88dc921). **The default** | 15,683 to 17,803 | 15,209 to 17,201 | 327, 267, 415 | 43,014 to 44,107 | 61, 109, 285 |
+| 16 mounts, `--meta-threads 2 --shards 6` | 16,953 to 19,338 | 16,333 to 18,544 | 200, 226, 310 | 44,002 to 45,874 | 42, 107, 248 |
+| 8 mounts, the same cluster; the base of the next table | 18,317 to 20,998 | 17,494 to 19,856 | 176, 195, 240 | 38,120 to 38,500 | 42, 97, 193 |
+
+These were temporary edits or settings. The host delayed the virtual CPUs during them, and their reads, which most of
+them do not change, were up to 20% below the base. So they could hide a gain of that size.
+
+| Attempt | Durable/s | Protected/s | CPU |
+| --- | --- | --- | --- |
+| Seal a log entry without waiting for the previous one | 16,531 to 19,845 | 15,826 to 18,899 | 201, 200, 248 |
+| Submit disk I/O on the loop's thread (no `IOSQE_ASYNC`) | 16,658 to 18,881 | 15,959 to 17,994 | 185, 200, 261 |
+| Pin each loop thread to a core | 17,270 to 19,816 | 15,981 to 18,269 | 164, 172, 224 |
+| Reply to a create before it is durable (unsafe; bounds any asynchronous create) | 18,614 to 21,449 | 17,660 to 20,177 | 166, 202, 249 |
+| Resync paused until the last close | 24,721 to 25,662 | 15,513 to 16,726 | 194, 193, 227 |
+
+Transparent huge pages for the heap changed the CPU of a write by less than 1% (one run beside its base, busy machine).
+
+## What limits it
+
+G3, the small half of G12 and G7 are missed.
+
+- **Writes.** With creates nearly free, the median `fsync` and `close` rose from 12 ms to 17 ms and throughput stayed.
+  Without resync beside them they fall to 9 ms. So the queue is behind `fsync`, and resync shares it. The likely place is
+  the targets: a mount writes to one at a time, and each has one synced batch in flight. That was not confirmed.
+- **CPU.** The profile is flat. In a mount that reads, 55% is the kernel: `epoll_wait` with its task switch 19%, FUSE
+  replies 16%, `sendmsg` 11%. Over all processes of a write, task switches are 15% and `sendmsg` 16%. The same work costs
+  1.0 ms on 32 mounts and 24 shards and 0.61 ms on 8 and 6, because each wake-up and each Raft round then carries more files.
+- **Reads** keep 25 cores busy, and 1,000 threads add nothing. The remaining FUSE requests could go only with the kernel's
+  name cache, which breaks P2 for a paused mount, or with `FOPEN_NOFLUSH`, which breaks the release of locks on `close`.
+
+## Wrong guesses
+
+- The separate create round trip looked like a third of a write's time, and so like the next redesign. Removing it moved
+  the wait to `fsync`.
+- Threads wait for cores while others are idle, but pinning them gains no throughput.
