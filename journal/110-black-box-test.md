@@ -57,3 +57,17 @@ In the first, the clocks of three servers also jumped by an hour.
 As a control, the second history was checked again without its storage faults: the checker then reported 86 violations.
 
 The short run failed once through a bug of its own: the round that kills all nodes discarded its metadata fault, so one kind was never injected.
+
+## Later runs on separate machines
+
+25 machines: 5 metadata nodes, 16 storage servers, and 4 hosts with 54 clients, 12 of them mounts. Each fault is recorded until the end of the
+first `ridge repair wait` that began after it was undone. Slow disks, packet loss and faults of metadata nodes excuse no error.
+
+| Commit | Load | Requests | Result |
+| --- | --- | --- | --- |
+| 8314d18 | 5 minutes: single power losses, partitions and slow disks; one audit | 70,063 | Passed |
+| d63012f | 10 minutes: all faults of docs/testing.md; 148 kills and 128 pauses of clients | 230,437 | Passed |
+
+Each had the partition of the third finding for 70 s, now without a violation. After a power loss of all servers, `repair wait` returned
+within 5 s of their start. On d63012f the first audit found no lost file. After two servers were destroyed at once, the second found 12, all beyond their reported
+`fault_tolerance`.
