@@ -58,6 +58,11 @@ An independent audit found healthy mounts that lost their watches, and then had 
 
 A refresh that is stuck for another reason is now acknowledged after 2.5 s and continues, so it affects only its file.
 
+The audit also found that on Linux 7.3 `stat` returns an old size during a local resize (91 of 211 calls; 810 of 1,623
+with a write-only descriptor). I did not find that code in the sources that I read; the behaviour shows that it uses `i_size`. The
+reply to such a `stat` now waits for a helper's `lseek(SEEK_END)`, which takes the inode's lock and so runs between
+resizes. The same probe then gave 0 of 121 and 0 of 148. A resize whose request has not arrived yet cannot be seen.
+
 ## Checks on real processes
 
 | Check | Result |

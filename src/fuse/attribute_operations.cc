@@ -15,26 +15,35 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
-Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id) {
+Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
-  co_await request.get_context().refresher.wait_for_repeated_refresh(inode_id);
+  InodeRefresher& refresher = request.get_context().refresher;
+  if (!is_inode_locked && reply.attributes.type == FileType::kRegular) {
+    Attributes attributes = reply.attributes;
+    request.get_client().apply_buffered_writes(attributes);
+    co_await refresher.prepare_stat_reply(inode_id, attributes.size);
+  }
+  if (!refresher.is_refresh_thread(request.get_thread_id()))
+    co_await refresher.wait_for_repeated_refresh(inode_id);
   request.get_client().apply_buffered_writes(reply.attributes);
   reply_with_attributes(request, reply.attributes);
   co_return {};
 }
 
-Task<Status> handle_getattr(Request& request, InodeId inode_id) {
+Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
   request.mark_as_repeatable();
-  return reply_with_current_attributes(request, inode_id);
+  return reply_with_current_attributes(request, inode_id, is_inode_locked);
 }
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, inode_id);
+  if (change.size) request.get_context().refresher.record_resize(inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
-  if (scope.has_deferred_refresh() && co_await reply_with_current_attributes(request, inode_id)) co_return {};
+  if (scope.has_deferred_refresh() && co_await reply_with_current_attributes(request, inode_id, true))
+    co_return {};
   reply_with_attributes(request, attributes);
   co_return {};
 }
@@ -113,8 +122,9 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
 }  // namespace
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* /*file*/) {
-    start_request(request, handle_getattr, to_inode_id(node));
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    // stat(2) names no handle, and lseek(2) does.
+    start_request(request, handle_getattr, to_inode_id(node), file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int changed_fields,
                           fuse_file_info* file) {

@@ -148,6 +148,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   const auto destination_handle = get_handle(request, destination_id);
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
+  request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
@@ -200,6 +201,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   const auto handle = get_handle(request, handle_id);
   const Credentials credentials = request.get_credentials();
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
+  request.get_context().refresher.record_resize(handle->file.get_inode_id());
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) RIDGE_CO_TRY(co_await handle->file.punch_hole(range));
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(

@@ -17,18 +17,22 @@ constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink.
 constexpr Duration kMaxWriteDelay = 100ms;
 constexpr Duration kRefreshTimeout = kWatchAcknowledgementTimeout - 500ms;
+constexpr Duration kRecentResizeTime = 10s;
+constexpr Duration kResizeTimeout = 10s;
 
 // Looks up `path`, and returns the modification time that the kernel has cached afterwards.
 //
 // A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
 // descriptor table. The thread of a pool does need that table, so this starts another.
-Result<WallTime> look_up_cached_time(const std::string& path, bool should_open) {
+Result<WallTime> look_up_cached_time(const std::string& path, bool should_open, bool should_seek) {
   const auto look_up = [&]() -> Result<WallTime> {
     if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
     // An open drops the cached pages.
     if (should_open) {
       const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
       if (descriptor < 0) return make_system_error(errno, "open");
+      // It takes the inode's lock, which excludes a resize, and then asks for the size.
+      if (should_seek) ::lseek(descriptor, 0, SEEK_END);
       ::close(descriptor);
     }
     struct statx status{};
@@ -43,6 +47,25 @@ Result<WallTime> look_up_cached_time(const std::string& path, bool should_open) 
 }  // namespace
 
 Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
+  co_await run_refresh(inode_id, /*should_wait_for_resize=*/false);
+}
+
+void InodeRefresher::record_resize(InodeId inode_id) {
+  resize_times_.insert(inode_id, get_time());
+  mark_size_as_uncertain(inode_id);
+}
+
+Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
+  // The kernel starts a resize before the mount reads its request, so a recent one counts too.
+  const TimePoint* resize_time = resize_times_.find(inode_id);
+  const bool is_recent = resize_time != nullptr && get_time() - *resize_time < kRecentResizeTime;
+  if ((!is_recent && !resizes_.contains(inode_id)) || find_reported_size(inode_id) == size) co_return;
+  const Semaphore::Permit permit = co_await stat_permits_.acquire();
+  co_await with_timeout(kResizeTimeout, run_refresh(inode_id, /*should_wait_for_resize=*/true));
+}
+
+// Returns true, because with_timeout() needs a value.
+Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
   const std::string name = fmt::format(".ridge-refresh-{:016x}", generate_secret_id());
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
   const absl::Cleanup finish_attempt = [&] {
@@ -57,8 +80,8 @@ Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
       resize->second.has_deferred_refresh = true;
       mark_size_as_uncertain(inode_id);
     }
-    const Result<WallTime> cached_time =
-        co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name, is_deferred));
+    const Result<WallTime> cached_time = co_await threads_.run(
+        std::bind_front(look_up_cached_time, mount_point_ + "/" + name, is_deferred, should_wait_for_resize));
     if (!cached_time && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
                    cached_time.error().message);
@@ -73,6 +96,7 @@ Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
       break;
     }
   }
+  co_return true;
 }
 
 Task<> InodeRefresher::refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished) {

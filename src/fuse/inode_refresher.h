@@ -40,6 +40,13 @@ class InodeRefresher {
   // The same, but it returns before the shard would end the watch of all other files. The refresh continues.
   Task<> refresh_changed_inode(InodeId inode_id);
 
+  // During a resize, stat(2) returns the kernel's cached size instead of the reply's. Call this before
+  // replying with `size`, unless the caller holds the inode's lock. It waits until the cached size is current
+  // too.
+  Task<> prepare_stat_reply(InodeId inode_id, uint64_t size);
+  // Call it when a request starts that may change the size.
+  void record_resize(InodeId inode_id);
+
   bool is_refresh_lookup(const Link& link) const;
   Task<Result<Attributes>> handle_refresh_lookup(std::string name, pid_t thread_id);
   // Such a thread opens the file only to drop its pages, so the open must succeed and needs no handle.
@@ -70,6 +77,7 @@ class InodeRefresher {
     bool has_deferred_refresh = false;
   };
 
+  Task<bool> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished);
 
   Client& client_;
@@ -81,6 +89,9 @@ class InodeRefresher {
   bool has_logged_failure_ = false;
   BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;
   absl::flat_hash_map<InodeId, Resize> resizes_;
+  BoundedCache<InodeId, TimePoint> resize_times_;
+  // Fewer than the threads, because the resize that they wait for may be waiting for another refresh.
+  Semaphore stat_permits_{8};
   TaskGroup tasks_;
 };
 

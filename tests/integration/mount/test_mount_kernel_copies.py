@@ -201,6 +201,24 @@ def test_mappings_follow_saves_while_two_mounts_resize_the_file(
     assert_no_refresh_timeout(cluster)
 
 
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["watched", "write-only"])
+def test_stat_has_the_saved_size_during_a_local_resize(shared_cluster: Cluster, directories: Directories,
+                                                       mount_point: Path, flags: int) -> None:
+    observed_path = shared_cluster.mount() / directories[0].name / "file"
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as writer,
+          open_descriptor(directories[1] / "file", flags) as resizer,
+          open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY),
+          ThreadPoolExecutor(2) as pool, pause_process(process)):
+        # Both changes are committed, and then wait for the paused mount.
+        resize = pool.submit(os.posix_fallocate, resizer, 0, 10)
+        wait_until(lambda: observed_path.stat().st_size == 10, "the resize is committed")
+        write = pool.submit(os.pwrite, writer, b"x", 99)
+        wait_until(lambda: observed_path.stat().st_size == 100, "the write is committed")
+        assert os.fstat(resizer).st_size == 100
+        assert (resize.result(), write.result()) == (None, 1)
+
+
 def test_kernel_size_follows_saves_during_stats(start_cluster: Callable[..., Cluster]) -> None:
     source = "import os, sys\nfile = os.open(sys.argv[1], 0)\nprint()\nwhile True: os.fstat(file)"
     cluster = start_cluster(storage_count=2)
