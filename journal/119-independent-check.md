@@ -26,7 +26,7 @@ The figures are from commit 3e48eb0. Each check also ran on an earlier commit.
 
 | Promise | Workload and faults | Result |
 | --- | --- | --- |
-| P1 to P5 | `blackbox.py run --duration 60 --seed 4 --mounts 3`: 4,239 requests, 107 faults | No violation |
+| P1 to P5 | `blackbox.py run --duration 60 --seed 4 --mounts 3`: 4,239 requests, 111 faults | No violation |
 | Reads, lookups, permissions and mappings are current | 42 values polled by two mounts and two libraries: 273,997 operations, 12 faults (clients paused and cut off, leaders paused and killed, all metadata nodes killed) | No error. 56 old sizes, all of finding 2 |
 | A client that cannot reach a leader uses a relay | 3 of those faults | 19,324 reads during them |
 | Writers get no error during a conversion | 6,991 saves by 9 writers, 52 conversions, 11 faults, then two servers wiped | No writer error or wrong byte. 4 conversions failed and named a killed server |
