@@ -27,8 +27,9 @@ domains in the last check, and the change log.
 
 One such wait remains. A client that cancels the request with its first grant never learns that it is a holder. The simulation's
 clock margin makes that wait 2 s, which equals its shortest client timeout, so a seed can fail with "error without a fault". With
-no faults, and leases and that timeout for every client, 2 of 7,000 seeds did, both with cancelled operations. The fix is to let
-that request outlive its caller.
+no faults, and leases and that timeout for every client, 2 of 7,000 seeds did, both with cancelled operations. Letting
+that request outlive its caller was tried and not kept: the seeds with any such wait only fell from 155 of 7,000 to 10 of 1,000, so
+another cause remains unknown.
 
 ## A planted bug that is seldom caught shows a weak check
 
@@ -52,3 +53,46 @@ An instrumented Python module needs the sanitizer's runtime in the interpreter, 
 | Fuzzers for 400 s each: 16.8 million messages and 2.3 million stored files | 7e0ec17 | No failure |
 
 All new messages and the change log use the one codec, so no new decoder needs a fuzzer of its own.
+
+## 100,000 seeds
+
+On d63012f, seeds 32163 and 50439 failed. Traces of both show polling that ended while a grant was in flight. With that fixed, in
+5499585, all pass.
+
+| Branch | Seeds that reached it |
+| --- | --- |
+| all copies rearranged | 1,004 |
+| blob committed after its target restarted | 48,798 |
+| blob repaired or moved | 47,214 |
+| blob written to another target | 43,339 |
+| commit refused for a closed grant | 1,071 |
+| conflicting log entries dropped | 6,941 |
+| damaged blob found | 7,969 |
+| directory partitioned | 49,375 |
+| duplicate resync request refused | 8,038 |
+| grant queried during a deletion | 8,284 |
+| leader elected | 100,000 |
+| lease recalled | 61,875 |
+| leases of an earlier term waited out | 31,354 |
+| lookup answered from a name set | 25,440 |
+| membership change committed | 21,927 |
+| mirror could not be confirmed | 2,679 |
+| mirror split off | 21,616 |
+| outdated operator command refused | 7,143 |
+| parity of older contents rejected | 5,251 |
+| prepared transaction resolved by a query | 9,375 |
+| read answered from a lease | 58,889 |
+| reconciliation found a missing blob | 9,982 |
+| restarted replica adopted a fence term | 100,000 |
+| restarted replica readmitted by the leader | 39,016 |
+| resync result overtaken by a write | 56,195 |
+| retry answered from the stored result | 31,272 |
+| segment compacted | 99,486 |
+| session expired | 29,039 |
+| snapshot sent | 33,336 |
+| sweep deferred | 68,996 |
+| torn record dropped | 2,959 |
+| two-phase commit decided | 100,000 |
+| uncommitted blob collected | 66,665 |
+| unit rebuilt from parity | 68,289 |
+| writers held for a conversion | 4,842 |
