@@ -67,7 +67,9 @@ first `ridge repair wait` that began after it was undone. Slow disks, packet los
 | --- | --- | --- | --- |
 | 8314d18 | 5 minutes: single power losses, partitions and slow disks; one audit | 70,063 | Passed |
 | d63012f | 10 minutes: all faults of docs/testing.md; 148 kills and 128 pauses of clients | 230,437 | Passed |
+| 10a7807 | 7.5 minutes, other seeds: the same, but one power loss of all servers, and no storage server cut off from clients only | 175,312 | Passed |
 
 Each had the partition of the third finding for 70 s, now without a violation. After a power loss of all servers, `repair wait` returned
 within 5 s of their start. On d63012f the first audit found no lost file. After two servers were destroyed at once, the second found 12, all beyond their reported
-`fault_tolerance`.
+`fault_tolerance`. On 10a7807 the audits found 1 and 9. The checker accepted the first as a write that was not yet protected when its server was destroyed.
+As a control, that history was checked again without its storage faults, which gave 41 violations.
