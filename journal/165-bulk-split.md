@@ -12,3 +12,14 @@ The command kept 4,096 changes in flight. When the shards are the limit, a write
 ## Change
 
 A client now has at most 256 mirror changes in flight. That covers `delete`, `extend` and `set` too.
+
+On the loaded machine, with 16,000 files, three runs each:
+
+| Changes in flight | Split, s | Writers' rate, as a share of that before |
+| --- | --- | --- |
+| 4,096 | 0.57, 1.10, 0.70 | 124%, 5%, 4% |
+| 512 | 1.10, 3.43, 5.31 | 82%, 88%, 32% |
+| 128 | 2.50, 7.98, 2.94 | 102%, 69%, 79% |
+
+The bound trades the split's time for the writers' rate. 256 is an estimate: 25,000 changes a second at the idle
+machine's 10 ms for a write. It has not been measured on an idle machine.
