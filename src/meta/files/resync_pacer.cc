@@ -11,8 +11,8 @@ constexpr auto kMaxCreditBytes = static_cast<int64_t>(32 * kMiB);
 constexpr Duration kMinWriterIdleTime = 300ms;
 // Single task times are too uneven: the fast tasks would end the pacing.
 constexpr int kTaskTimeSampleCount = 16;
-// The limit grows fourfold with each round of uncontended tasks.
-constexpr uint64_t kLimitIncrement = 3;
+// The limit grows eightfold with each round of uncontended tasks.
+constexpr uint64_t kLimitIncrement = 7;
 // The limit doubles at this interval while no task ends, so that a stalled worker does not stop resync.
 constexpr Duration kLimitDoublingInterval = 250ms;
 

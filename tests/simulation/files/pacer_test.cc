@@ -34,7 +34,7 @@ SIMULATION_TEST_F(Pacer, WaitsForTheWritersOfOtherShardsAndResumesGradually) {
   EXPECT_EQ(count_admitted_tasks(), 1);
   co_await sleep_for(210ms);
   record_tasks(100ms, Duration::max(), 3);
-  EXPECT_EQ(count_admitted_tasks(), 10);
+  EXPECT_EQ(count_admitted_tasks(), 22);
 }
 
 SIMULATION_TEST_F(Pacer, SpendsItsShareOfCommittedBytes) {
