@@ -71,6 +71,18 @@ more often than slow ones, so they dominate a count of tasks. A mean over fewer 
 `b6050f1` returns to the mean. It keeps from the attempt that replies, not a timer, raise the limit, and it waits only
 300 ms and one task after the last write.
 
+## At full size
+
+`small` at scale 1, `3e48eb0`, alternately on an otherwise idle 32-core virtual machine, without the disk probe:
+
+| | Durable, s | Protected, s | Exposure p99, s | Disk reads / logical bytes | Peak memory, GiB |
+| --- | --- | --- | --- | --- | --- |
+| Writers first | 26.7, 18.4, 30.3 | 52.9, 36.1, 45.2 | 42, 19, 30 | 0.50 to 0.52 | 15.3 to 16.2 |
+| Resync first | 29.6, 52.9, - | 29.6, 52.9, - | 6, 12, - | 0.01 to 0.02 | 12.9 to 13.1 |
+
+Identical runs differ by up to 1.8x, so these do not show what pacing costs in time to protected. It probably costs some,
+because half of the data is read again. It makes the time to durable 0.51 to 0.67 of the time to protected.
+
 ## Decision
 
 Writers first, because compute nodes wait for the time to durable. `resync_share_percent = 0` stays for sites that value

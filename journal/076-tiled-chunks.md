@@ -35,6 +35,10 @@ That is 1.33 to 1.38 times the create burst, from 1.9 to 2.3. Each client buffer
 (the close p99 is 95% of the time to durable), so few chunks are full before the writers end, and parity follows the
 burst instead of overlapping it.
 
+At scale 1 (`3e48eb0`, two runs), `shared` was durable in 5.2 and 5.5 s and protected in 8.8 and 9.4 s. `large` of the
+same 8 GB took 5.9 and 6.7 s, so the ratio is 1.41 to 1.50. Resync read 39% of the file from disk, and the run peaked at
+22 GiB, of which the clients used 9.4. Not tried: committing a record once its writer has moved to a later chunk.
+
 ## Bug found
 
 The first version never finished: the shard refused every result whose layer was older than its chunk. The layout model

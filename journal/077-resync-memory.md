@@ -25,6 +25,9 @@ machine; the time to protected was 2.7 to 3.1 s in all.
 
 The 8 MiB applies only to local clusters of 512 targets or more, which share 4 GiB.
 
+At scale 1, `small` now peaks at 16.2, 15.4 and 15.3 GiB (`3e48eb0`, which has other changes too). The price is that
+resync reads half of the data from disk, and no longer a fifth.
+
 ## Idle, and with a backlog
 
 Means of 8 storage servers with 8 MiB of cache and 3 metadata nodes, from `/proc/PID/smaps_rollup`, in one run. Files have
