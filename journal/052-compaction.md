@@ -9,6 +9,7 @@ take the disk from a burst. The thresholds come from arithmetic and simulated te
 
 - Holding 9% at all times would rewrite about 11 bytes for each byte freed under uniform deletions. So a busy target
   with free space takes only segments that are half garbage (one byte for each), and an idle one goes down to 9%.
+- Even that wrote too much in `steady`, so compaction now yields to a burst for up to 15 minutes ([055](055-bursts-at-full-size.md)).
 - Deleting a checkpoint empties whole segments within seconds. A segment is therefore left alone for 2 s after its last
   deletion, unless it is 80% garbage or space is low.
 - Padding is garbage too: blobs of 1,500 bytes written one at a time take 2.7 times their size until they are compacted.

@@ -57,3 +57,9 @@ The device is one FIFO queue, so a read waits for the bytes in flight. In its sl
    2.12 to 2.08 and metadata CPU from 125 to 110 µs a file. Wrong guess: the time did not fall (5.3 and 5.4 s, against 4.7 s
    without a window). The device was idle for 15 to 21% instead, probably between a group of completions and the next polls.
 5. **No window without readers.** It cost 13 to 27% of the time in the runs above, so it applies only for 10 s after a client's read from the device.
+
+## Decision
+
+The window is on by default, and `disk_window_size = 0` removes it for users who want throughput more than read latency.
+[055](055-bursts-at-full-size.md) has the result at full size. The read cache and the analyst's session were not measured by themselves. The
+session changes the benchmark, not the system, so figures from before it are not strictly comparable.
