@@ -2,7 +2,8 @@
 
 ## Problem
 
-The goal is 0.3 ms of CPU in all processes, until the file is protected. `small` with 1,000 processes takes about 0.5 ms.
+The goal is 0.3 ms of CPU in all processes, until the file is protected. `small` with 1,000 processes takes about 0.5 ms
+at scale 0.35, and 0.75 ms at scale 1 ([055](055-bursts-at-full-size.md)).
 
 A file needs four requests: its blob, its commit, the resync task and the copy. Batched, a small request costs 1.2 µs on
 both sides together, and alone 22 µs ([020](020-real-runtime.md)). An empty file costs 25 µs on the metadata nodes when

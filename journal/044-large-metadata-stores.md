@@ -36,4 +36,4 @@ as many files as it creates.
 ## Decision
 
 The burst was paying for the preload. A checkpoint comes once an hour, not 25 in a row, so `--preload` now waits until the
-metadata nodes are idle, and reports that time as `preload_compaction_s`. docs/performance.md has both results.
+metadata nodes are idle, and reports that time as `preload_compaction_s`. The burst after that wait is not measured yet.
