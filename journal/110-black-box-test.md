@@ -73,3 +73,13 @@ Each had the partition of the third finding for 70 s, now without a violation. A
 within 5 s of their start. On d63012f the first audit found no lost file. After two servers were destroyed at once, the second found 12, all beyond their reported
 `fault_tolerance`. On 10a7807 the audits found 1 and 9. The checker accepted the first as a write that was not yet protected when its server was destroyed.
 As a control, that history was checked again without its storage faults, which gave 41 violations.
+
+## Later runs on one host
+
+1,000 processes for 30 minutes, after the changes of [112](112-connecting-under-starvation.md). The two runs overlapped for 20
+minutes, beside simulations and builds, with a load average of up to 227 on 32 cores.
+
+| Commit | Requests | Kills of all nodes | Faults of clients | Violations |
+| --- | --- | --- | --- | --- |
+| 5499585 | 1,274,019 | 18 | 876 | None |
+| a9a3b9a | 1,292,826 | 16 | 872 | None |
