@@ -2,7 +2,9 @@
 
 // Serializes plain structs in the Protocol Buffers wire format. A field's number is its position in the
 // struct, starting at 1, so fields of stored and sent structs may be appended but never removed or
-// reordered. Unknown fields are skipped. Zero and empty fields are omitted and decode as zero or empty.
+// reordered. Zero and empty fields are omitted and decode as zero or empty. An unknown field is an error,
+// because a program that skipped it would erase it when it writes the struct back. So an appended field must
+// stay zero until the cluster has the format version that introduced it.
 //
 // Field types: bool, integers, enumerations, Duration, WallTime, std::string, std::array<char, N>, structs,
 // std::optional and vectors of these, and ByteChain. A ByteChain is bulk data: the message holds only its
@@ -125,10 +127,9 @@ class Decoder {
         clear_struct(field);
       for (; has_field && reader.tag() == tag; has_field = reader.next()) read_field(reader, field);
     });
-    for (; has_field; has_field = reader.next()) {
-      if (reader.tag() <= tag) throw std::invalid_argument("fields are out of order");
-      reader.skip();
-    }
+    if (!has_field) return;
+    throw std::invalid_argument(reader.tag() <= tag ? "fields are out of order"
+                                                    : "a field is unknown, or is from a newer program");
   }
 
  private:

@@ -35,6 +35,7 @@ Result<ClusterMap> apply_map_changes(ClusterMap map, ClusterMap changes) {
   map.epoch = changes.epoch;
   map.cluster_id = changes.cluster_id;
   map.meta_thread_count = changes.meta_thread_count;
+  map.format_version = changes.format_version;
   RIDGE_TRY(apply_entries(map.meta_nodes, changes.meta_nodes, 1));
   RIDGE_TRY(apply_entries(map.shards, changes.shards, 0));
   RIDGE_TRY(apply_entries(map.servers, changes.servers, 1));

@@ -43,6 +43,7 @@ struct ServerInfo {
   std::string name;
   DomainId domain_id{};
   std::string domain_name;
+  uint32_t max_format_version = 0;  // Of the program that registered last.
 };
 
 struct MetaNodeInfo {
@@ -52,6 +53,7 @@ struct MetaNodeInfo {
   Address address;  // Of thread 0. Thread i listens on port + i.
   bool is_up = false;
   bool is_removed = false;
+  uint32_t max_format_version = 0;  // Of the program that registered last.
 };
 
 struct ShardInfo {
@@ -70,6 +72,7 @@ struct ClusterMap {
   std::vector<ShardInfo> shards;
   std::vector<ServerInfo> servers;
   std::vector<TargetInfo> targets;
+  uint32_t format_version = 0;  // Every node supports it. It never falls.
 
   // Returns null if this version of the map does not have the target.
   const TargetInfo* find_target(TargetId id) const {

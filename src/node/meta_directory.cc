@@ -9,7 +9,6 @@
 namespace ridge {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
 constexpr std::string_view kMagic = "RidgeFS metadata node";
 
 struct IdentityFile {
@@ -48,28 +47,27 @@ Result<std::string> find_existing_entry(const std::string& directory) {
 Task<Status> write_identity(const MetaNodeOptions& options, const MetaIdentity& identity) {
   const std::string encoded_identity = encode(identity);
   return replace_file(get_identity_path(options),
-                      encode(IdentityFile{std::string(kMagic), kFormatVersion, encoded_identity,
+                      encode(IdentityFile{std::string(kMagic), kMaxFormatVersion, encoded_identity,
                                           compute_checksum(encoded_identity)}));
 }
 
-Result<MetaIdentity> parse_identity(const MetaNodeOptions& options, std::string_view contents) {
+// Raises the version in the file, so that older programs refuse the directory.
+Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::string_view contents) {
   const Result<IdentityFile> file = decode<IdentityFile>(contents);
-  if (file && file->magic == kMagic && file->format_version > kFormatVersion) {
-    return make_error(ErrorCode::kProtocol,
-                      "{} has format version {}, but this program supports {}; upgrade it",
-                      options.data_directory, file->format_version, kFormatVersion);
-  }
+  if (file && file->magic == kMagic)
+    RIDGE_CO_TRY(check_format_version(options.data_directory, file->format_version));
   if (!file || file->magic != kMagic || file->checksum != compute_checksum(file->encoded_identity)) {
-    return make_error(ErrorCode::kCorrupt, "{} is damaged; empty the directory to rejoin as a new node",
-                      get_identity_path(options));
+    co_return make_error(ErrorCode::kCorrupt, "{} is damaged; empty the directory to rejoin as a new node",
+                         get_identity_path(options));
   }
-  RIDGE_ASSIGN(MetaIdentity identity, decode<MetaIdentity>(file->encoded_identity));
+  RIDGE_CO_ASSIGN(MetaIdentity identity, decode<MetaIdentity>(file->encoded_identity));
   if (identity.cluster_id != options.node.cluster_secret.cluster_id) {
-    return make_error(ErrorCode::kUnauthenticated,
-                      "{} belongs to cluster {:016x}, but the secret is that of cluster {:016x}",
-                      options.data_directory, identity.cluster_id, options.node.cluster_secret.cluster_id);
+    co_return make_error(ErrorCode::kUnauthenticated,
+                         "{} belongs to cluster {:016x}, but the secret is that of cluster {:016x}",
+                         options.data_directory, identity.cluster_id, options.node.cluster_secret.cluster_id);
   }
-  return identity;
+  if (file->format_version < kMaxFormatVersion) RIDGE_CO_TRY(co_await write_identity(options, identity));
+  co_return identity;
 }
 
 Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
@@ -87,7 +85,8 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
   RIDGE_CO_ASSIGN(const auto connection, co_await connect_as_server(options.node));
   const RegisterMetaNodeRequest request{.name = options.node.name,
                                         .address = options.node.address,
-                                        .join_nonce = get_runtime().get_random()() | 1};
+                                        .join_nonce = get_runtime().get_random()() | 1,
+                                        .max_format_version = options.node.max_format_version};
   RIDGE_CO_ASSIGN(const RegisterMetaNodeReply reply, co_await register_with_root(*connection, request));
   const ClusterMap& map = *connection->get_map();
   const MetaIdentity identity{map.cluster_id, reply.id, map.meta_thread_count};
@@ -132,7 +131,7 @@ Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options) 
     RIDGE_CO_ASSIGN(directory.identity, co_await join_cluster(options));
   } else {
     RIDGE_CO_TRY(contents);
-    RIDGE_CO_ASSIGN(directory.identity, parse_identity(options, *contents));
+    RIDGE_CO_ASSIGN(directory.identity, co_await load_identity(options, *contents));
   }
   RIDGE_CO_TRY(validate_meta_address(options.node.address, directory.identity.thread_count));
   co_return directory;

@@ -98,8 +98,10 @@ class MetaThread {
   }
 
   Task<Status> register_node() {
-    const RegisterMetaNodeRequest request{
-        .name = options_.node.name, .address = address_, .id = identity_.node_id};
+    const RegisterMetaNodeRequest request{.name = options_.node.name,
+                                          .address = address_,
+                                          .id = identity_.node_id,
+                                          .max_format_version = options_.node.max_format_version};
     RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
     spdlog::info("metadata node {} (id {}) serves {} threads from {}", request.name, request.id,
                  identity_.thread_count, format_address(address_));

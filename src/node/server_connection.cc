@@ -29,6 +29,10 @@ Task<Result<std::unique_ptr<ClusterConnection>>> connect_as_server(const NodeOpt
         co_await ClusterConnection::connect({.meta_addresses = options.meta_addresses,
                                              .key = derive_server_key(options),
                                              .transport = options.transport});
+    if (connection) {
+      RIDGE_CO_TRY(check_format_version("the cluster", (*connection)->get_map()->format_version,
+                                        options.max_format_version));
+    }
     if (!connection.has_error_code(ErrorCode::kUnreachable) &&
         !connection.has_error_code(ErrorCode::kTimeout))
       co_return connection;

@@ -33,7 +33,8 @@ class StorageThread {
         server_(std::move(listener), options.node.cluster_secret, options.node.transport),
         registration_{.server_name = options.node.name,
                       .domain_name = get_domain_name(options),
-                      .address = {options.node.address.host, server_.get_local_address().port}} {
+                      .address = {options.node.address.host, server_.get_local_address().port},
+                      .max_format_version = options.node.max_format_version} {
     for (const TargetOptions& target : options.targets)
       registration_.server_directories.push_back(target.directory);
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "layout/cluster_map.h"
 #include "layout/policy.h"
 #include "protocol/storage_messages.h"
@@ -67,6 +68,7 @@ struct RegisterTargetsRequest {
   Address address;
   std::vector<std::string> server_directories;  // Of all threads.
   std::vector<TargetRegistration> targets;
+  uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
 };
 
 struct RegisterMetaNodeReply {
@@ -83,8 +85,9 @@ struct RegisterMetaNodeRequest {
 
   std::string name;
   Address address;
-  MetaNodeId id{};          // Zero for an empty disk.
-  uint64_t join_nonce = 0;  // Random and nonzero if `id` is zero.
+  MetaNodeId id{};                                  // Zero for an empty disk.
+  uint64_t join_nonce = 0;                          // Random and nonzero if `id` is zero.
+  uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
 };
 
 struct TargetReport {

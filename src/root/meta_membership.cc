@@ -37,6 +37,8 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
     co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}",
                          node.name, format_address(node.address));
   }
+  RIDGE_CO_TRY(
+      check_format_version("the cluster", state_.get_header().format_version, request.max_format_version));
   const MetaNodeId id = apply_registration(request);
   co_return RegisterMetaNodeReply{co_await state_.commit(), id};
 }
@@ -81,6 +83,7 @@ MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& req
   const std::vector<MetaNodeId> predecessors = find_predecessors(request);
   node.info.name = request.name;
   node.info.address = request.address;
+  node.info.max_format_version = request.max_format_version;
   // A node that was replaced and returns with its old disk is in turn its successor's replacement.
   node.info.is_removed = false;
   if (is_joining) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "root/format_upgrade.h"
 #include "root/key_registry.h"
 #include "root/meta_membership.h"
 #include "root/storage_registry.h"
@@ -60,6 +61,7 @@ class RootService final : public LeaderService {
     service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
     service_.add_handler(&keys_, &KeyRegistry::list_keys);
     service_.add_handler(&audit_log_, &AuditLog::read_page);
+    tasks_.spawn(run_format_upgrades(state_));
   }
 
   void flush_deferred_writes(Transaction& transaction) override { audit_log_.flush(transaction); }
@@ -147,6 +149,7 @@ class RootService final : public LeaderService {
   AuditLog audit_log_;
   KeyRegistry keys_;
   RpcService service_;
+  TaskGroup tasks_;
 };
 
 }  // namespace

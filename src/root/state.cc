@@ -8,8 +8,6 @@
 namespace ridge {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-
 template <typename Record>
 auto get_changed_entries(const std::vector<Record>& records, uint64_t known_epoch) {
   std::vector<decltype(Record::info)> entries;
@@ -34,9 +32,6 @@ RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>&
   Transaction& transaction = leadership_.begin_transaction();
   if (const std::optional<std::string> header = transaction.get(kRootHeaderKey)) {
     header_ = decode_stored_value<RootHeader>(*header);
-    RIDGE_ASSERT(header_.format_version == kFormatVersion,
-                 "the root group has format version {}, but this program supports {}; upgrade this node",
-                 header_.format_version, kFormatVersion);
     std::apply([&](auto&... tables) { (load_records(transaction, tables), ...); }, tables_);
   } else {
     // Only a map can make a group add a node, so the first leader is an initial node.
@@ -61,12 +56,18 @@ ClusterMap RootState::get_map_changes(uint64_t known_epoch) const {
           .meta_nodes = get_changed_entries(get_records<MetaNodeRecord>(), known_epoch),
           .shards = get_changed_entries(get_records<ShardRecord>(), known_epoch),
           .servers = get_changed_entries(get_records<ServerRecord>(), known_epoch),
-          .targets = get_changed_entries(get_records<TargetRecord>(), known_epoch)};
+          .targets = get_changed_entries(get_records<TargetRecord>(), known_epoch),
+          .format_version = header_.format_version};
 }
 
 void RootState::put_settings(const ClusterSettings& settings) {
   if (encode(settings) != encode(header_.settings)) has_map_changed_ = true;
   header_.settings = settings;
+}
+
+void RootState::put_format_version(uint32_t version) {
+  header_.format_version = version;
+  has_map_changed_ = true;
 }
 
 void RootState::put_pause_command(bool is_paused) {
@@ -97,7 +98,7 @@ void RootState::commit_without_waiting() {
 }
 
 void RootState::create_keys(const ClusterFormat& format, uint64_t cluster_id) {
-  header_ = {.format_version = kFormatVersion,
+  header_ = {.format_version = kMaxFormatVersion,
              .cluster_id = cluster_id,
              .thread_count = format.thread_count,
              .replica_count = format.replica_count,

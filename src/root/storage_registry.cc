@@ -107,6 +107,8 @@ std::vector<TargetId> StorageRegistry::find_displaced_targets(const RegisterTarg
 }
 
 Status StorageRegistry::check_registration(const RegisterTargetsRequest& request) {
+  RIDGE_TRY(
+      check_format_version("the cluster", state_.get_header().format_version, request.max_format_version));
   for (const TargetId id : find_displaced_targets(request)) {
     if (!monitor_.get_report(id).is_reachable) continue;
     return make_error(ErrorCode::kAlreadyExists,
@@ -146,7 +148,8 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
       .id = known_server != nullptr ? known_server->info.id : state_.get_next_id<ServerRecord>(),
       .name = request.server_name,
       .domain_id = get_domain_id(request.domain_name),
-      .domain_name = request.domain_name};
+      .domain_name = request.domain_name,
+      .max_format_version = request.max_format_version};
   state_.put_record(ServerRecord{server});
 
   std::vector<TargetId> ids;

@@ -9,9 +9,6 @@
 
 namespace ridge::storage {
 
-// Covers the state files and the segments of a target.
-inline constexpr uint32_t kFormatVersion = 1;
-
 Task<Status> write_state_payload(std::string path, std::string payload);
 Task<Result<std::string>> read_state_payload(std::string path);
 
@@ -21,7 +18,8 @@ Task<Status> write_state_file(std::string path, const State& state) {
   return write_state_payload(std::move(path), encode(state));
 }
 
-// Errors: kNotFound; kCorrupt if both copies are damaged; kProtocol for another format version.
+// Raises the version in the file, so that older programs refuse the target.
+// Errors: kNotFound; kCorrupt if both copies are damaged; kProtocol for a newer format version.
 template <typename State>
 Task<Result<State>> read_state_file(std::string path) {
   RIDGE_CO_ASSIGN(const std::string payload, co_await read_state_payload(std::move(path)));

@@ -37,6 +37,10 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
     assert describe_tree(mount_point) == manifest
     layouts = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
     states = {mirror["state"] for layout in layouts for mirror in layout["mirrors"]}
+    # Older programs refuse a directory by these fields (docs/formats/root.md and segments.md).
+    assert (cluster.directory / "meta-0/node").read_bytes()[24] > 1
+    superblocks = list(cluster.directory.glob("storage-*/**/superblock"))
+    assert [int.from_bytes(path.read_bytes()[12:16], "big") > 1 for path in superblocks] == [True] * 4
     assert states == {"in-sync", "stale", "no-sync"}
     for layout in layouts:
         actual_mirrors = cluster.get_layout(layout["path"])["mirrors"]

@@ -47,8 +47,14 @@ TEST(Codec, PreservesZeroAndEmptyValues) {
   EXPECT_EQ(*decode<Outer>(encode(message)), message);
 }
 
-TEST(Codec, ToleratesAppendedFields) {
-  EXPECT_EQ(decode<OuterPrefix>(encode(Outer{.inode_id = InodeId{9}, .limit = 4}))->inode_id, InodeId{9});
+TEST(Codec, RefusesAnUnknownFieldInsteadOfDroppingIt) {
+  EXPECT_TRUE(decode<OuterPrefix>(encode(Outer{.inner = {.count = 0}, .limit = 4}))
+                  .has_error_code(ErrorCode::kProtocol));
+}
+
+TEST(Codec, ToleratesAppendedFieldsThatAreZero) {
+  EXPECT_EQ(decode<OuterPrefix>(encode(Outer{.inode_id = InodeId{9}, .inner = {.count = 0}}))->inode_id,
+            InodeId{9});
   EXPECT_EQ(*decode<Outer>(encode(OuterPrefix{InodeId{9}})),
             (Outer{.inode_id = InodeId{9}, .inner = {.count = 0}}));
 }

@@ -44,12 +44,12 @@ SIMULATION_TEST_F(Recovery, RestoresOneDamagedSuperblockCopyAndNeverFormatsOverS
 
 SIMULATION_TEST_F(Recovery, RefusesANewerFormatAndBadOptions) {
   CO_ASSERT_OK(co_await open_store());
-  const std::string body = make_key(uint32_t{2}, std::string(496, '\0'));
+  const std::string body = make_key(uint32_t{99}, std::string(496, '\0'));
   const std::string copy = make_key(std::string_view("RIDGETGT"), compute_checksum(body), body);
   CO_ASSERT_OK(co_await replace_file("/target/superblock", copy + copy));
   const Status status = co_await open_store();
   CO_ASSERT_FALSE(status.has_value());
-  EXPECT_THAT(status.error().message, HasSubstr("format version 2"));
+  EXPECT_THAT(status.error().message, HasSubstr("format version 99"));
   options = {.directory = "/other", .capacity_bytes = kMinCapacity - 1};
   EXPECT_ERROR(co_await open_store(), ErrorCode::kInvalidArgument);
 }
