@@ -54,6 +54,9 @@ Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access
   Result<InodeReply> reply =
       co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access});
   RIDGE_CO_TRY(reply);
+  // chdir(2) sends this request.
+  if (access == kExecuteAccess)
+    request.get_context().directory_nodes.mark_as_working_directory(request.get_node_id());
   co_return {};
 }
 
@@ -124,30 +127,33 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     // stat(2) names no handle, and lseek(2) does.
-    start_request(request, handle_getattr, to_inode_id(node), file != nullptr);
+    start_request(request, handle_getattr, to_inode_id(request, node), file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int changed_fields,
                           fuse_file_info* file) {
     AttributeChange change = to_attribute_change(*values, changed_fields);
     change.is_open_for_writing = file != nullptr;
-    start_request(request, handle_setattr, to_inode_id(node), change);
+    // chown(2) with -1 for both ids.
+    change.should_clear_set_id_bits = changed_fields == 0;
+    start_request(request, handle_setattr, to_inode_id(request, node), change);
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
-    start_request(request, handle_access, to_inode_id(node), mask);
+    start_request(request, handle_access, to_inode_id(request, node), mask);
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { start_request(request, handle_statfs); };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
-    start_request(request, handle_getxattr, to_inode_id(node), name, capacity);
+    start_request(request, handle_getxattr, to_inode_id(request, node), name, capacity);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t capacity) {
-    start_request(request, handle_listxattr, to_inode_id(node), capacity);
+    start_request(request, handle_listxattr, to_inode_id(request, node), capacity);
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            size_t size, int flags) {
-    start_request(request, handle_setxattr, to_inode_id(node), name, std::string(value, size), flags);
+    start_request(request, handle_setxattr, to_inode_id(request, node), name, std::string(value, size),
+                  flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    start_request(request, handle_setxattr, to_inode_id(node), name, std::nullopt, 0);
+    start_request(request, handle_setxattr, to_inode_id(request, node), name, std::nullopt, 0);
   };
 }
 

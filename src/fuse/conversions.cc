@@ -50,7 +50,7 @@ struct stat to_stat(const Attributes& attributes) {
 }
 
 fuse_entry_param to_entry(const Attributes& attributes) {
-  return {.ino = to_node_id(attributes.inode_id),
+  return {.ino = to_integer(attributes.inode_id),
           .attr = to_stat(attributes),
           .attr_timeout = kCacheTimeoutS,
           .entry_timeout = kCacheTimeoutS};

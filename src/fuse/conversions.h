@@ -12,15 +12,8 @@ namespace ridge {
 // them.
 inline constexpr double kCacheTimeoutS = 0;
 
-inline InodeId to_inode_id(fuse_ino_t node_id) {
-  return node_id == FUSE_ROOT_ID ? kRootInode : InodeId{node_id};
-}
-inline fuse_ino_t to_node_id(InodeId inode_id) {
-  return inode_id == kRootInode ? FUSE_ROOT_ID : to_integer(inode_id);
-}
-inline Link to_link(fuse_ino_t directory, const char* name) { return {to_inode_id(directory), name}; }
-
 struct stat to_stat(const Attributes& attributes);
+// For a directory, replace the result's `ino` with an id from DirectoryNodes.
 fuse_entry_param to_entry(const Attributes& attributes);
 // `changed_fields` is a mask of FUSE_SET_ATTR values. Times are clamped to the years 1678 to 2262.
 AttributeChange to_attribute_change(const struct stat& values, int changed_fields);

@@ -102,7 +102,7 @@ Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
 // There is no fsyncdir, which the kernel takes for success: each change of a name is durable when it returns.
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_request(request, handle_opendir, to_inode_id(node), *file);
+    start_request(request, handle_opendir, to_inode_id(request, node), *file);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t capacity, off_t offset,
                           fuse_file_info* file) {

@@ -122,8 +122,24 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   co_return {};
 }
 
+// The commit of buffered bytes clears these bits too, but later, and only if a user other than root opened
+// the file.
+Task<Status> clear_set_id_bits(Request& request, const OpenFile& file) {
+  if (request.is_from_root()) co_return {};
+  const Attributes attributes = file.get_cached_attributes();
+  if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) co_return {};
+  const Credentials credentials = request.get_credentials();
+  if (remove_set_id_bits(attributes.mode, credentials.is_group_member(attributes.group_id)) ==
+      attributes.mode)
+    co_return {};
+  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
+      credentials, attributes.inode_id, {.is_open_for_writing = true, .should_clear_set_id_bits = true}));
+  co_return {};
+}
+
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
+  RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   const size_t size = data.size();
   // For O_APPEND the kernel's offset is only the size that this host saw last.
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
@@ -149,6 +165,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
+  RIDGE_CO_TRY(co_await clear_set_id_bits(request, destination_handle->file));
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
@@ -202,6 +219,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   const Credentials credentials = request.get_credentials();
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
+  RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) RIDGE_CO_TRY(co_await handle->file.punch_hole(range));
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
@@ -226,17 +244,17 @@ Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset,
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_request(request, handle_open, to_inode_id(node), *file);
+    start_request(request, handle_open, to_inode_id(request, node), *file);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                          fuse_file_info* file) {
-    start_request(request, handle_create, to_link(directory, name), mode, *file);
+    start_request(request, handle_create, to_link(request, directory, name), mode, *file);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
                        fuse_file_info* file) { start_request(request, handle_read, *file, offset, size); };
   operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t size, off_t offset,
                         fuse_file_info* file) {
-    FuseSession& session = static_cast<MountContext*>(fuse_req_userdata(request))->session;
+    FuseSession& session = get_context(request).session;
     start_request(request, handle_write, *file, offset, session.keep_request_bytes({data, size}));
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t /*source_node*/, off_t source_offset,

@@ -82,7 +82,7 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, struct flock* lock) {
-    start_request(request, handle_getlk, to_inode_id(node), to_file_lock(*lock, file->lock_owner));
+    start_request(request, handle_getlk, to_inode_id(request, node), to_file_lock(*lock, file->lock_owner));
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file, struct flock* lock,
                         int should_wait) {

@@ -10,6 +10,7 @@
 #include "client/namespace/file_watcher.h"
 #include "client/namespace/lookup_prefetcher.h"
 #include "fuse/bounded_cache.h"
+#include "fuse/directory_nodes.h"
 #include "fuse/inode_refresher.h"
 #include "runtime/task_group.h"
 
@@ -57,8 +58,7 @@ struct ThreadCredentials {
   TimePoint expiry_time;
 };
 
-// The state of a mount. A FUSE node id is the inode id, so nothing is kept for the inodes that the kernel
-// knows.
+// The state of a mount.
 struct MountContext {
   Client& client;
   FuseSession& session;
@@ -66,6 +66,9 @@ struct MountContext {
 
   FileWatcher watcher{client.get_namespace(), client.get_shard_caller(),
                       std::bind_front(&InodeRefresher::refresh_changed_inode, &refresher)};
+  DirectoryNodes directory_nodes;
+  // The node that the reply to each thread's last request asked the kernel to move.
+  BoundedCache<pid_t, NodeId> moving_node_ids;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace()};

@@ -14,12 +14,39 @@ Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
   names.release_file(inode_id);
 }
 
-Status reply_with_entry(Request& request, Result<InodeReply> reply) {
+void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
+  MountContext& context = request.get_context();
+  context.directory_attributes.insert(attributes.inode_id, attributes);
+  fuse_entry_param entry = to_entry(attributes);
+  entry.ino = node_id;
+  if (!request.reply(fuse_reply_entry, &entry)) context.directory_nodes.remove_references(node_id, 1);
+}
+
+// Asks the kernel to move its node of a directory that another client moved, if a working directory depends
+// on that and the caller would recover from a failure. Returns false if it has not replied.
+Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
+  DirectoryNodes& nodes = request.get_context().directory_nodes;
+  const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
+  if (!find_node() || !co_await is_lookup_retried(request.get_thread_id())) co_return false;
+  const std::optional<NodeId> node_id = find_node();
+  if (!node_id || request.get_native_handle() == nullptr) co_return false;
+  nodes.begin_move(*node_id, {request.get_node_id(), name});
+  request.get_context().moving_node_ids.insert(request.get_thread_id(), *node_id);
+  reply_with_directory(request, attributes, *node_id);
+  co_return true;
+}
+
+Status reply_with_entry(Request& request, const std::string& name, Result<InodeReply> reply) {
   RIDGE_TRY(reply);
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
-  if (attributes.type == FileType::kDirectory)
-    context.directory_attributes.insert(attributes.inode_id, attributes);
+  if (attributes.type == FileType::kDirectory) {
+    reply_with_directory(
+        request, attributes,
+        context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));
+    return {};
+  }
+  context.directory_nodes.remove_link({request.get_node_id(), name});
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
   context.client.apply_buffered_writes(attributes);
@@ -47,7 +74,7 @@ Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
 // so the lookup of that retry keeps its file alive.
 Task<Status> handle_repeated_lookup(Request& request, Link link) {
   Result<InodeReply> reply = co_await request.get_namespace().lookup(
-      request.get_credentials(), link.directory_id, std::move(link.name), {.should_keep_open = true});
+      request.get_credentials(), link.directory_id, link.name, {.should_keep_open = true});
   if (reply && reply->attributes.type == FileType::kRegular) {
     request.get_context().background_tasks.spawn(
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
@@ -55,7 +82,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
-  co_return reply_with_entry(request, std::move(reply));
+  co_return reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
@@ -89,8 +116,12 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
+  if (reply && reply->attributes.type == FileType::kDirectory &&
+      co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
+    co_return {};
+  }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
-  co_return reply_with_entry(request, std::move(reply));
+  co_return reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
@@ -108,30 +139,31 @@ Task<Status> handle_readlink(Request& request, InodeId inode_id) {
 Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
   const std::optional<FileType> type = get_file_type(mode);
   if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
-  co_return reply_with_entry(request,
+  co_return reply_with_entry(request, link.name,
                              co_await request.get_namespace().create({.header = {request.get_credentials()},
                                                                       .directory_id = link.directory_id,
-                                                                      .name = std::move(link.name),
+                                                                      .name = link.name,
                                                                       .type = *type,
                                                                       .mode = mode & ALLPERMS,
                                                                       .device_number = device_number}));
 }
 
 Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
-  co_return reply_with_entry(
-      request, co_await request.get_namespace().make_directory(request.get_credentials(), link.directory_id,
-                                                               link.name, mode & ALLPERMS));
+  co_return reply_with_entry(request, link.name,
+                             co_await request.get_namespace().make_directory(
+                                 request.get_credentials(), link.directory_id, link.name, mode & ALLPERMS));
 }
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {
-  co_return reply_with_entry(
-      request, co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id,
-                                                             link.name, std::move(target)));
+  co_return reply_with_entry(request, link.name,
+                             co_await request.get_namespace().make_symlink(
+                                 request.get_credentials(), link.directory_id, link.name, std::move(target)));
 }
 
 Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
-  co_return reply_with_entry(request, co_await request.get_namespace().link(
-                                          request.get_credentials(), inode_id, link.directory_id, link.name));
+  co_return reply_with_entry(request, link.name,
+                             co_await request.get_namespace().link(request.get_credentials(), inode_id,
+                                                                   link.directory_id, link.name));
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {
@@ -140,50 +172,63 @@ Task<Status> handle_unlink(Request& request, Link link) {
 }
 
 Task<Status> handle_rmdir(Request& request, Link link) {
-  return request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
-                                                  std::move(link.name));
+  RIDGE_CO_TRY(co_await request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
+                                                                 link.name));
+  request.get_context().directory_nodes.remove_link({request.get_node_id(), link.name});
+  co_return {};
 }
 
-Task<Status> handle_rename(Request& request, Link source, Link destination, unsigned flags) {
+Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
+                           unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
-  co_return co_await request.get_namespace().rename(
-      request.get_credentials(), std::move(source), std::move(destination),
-      flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace);
+  RIDGE_CO_TRY(
+      co_await request.get_namespace().rename(request.get_credentials(), source, destination,
+                                              flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
+  if (request.reply(fuse_reply_err, 0)) {
+    request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
+                                                        {new_parent_id, destination.name});
+  }
+  co_return {};
 }
 
 }  // namespace
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_request(request, handle_lookup, to_link(directory, name));
+    start_request(request, handle_lookup, to_link(request, directory, name));
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
+    get_context(request).directory_nodes.remove_references(node, count);
+    fuse_reply_none(request);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    start_request(request, handle_readlink, to_inode_id(node));
+    start_request(request, handle_readlink, to_inode_id(request, node));
   };
   operations.mknod = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                         dev_t device) {
-    start_request(request, handle_mknod, to_link(directory, name), mode, device);
+    start_request(request, handle_mknod, to_link(request, directory, name), mode, device);
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
-    start_request(request, handle_mkdir, to_link(directory, name), mode);
+    start_request(request, handle_mkdir, to_link(request, directory, name), mode);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
-    start_request(request, handle_symlink, to_link(directory, name), target);
+    start_request(request, handle_symlink, to_link(request, directory, name), target);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
-    start_request(request, handle_link, to_inode_id(node), to_link(directory, name));
+    start_request(request, handle_link, to_inode_id(request, node), to_link(request, directory, name));
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_request(request, handle_unlink, to_link(directory, name));
+    start_request(request, handle_unlink, to_link(request, directory, name));
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_request(request, handle_rmdir, to_link(directory, name));
+    start_request(request, handle_rmdir, to_link(request, directory, name));
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                          const char* new_name, unsigned flags) {
-    start_request(request, handle_rename, to_link(directory, name), to_link(new_directory, new_name), flags);
+    start_request(request, handle_rename, to_link(request, directory, name),
+                  to_link(request, new_directory, new_name), new_directory, flags);
   };
 }
 

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "fuse/session.h"
+
 namespace ridge {
 namespace {
 
@@ -51,9 +53,23 @@ std::vector<uint32_t> read_supplementary_groups(fuse_req_t request) {
 
 Request::Request(fuse_req_t request)
     : request_(request),
-      context_(*static_cast<MountContext*>(fuse_req_userdata(request))),
-      caller_(*fuse_req_ctx(request)) {
+      context_(ridge::get_context(request)),
+      caller_(*fuse_req_ctx(request)),
+      node_id_(context_.session.get_request_node_id()) {
+  resolve_node_move();
   fuse_req_interrupt_func(request_, handle_interrupt, this);
+}
+
+// After a move the thread uses the node. After a failed move it repeats its path lookup from the start.
+void Request::resolve_node_move() {
+  const NodeId* moving_node_id = context_.moving_node_ids.find(caller_.pid);
+  if (moving_node_id == nullptr) return;
+  if (*moving_node_id == node_id_) {
+    context_.directory_nodes.finish_move(node_id_);
+  } else {
+    context_.stale_error_times.insert(caller_.pid, get_time());
+  }
+  context_.moving_node_ids.erase(caller_.pid);
 }
 
 Credentials Request::get_credentials() const {

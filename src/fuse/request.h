@@ -6,6 +6,16 @@
 
 namespace ridge {
 
+inline MountContext& get_context(fuse_req_t request) {
+  return *static_cast<MountContext*>(fuse_req_userdata(request));
+}
+inline InodeId to_inode_id(fuse_req_t request, NodeId node_id) {
+  return get_context(request).directory_nodes.get_inode_id(node_id);
+}
+inline Link to_link(fuse_req_t request, NodeId directory, const char* name) {
+  return {to_inode_id(request, directory), name};
+}
+
 // One request of the kernel. It sends exactly one reply.
 //
 // A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
@@ -19,6 +29,9 @@ class Request {
   Client& get_client() const { return context_.client; }
   NamespaceClient& get_namespace() const { return context_.client.get_namespace(); }
   pid_t get_thread_id() const { return caller_.pid; }
+  bool is_from_root() const { return caller_.uid == 0; }
+  // Returns the node that the request addresses. For a request on a name, that is the directory.
+  NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
   // Null once the reply is sent.
   fuse_req_t get_native_handle() const { return request_; }
@@ -39,11 +52,13 @@ class Request {
 
  private:
   static void handle_interrupt(fuse_req_t request, void* self);
+  void resolve_node_move();
   Task<> abandon_after_interrupt();
 
   fuse_req_t request_;
   MountContext& context_;
   fuse_ctx caller_;
+  NodeId node_id_;
   bool is_repeatable_ = false;
   Event wait_ended_;
   TaskGroup interrupt_monitor_;
@@ -60,8 +75,7 @@ Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, 
 template <typename... Parameters>
 void start_request(fuse_req_t request, Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
-  static_cast<MountContext*>(fuse_req_userdata(request))
-      ->requests.spawn(run_request(request, handler, std::move(arguments)...));
+  get_context(request).requests.spawn(run_request(request, handler, std::move(arguments)...));
 }
 
 }  // namespace ridge

@@ -18,14 +18,14 @@ constexpr size_t kMaxWriteSize = kMiB;
 constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
-// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, as a bit of `flags2`.
-constexpr uint32_t kDirectIoAllowMmap = uint32_t{1} << (36 - 32);
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
+constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 
-// Without FUSE_CAP_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system
-// call.
-constexpr unsigned kRequestedCapabilities = FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                                            FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV;
+// Without FUSE_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system call.
+constexpr uint64_t kRequestedFlags = FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES |
+                                     FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA | FUSE_ASYNC_DIO |
+                                     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
+                                     FUSE_INIT_EXT | kDirectIoAllowMmap;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -33,35 +33,37 @@ void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list a
   spdlog::warn("{}", std::string(absl::StripTrailingAsciiWhitespace(text.data())));
 }
 
-// Returns true if `request` is a FUSE_INIT that offers kDirectIoAllowMmap.
-bool offers_direct_mmap(std::string_view request) {
+// `request` is the FUSE_INIT request.
+uint64_t parse_offered_flags(std::string_view request) {
   struct {
     fuse_in_header header;
     fuse_init_in arguments;
   } init{};
   std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
-  return init.header.opcode == FUSE_INIT && (init.arguments.flags & FUSE_INIT_EXT) != 0 &&
-         (init.arguments.flags2 & kDirectIoAllowMmap) != 0;
+  return uint64_t{init.arguments.flags2} << 32 | init.arguments.flags;
 }
 
 }  // namespace
 
 struct FuseSession::Callbacks {
   static void initialize(void* /*context*/, fuse_conn_info* connection) {
-    connection->want = connection->capable & kRequestedCapabilities;
+    connection->want = 0;
     connection->max_write = kMaxWriteSize;
     connection->max_background = kMaxBackgroundRequestCount;
     connection->congestion_threshold = kMaxBackgroundRequestCount;
   }
 
-  // libfuse 3.14 cannot request kDirectIoAllowMmap, so the bit is added to its reply to FUSE_INIT.
+  // libfuse 3.14 omits several flags that `want` has, and lacks others, so they are set in its reply to
+  // FUSE_INIT.
   static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
     const FuseSession& self = static_cast<MountContext*>(context)->session;
-    if (self.is_initializing_ && self.should_allow_direct_mmap_ && count == 2 &&
-        vectors[1].iov_len >= sizeof(fuse_init_out)) {
+    if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
-      reply.flags |= FUSE_INIT_EXT;
-      reply.flags2 |= kDirectIoAllowMmap;
+      const uint64_t flags = self.offered_flags_ & kRequestedFlags;
+      reply.flags = static_cast<uint32_t>(flags);
+      reply.flags2 = flags >> 32;
+      spdlog::debug("FUSE_INIT: offered={:#x} flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}",
+                    self.offered_flags_, reply.flags, reply.flags2, reply.max_write, reply.max_pages);
     }
     return ::writev(descriptor, vectors, count);
   }
@@ -115,8 +117,8 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
       if (length < 0) co_return make_system_error(errno, "cannot read /dev/fuse");
 
       const fuse_buf request{.size = static_cast<size_t>(length), .mem = request_buffer_.data()};
-      if (is_initializing_)
-        should_allow_direct_mmap_ = offers_direct_mmap({request_buffer_.data(), request.size});
+      request_node_id_ = reinterpret_cast<const fuse_in_header*>(request_buffer_.data())->nodeid;
+      if (is_initializing_) offered_flags_ = parse_offered_flags({request_buffer_.data(), request.size});
       // keep_request_bytes() may give the buffer away, and its new owner may drop it at once.
       const Buffer buffer_reference = request_buffer_;
       fuse_session_process_buf(session_, &request);

@@ -23,6 +23,8 @@ class FuseSession {
   // request.
   Task<Status> serve(std::function<void()> report_ready);
 
+  // Returns the node of the request that is being dispatched.
+  fuse_ino_t get_request_node_id() const { return request_node_id_; }
   // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.
   Bytes keep_request_bytes(std::string_view bytes);
 
@@ -33,7 +35,8 @@ class FuseSession {
   bool is_mounted_ = false;
   Buffer request_buffer_;
   bool is_initializing_ = true;
-  bool should_allow_direct_mmap_ = false;
+  uint64_t offered_flags_ = 0;
+  fuse_ino_t request_node_id_ = 0;
 };
 
 }  // namespace ridge

@@ -76,4 +76,9 @@ Task<AccessMask> get_special_file_access(pid_t thread_id) {
   }
 }
 
+Task<bool> is_lookup_retried(pid_t thread_id) {
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+  co_return number == SYS_openat || number == SYS_statx || number == SYS_newfstatat || number == SYS_chdir;
+}
+
 }  // namespace ridge

@@ -18,4 +18,7 @@ Task<bool> is_filling_cache_without_mapping(pid_t thread_id);
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.
 Task<AccessMask> get_special_file_access(pid_t thread_id);
 
+// True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
+Task<bool> is_lookup_retried(pid_t thread_id);
+
 }  // namespace ridge

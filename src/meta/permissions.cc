@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <algorithm>
-
 namespace ridge {
 namespace {
 
@@ -31,9 +29,17 @@ Status check_mode_bits(const Caller& caller, InodeId inode_id, const Subject& su
                     credentials.user_id, access, inode_id, subject.user_id, subject.group_id, subject.mode);
 }
 
-void clear_set_id_bits(Inode& inode) {
-  inode.mode &= ~uint32_t{S_ISUID};
-  if ((inode.mode & S_IXGRP) != 0) inode.mode &= ~uint32_t{S_ISGID};
+void clear_set_id_bits(const Caller& caller, Inode& inode) {
+  inode.mode =
+      remove_set_id_bits(inode.mode, is_privileged(caller) || is_group_member(caller, inode.group_id));
+}
+
+bool should_clear_set_id_bits(const Caller& caller, const AttributeChange& change, const Inode& inode) {
+  if (inode.directory) return false;
+  if (change.user_id || change.group_id) return true;
+  return change.should_clear_set_id_bits &&
+         (change.is_open_for_writing ? check_content_access(caller, inode, kWriteAccess)
+                                     : check_owner(caller, inode));
 }
 
 Status check_ownership_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
@@ -80,8 +86,7 @@ bool is_privileged(const Caller& caller) {
 }
 
 bool is_group_member(const Caller& caller, uint32_t group_id) {
-  const std::vector<uint32_t>& group_ids = caller.credentials.supplementary_group_ids;
-  return caller.credentials.group_id == group_id || std::ranges::find(group_ids, group_id) != group_ids.end();
+  return caller.credentials.is_group_member(group_id);
 }
 
 Status check_access(const Caller& caller, const Inode& inode, AccessMask access) {
@@ -128,7 +133,7 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   }
   RIDGE_TRY(check_attribute_change(caller, change, inode));
   if (change.size) record_content_change(caller, now, inode);
-  if ((change.user_id || change.group_id) && !inode.directory) clear_set_id_bits(inode);
+  if (should_clear_set_id_bits(caller, change, inode)) clear_set_id_bits(caller, inode);
   inode.user_id = change.user_id.value_or(inode.user_id);
   inode.group_id = change.group_id.value_or(inode.group_id);
   if (change.mode) {
@@ -155,7 +160,7 @@ FileLayout redact_layout(const Caller& caller, FileLayout layout) {
 void record_content_change(const Caller& caller, WallTime now, Inode& inode) {
   inode.modification_time = now;
   inode.change_time = now;
-  if (caller.credentials.user_id != 0) clear_set_id_bits(inode);
+  if (caller.credentials.user_id != 0) clear_set_id_bits(caller, inode);
 }
 
 }  // namespace ridge

@@ -19,6 +19,11 @@ uint32_t get_stat_mode(FileType type, uint32_t mode) {
   return (to_integer(type) < kTypeBits.size() ? kTypeBits[to_integer(type)] : 0) | (mode & ALLPERMS);
 }
 
+uint32_t remove_set_id_bits(uint32_t mode, bool is_root_or_group_member) {
+  const bool keeps_group_bit = is_root_or_group_member && (mode & S_IXGRP) == 0;
+  return mode & ~(keeps_group_bit ? uint32_t{S_ISUID} : uint32_t{S_ISUID | S_ISGID});
+}
+
 std::optional<FileType> get_file_type(uint32_t stat_mode) {
   const auto* const bits = std::ranges::find(kTypeBits, stat_mode & S_IFMT);
   if (bits == kTypeBits.end()) return std::nullopt;

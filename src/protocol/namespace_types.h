@@ -61,6 +61,9 @@ struct Attributes {
 
 // Returns the st_mode value, with the type bits.
 uint32_t get_stat_mode(FileType type, uint32_t mode);
+// Returns `mode` after a write or a change of owner, by Linux's rule: the set-group-id bit stays only if the
+// group cannot execute the file, and the caller is root or a member of the group.
+uint32_t remove_set_id_bits(uint32_t mode, bool is_root_or_group_member);
 // Returns nullopt if `stat_mode` has no known type bits.
 std::optional<FileType> get_file_type(uint32_t stat_mode);
 
@@ -85,6 +88,8 @@ struct AttributeChange {
   std::optional<Policy> policy;      // Directories. Files and directories that are created later inherit it.
   bool is_open_for_writing = false;  // ftruncate(2): write permission was checked when the file was opened.
   bool is_extension_only = false;    // fallocate(2): `size` is ignored unless it is above the present size.
+  // As a write does. Ignored unless the caller owns the file or `is_open_for_writing` is set.
+  bool should_clear_set_id_bits = false;
 };
 
 // One name of an inode.

@@ -29,6 +29,9 @@ struct Credentials {
   bool is_prechecked = false;
 
   bool operator==(const Credentials&) const = default;
+  bool is_group_member(uint32_t id) const {
+    return group_id == id || std::ranges::count(supplementary_group_ids, id) > 0;
+  }
 };
 
 // A request carries it in a member named `header`. ShardCaller fills the members about the session.

@@ -1,0 +1,64 @@
+#include "fuse/directory_nodes.h"
+
+#include <gtest/gtest.h>
+
+namespace ridge {
+namespace {
+
+constexpr InodeId kMovedInode = make_inode_id(ShardId{2}, 7);
+
+class DirectoryNodesTest : public testing::Test {
+ protected:
+  DirectoryNodes nodes_;
+  const NodeId old_parent_id_ = nodes_.add_reference({kRootNodeId, "a"}, make_inode_id(ShardId{1}, 2));
+  const NodeId new_parent_id_ = nodes_.add_reference({kRootNodeId, "b"}, make_inode_id(ShardId{1}, 3));
+  const NodeId node_id_ = nodes_.add_reference({old_parent_id_, "d"}, kMovedInode);
+};
+
+TEST_F(DirectoryNodesTest, HasOneNodeForEachParent) {
+  EXPECT_EQ(nodes_.add_reference({old_parent_id_, "renamed"}, kMovedInode), node_id_);
+  const NodeId second_id = nodes_.add_reference({new_parent_id_, "d"}, kMovedInode);
+  EXPECT_NE(second_id, node_id_);
+  EXPECT_EQ(nodes_.get_inode_id(node_id_), kMovedInode);
+  EXPECT_EQ(nodes_.get_inode_id(second_id), kMovedInode);
+}
+
+TEST_F(DirectoryNodesTest, ErasesANodeWithItsLastReference) {
+  nodes_.add_reference({old_parent_id_, "d"}, kMovedInode);
+  nodes_.remove_references(node_id_, 1);
+  EXPECT_EQ(nodes_.get_node_count(), 4U);
+  nodes_.remove_references(node_id_, 1);
+  EXPECT_EQ(nodes_.get_node_count(), 3U);
+  EXPECT_NE(nodes_.add_reference({old_parent_id_, "d"}, kMovedInode), node_id_);
+}
+
+TEST_F(DirectoryNodesTest, FollowsARenameByTheKernel) {
+  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "e"});
+  EXPECT_EQ(nodes_.add_reference({new_parent_id_, "e"}, kMovedInode), node_id_);
+  EXPECT_NE(nodes_.add_reference({old_parent_id_, "d"}, kMovedInode), node_id_);
+}
+
+TEST_F(DirectoryNodesTest, ReusesNoNodeAfterAnAmbiguousRename) {
+  nodes_.add_reference({old_parent_id_, "d"}, make_inode_id(ShardId{2}, 8));
+  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "d"});
+  EXPECT_NE(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
+  EXPECT_NE(nodes_.add_reference({old_parent_id_, "e"}, kMovedInode), node_id_);
+}
+
+TEST_F(DirectoryNodesTest, MovesOnlyAWorkingDirectoryAndNeverBelowItself) {
+  const NodeId child_id = nodes_.add_reference({node_id_, "child"}, make_inode_id(ShardId{2}, 8));
+  EXPECT_EQ(nodes_.find_movable_node(new_parent_id_, kMovedInode), std::nullopt);
+  nodes_.mark_as_working_directory(child_id);
+  EXPECT_EQ(nodes_.find_movable_node(new_parent_id_, kMovedInode), node_id_);
+  EXPECT_EQ(nodes_.find_movable_node(child_id, kMovedInode), std::nullopt);
+}
+
+TEST_F(DirectoryNodesTest, ReusesAMovingNodeOnlyOnceTheMoveIsFinished) {
+  nodes_.begin_move(node_id_, {new_parent_id_, "d"});
+  EXPECT_NE(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
+  nodes_.finish_move(node_id_);
+  EXPECT_EQ(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
+}
+
+}  // namespace
+}  // namespace ridge
