@@ -7,6 +7,7 @@ from administrator import list_lost_files, require_recovery, run_on_files
 from deployment import WAIT_TIMEOUT, Deployment
 from history import Recorder
 from library_client import LibraryClient
+from namespace_worker import MOVING_DIRECTORY_COUNT, PARENTS, get_marker_path
 from worker import Worker
 from workload import LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
 
@@ -24,6 +25,8 @@ def prepare_files(deployment: Deployment) -> None:
         deployment.run_checked("policy", "set", f"ridge:{ROOT}/{name}", *policy.options)
         families = (WHOLE, SHARED, LOG, TEMPORARY)
         deployment.run_checked("mkdir", paths=[f"{ROOT}/{name}/{family}" for family in families])
+    markers = [get_marker_path(index, 0) for index in range(MOVING_DIRECTORY_COUNT)]
+    deployment.run_checked("mkdir", "-p", paths=PARENTS + markers)
     client = LibraryClient(deployment)
     with ThreadPoolExecutor(_READER_COUNT) as executor:
         list(executor.map(lambda key: client.put_file(key.path, b""), deployment.workload.list_keys(SHARED)))

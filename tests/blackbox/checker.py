@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from check_contents import READ_KINDS, WRITE_KINDS, check_file_contents
 from check_errors import FaultModel, check_error
 from check_mirrors import check_file_mirrors
+from check_namespace import check_namespace
 from history import JsonObject, Operation
 from workload import parse_key
 
@@ -44,7 +45,7 @@ def check_history(history: list[Operation], clock_skew_s: float = 0) -> list[str
     files: OperationsByPath = defaultdict(list)
     for operation in (operation for operation in history if operation.path):
         files[operation.path].append(operation)
-    violations: list[str] = []
+    violations = list(check_namespace(history, clock_skew_s))
     for path, operations in files.items():
         if key := parse_key(path):
             violations += check_file_contents(path, operations, clock_skew_s)

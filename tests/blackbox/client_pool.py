@@ -8,6 +8,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,12 +17,14 @@ from deployment import Deployment
 from history import Recorder
 from library_client import LibraryClient
 from mount_client import MountClient, unmount
+from namespace_worker import NamespaceWorker
 from worker import Worker
 
 # How long a client may take to finish its last request once faults have stopped.
 STOP_TIMEOUT_S = 180
 # Longer than a session (30 s) and a grant (25 s), so that both expire.
 LONG_PAUSE_S = 35
+NAMESPACE_INTERVAL_S = 0.03
 
 
 @dataclass(frozen=True)
@@ -141,7 +144,19 @@ class ClientPool:
                 worker = Worker(self._connect(client), recorder)
         if worker is None:
             return
-        run_step, interval_s = self._make_step(client, worker, recorder, generator)
+        # A second thread, so that the kernel sees these calls during the worker's own renames.
+        with ThreadPoolExecutor(1) as executor:
+            namespace_steps = executor.submit(self._run_namespace_steps, client, recorder, seed + 1)
+            self._repeat_step(*self._make_step(client, worker, recorder, generator), generator)
+            namespace_steps.result()
+
+    def _run_namespace_steps(self, client: str, recorder: Recorder, seed: int) -> None:
+        if client.startswith("mount"):
+            worker = NamespaceWorker(str(self._mount_directory / client), recorder)
+            generator = random.Random(seed)
+            self._repeat_step(lambda: worker.run_random_operation(generator), NAMESPACE_INTERVAL_S, generator)
+
+    def _repeat_step(self, run_step: Callable[[], None], interval_s: float, generator: random.Random) -> None:
         while not self._is_stopping.value:
             next_start = time.monotonic() + generator.uniform(0, 2 * interval_s)
             run_step()

@@ -100,8 +100,60 @@ def make_layout_reads(layout: JsonObject) -> list[Operation]:
     return [make("layout", start, start + 1, SHARED, **layout) for start in (0, 4)]
 
 
+def make_count(kind: str, start: float, value: int, **fields: Any) -> Operation:
+    return make(kind, start, start + 1, "", counter=0, inode=1, value=value, **fields)
+
+
+MOVE = make_count("move_directory", 2, 0)
+INCREMENT = make_count("increment", 2, 5)
+
 # The expected violation, a legal history, and a minimally different one that has the violation.
 CASES = {
+    "directory is moved twice from one name": (
+        "rename repeated",
+        [MOVE, make_count("move_directory", 2.5, 0, result="absent")],
+        [MOVE, make_count("move_directory", 2.5, 0)],
+    ),
+    "old name of a directory": (
+        "rename stale",
+        [MOVE, make_count("find_directory", 2.5, 0)],
+        [MOVE, make_count("find_directory", 4, 0)],
+    ),
+    "name without a rename": (
+        "rename fabricated",
+        [MOVE, make_count("find_directory", 1.5, 1)],
+        [MOVE, make_count("find_directory", 1.5, 2)],
+    ),
+    "new name of a directory is absent": (
+        "rename missing",
+        [MOVE, make_count("find_directory", 2.5, 1, result="absent")],
+        [MOVE, make_count("find_directory", 4, 1, result="absent")],
+    ),
+    "directory is in no listing": (
+        "rename missing",
+        [MOVE, make("list_directories", 2.5, 5, "", counter=0, values=[])],
+        [MOVE, make("list_directories", 4, 5, "", counter=0, values=[])],
+    ),
+    "moved directory gives ESTALE": (
+        "P1 unexpected error",
+        [MOVE, make_count("move_directory", 4, 1)],
+        [MOVE, make_count("move_directory", 4, 1, error="[Errno 116] Stale file handle")],
+    ),
+    "two lock holders": (
+        "lock shared",
+        [INCREMENT, make_count("increment", 2.5, 6)],
+        [INCREMENT, make_count("increment", 2.5, 5)],
+    ),
+    "write under a lock is lost": (
+        "lock stale",
+        [INCREMENT, make_count("increment", 2.5, 4)],
+        [INCREMENT, make_count("increment", 4, 4)],
+    ),
+    "lock outlives its release": (
+        "lock leaked",
+        [INCREMENT, make_count("increment", 2.5, 0, result="busy")],
+        [INCREMENT, make_count("increment", 4, 0, result="busy")],
+    ),
     "overwritten version": ("P2 stale", [PUT_1, PUT_2, make_get(2.5, 1)], [PUT_1, PUT_2, make_get(4, 1)]),
     "new version, then old": (
         "P2 stale",

@@ -40,6 +40,9 @@ def test_history_has_every_fault_and_no_violation(history: list[Operation]) -> N
     assert {fault.removesuffix(" storage") for fault in faults} >= set(STORAGE_FAULTS)
     roles = {put.client.split("-")[1] for put in history if put.kind == "put" and put.succeeded}
     assert roles == {"library", "mount"}
+    for kind in ("move_directory", "increment"):
+        changes = [change for change in history if change.kind == kind and "result" not in change.fields]
+        assert len({change.client for change in changes if change.succeeded}) == 2
 
 
 def test_final_read_of_an_overwritten_version_is_detected(history: list[Operation]) -> None:
