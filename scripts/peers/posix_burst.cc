@@ -6,6 +6,10 @@
 // congruent to t modulo the thread count. File size and content are functions
 // of (seed, file index), so read mode verifies every byte without a manifest.
 // Write mode uses mount t % mount_count; read mode uses the next mount.
+//
+// --pattern selects how a file is written: `create` with O_EXCL; `rename` from a
+// temporary name; `overwrite` with O_TRUNC, after an untimed pass that creates it.
+// With --shared-directory 1, all threads use the directory of thread 0.
 
 #include <fcntl.h>
 #include <sys/resource.h>
@@ -36,6 +40,7 @@ constexpr uint64_t kGoldenGamma = 0x9e3779b97f4a7c15ULL;
 constexpr char kUsage[] =
     "usage: posix_burst --mode write|read [--threads N] [--files N]\n"
     "         [--size fixed:BYTES|lognormal:MEAN_BYTES] [--seed N] [--prefix NAME]\n"
+    "         [--pattern create|rename|overwrite] [--shared-directory 0|1]\n"
     "         [--fsync 0|1] [--time-limit SECONDS] MOUNT_DIRECTORY...\n"
     "After a write that reached --time-limit, pass its contiguous_files as --files to read.\n";
 
@@ -43,6 +48,8 @@ struct Options {
   bool is_write = true;
   bool is_lognormal = true;
   bool use_fsync = true;
+  bool is_directory_shared = false;
+  std::string pattern = "create";
   uint64_t thread_count = 400;
   uint64_t file_count = 100000;
   uint64_t mean_size = 32768;
@@ -55,7 +62,7 @@ struct Options {
 struct ThreadResult {
   uint64_t byte_count = 0;
   uint64_t next_file_index = 0;
-  std::vector<double> close_ms, fsync_close_ms, file_ms;
+  std::vector<double> open_ms, close_ms, fsync_close_ms, file_ms;
 };
 
 uint64_t parse_unsigned(const std::string& name, const std::string& text) {
@@ -87,6 +94,10 @@ Options parse_options(int argc, char** argv) {
       options.seed = parse_unsigned(name, value);
     else if (name == "--fsync")
       options.use_fsync = parse_unsigned(name, value) != 0;
+    else if (name == "--shared-directory")
+      options.is_directory_shared = parse_unsigned(name, value) != 0;
+    else if (name == "--pattern" && (value == "create" || value == "rename" || value == "overwrite"))
+      options.pattern = value;
     else if (name == "--time-limit")
       options.time_limit_seconds = parse_unsigned(name, value);
     else if (name == "--prefix")
@@ -197,7 +208,8 @@ void verify_content(int descriptor, const std::string& path, uint64_t file_key, 
 
 std::string get_thread_directory(const Options& options, uint64_t thread_index) {
   const size_t mount_index = (thread_index + (options.is_write ? 0 : 1)) % options.mount_directories.size();
-  return options.mount_directories[mount_index] + "/" + options.prefix + "." + std::to_string(thread_index);
+  return options.mount_directories[mount_index] + "/" + options.prefix + "." +
+         std::to_string(options.is_directory_shared ? 0 : thread_index);
 }
 
 void process_file(const Options& options, const std::string& directory, uint64_t file_index,
@@ -205,10 +217,14 @@ void process_file(const Options& options, const std::string& directory, uint64_t
   const std::string path = directory + "/f" + std::to_string(file_index);
   const uint64_t file_key = get_file_key(options, file_index);
   const uint64_t file_size = get_file_size(options, file_key);
-  const int flags = options.is_write ? O_WRONLY | O_CREAT | O_EXCL : O_RDONLY;
+  const bool should_rename = options.is_write && options.pattern == "rename";
+  const std::string open_path = should_rename ? path + ".tmp" : path;
+  const int write_flags = O_WRONLY | O_CREAT | (options.pattern == "create" ? O_EXCL : O_TRUNC);
+  const int flags = options.is_write ? write_flags : O_RDONLY;
   const double open_time = get_monotonic_seconds();
-  const int descriptor = open(path.c_str(), flags, 0644);
+  const int descriptor = open(open_path.c_str(), flags, 0644);
   check_result(descriptor, "open", path);
+  result.open_ms.push_back((get_monotonic_seconds() - open_time) * 1e3);
   if (options.is_write)
     write_content(descriptor, path, file_key, file_size, block);
   else
@@ -220,7 +236,8 @@ void process_file(const Options& options, const std::string& directory, uint64_t
   const double end_time = get_monotonic_seconds();
   result.close_ms.push_back((end_time - close_time) * 1e3);
   result.fsync_close_ms.push_back((end_time - fsync_time) * 1e3);
-  result.file_ms.push_back((end_time - open_time) * 1e3);
+  if (should_rename) check_result(rename(open_path.c_str(), path.c_str()), "rename", path);
+  result.file_ms.push_back((get_monotonic_seconds() - open_time) * 1e3);
   result.byte_count += file_size;
 }
 
@@ -257,6 +274,13 @@ int run_burst(const Options& options) {
     try {
       if (options.is_write && mkdir(directory.c_str(), 0755) != 0 && errno != EEXIST)
         check_result(-1, "mkdir", directory);
+      if (options.is_write && options.pattern == "overwrite") {
+        Options old_options = options;
+        ++old_options.seed;
+        ThreadResult untimed_result;
+        for (uint64_t index = thread_index; index < options.file_count; index += options.thread_count)
+          process_file(old_options, directory, index, block, read_buffer, untimed_result);
+      }
     } catch (const std::exception& error) {
       report_error(error);
     }
@@ -297,6 +321,7 @@ int run_burst(const Options& options) {
       uintmax_t{file_count}, uintmax_t{contiguous_files}, uintmax_t{byte_count}, uintmax_t{error_count},
       seconds, static_cast<double>(file_count) / seconds, static_cast<double>(byte_count) / seconds / 1e6,
       machine_cpu / thousand_files, process_cpu / thousand_files, machine_cpu / seconds);
+  print_percentiles("open", results, &ThreadResult::open_ms);
   print_percentiles("close", results, &ThreadResult::close_ms);
   print_percentiles("fsync_close", results, &ThreadResult::fsync_close_ms);
   print_percentiles("file", results, &ThreadResult::file_ms);
