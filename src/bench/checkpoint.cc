@@ -10,6 +10,7 @@
 #include "bench/checkpoint_run.h"
 #include "bench/cluster_directory.h"
 #include "bench/disk_probe.h"
+#include "bench/stream_probe.h"
 #include "config/quantities.h"
 #include "config/small_file.h"
 
@@ -49,6 +50,8 @@ Status check_free_space(const CheckpointOptions& options, const WorkloadPlan& pl
   const Workload workload = options.workload.workload;
   needed_bytes +=
       workload == Workload::kRewrite || workload == Workload::kShared ? needed_bytes : needed_bytes / 10;
+  if (options.target_capacity_bytes)
+    needed_bytes = std::min(needed_bytes, *options.target_capacity_bytes * options.storage_count);
   std::error_code error;
   const uint64_t available_bytes = std::filesystem::space(options.directory, error).available;
   if (error) return make_system_error(error.value(), options.directory);
@@ -79,12 +82,14 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
   // The device may still be discarding the probe's blocks.
   ::sync();
 
-  RIDGE_ASSIGN(
-      LocalCluster cluster,
-      LocalCluster::start(cluster_directory, {.storage_count = options.storage_count,
-                                              .meta_count = options.meta_count,
-                                              .target_cache_bytes = options.target_cache_bytes,
-                                              .resync_share_percent = options.resync_share_percent}));
+  RIDGE_ASSIGN(LocalCluster cluster,
+               LocalCluster::start(cluster_directory,
+                                   {.storage_count = options.storage_count,
+                                    .meta_count = options.meta_count,
+                                    .target_capacity_bytes = options.target_capacity_bytes,
+                                    .target_cache_bytes = options.target_cache_bytes,
+                                    .resync_share_percent = options.resync_share_percent,
+                                    .is_tls_on_loopback_enabled = options.is_tls_on_loopback_enabled}));
   options.config_path = cluster.get_config_path();
   RIDGE_TRY(append_client_settings(options));
   RIDGE_TRY(CheckpointRun(options, plan, policy, &cluster, result).run());
@@ -95,6 +100,8 @@ Status run_on_local_cluster(CheckpointOptions options, const WorkloadPlan& plan,
   RIDGE_TRY(cluster.wipe_nodes(node_names));
   ::sync();
   RIDGE_ASSIGN(const Duration second_probe_time, probe_disk(cluster_directory, minimum_stored_bytes));
+  RIDGE_ASSIGN(const Duration stream_limit, probe_streams(cluster_directory, minimum_stored_bytes));
+  result["stream_limit_s"] = to_seconds(stream_limit);
   const Duration disk_limit = std::min(first_probe_time, second_probe_time);
   result["disk_probe_s"] = {to_seconds(first_probe_time), to_seconds(second_probe_time)};
   result["disk_limit_s"] = to_seconds(disk_limit);
@@ -112,6 +119,7 @@ Status run_checkpoint_benchmark(CheckpointOptions options, nlohmann::ordered_jso
       count = std::max(minimum, static_cast<uint32_t>(std::lround(full_count * std::min(scale, 1.0))));
   };
   scale_count(options.workload.client_count, 400, 2 * options.host_count);
+  if (options.max_operation_count == 0) options.max_operation_count = options.uses_mounts ? 8 : 256;
   const WorkloadPlan plan = plan_workload(options.workload, fmt::format("/bench-{}", options.workload.seed));
   const Policy policy = choose_policy(options, plan);
   if (!options.config_path.empty()) return CheckpointRun(options, plan, policy, nullptr, result).run();

@@ -21,14 +21,18 @@ struct CheckpointOptions {
   std::optional<uint32_t> data_mirror_count;
   std::optional<Geometry> geometry;
   SyncMode sync_mode = SyncMode::kDelayed;
-  // What one client has in progress.
-  uint32_t max_operation_count = 256;
+  bool uses_mounts = false;  // Each writer has its own mount, instead of the client library.
+  Duration idle_period{};    // Between two bursts.
+  // What one client has in progress. A count of zero follows the interface.
+  uint32_t max_operation_count = 0;
   uint64_t max_byte_count = 2 * kMiB;
   uint32_t analyst_reads_per_second = 500;  // Of all hosts together.
 
   // A new local cluster, in a new subdirectory of `directory`. Counts of zero follow the scale.
   std::string directory = ".";
   uint32_t storage_count = 0;
+  bool is_tls_on_loopback_enabled = false;
+  std::optional<uint64_t> target_capacity_bytes;
   std::optional<uint32_t> resync_share_percent;  // Of the cluster that the benchmark starts.
   std::optional<uint64_t> target_cache_bytes;
   std::vector<std::string> client_settings;  // Further lines of its ridge.toml.

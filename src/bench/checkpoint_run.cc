@@ -152,10 +152,13 @@ Status CheckpointRun::set_up() {
   const uint32_t local_count =
       has_writers ? client_count * (options_.host_index + 1) / writer_host_count - first_index : 0;
   const uint32_t analyst_count = options_.has_analyst_host && has_writers ? 0 : 1;
-  RIDGE_TRY(writers_.start_clients(options_.config_path, first_index, local_count));
-  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, analyst_count, /*needs_own_session=*/true));
+  if (options_.uses_mounts) RIDGE_TRY(mounts_.start_mounts(options_.config_path, local_count));
+  RIDGE_TRY(
+      writers_.start_clients(options_.config_path, first_index, local_count, mounts_.get_mount_points()));
+  RIDGE_TRY(analysts_.start_clients(options_.config_path, 0, analyst_count, {}, /*needs_own_session=*/true));
   if (plan_.bursts.size() > kKeptBurstCount)
-    RIDGE_TRY(deleters_.start_clients(options_.config_path, first_index, local_count));
+    RIDGE_TRY(
+        deleters_.start_clients(options_.config_path, first_index, local_count, mounts_.get_mount_points()));
   return {};
 }
 
@@ -187,7 +190,7 @@ Status CheckpointRun::preload_files() {
   return {};
 }
 
-// The timed burst of `rewrite` changes the files of an earlier one. That of `steady` follows several.
+// The timed burst of `rewrite` changes the files of an earlier one. Any other may follow several.
 Status CheckpointRun::run_earlier_bursts() {
   for (const FileSet& burst : plan_.bursts) RIDGE_TRY(run_command(Action::kPrepare, burst));
   if (options_.workload.workload == Workload::kRewrite) {
@@ -199,15 +202,32 @@ Status CheckpointRun::run_earlier_bursts() {
     RIDGE_TRY(run_command(Action::kPrepare, plan_.bursts.back(), 1));
   }
   for (size_t index = 0; index + 1 < plan_.bursts.size(); ++index) {
-    const TimePoint start_time = get_steady_time();
-    RIDGE_TRY(run_command(Action::kWrite, plan_.bursts[index]));
-    RIDGE_ASSIGN(const ShardStatus status, get_status());
-    result_["earlier_bursts"].push_back({{"time_to_durable_s", to_seconds(get_steady_time() - start_time)},
-                                         {"unprotected_bytes", status.counts.unprotected_bytes}});
+    RIDGE_TRY(run_earlier_burst(plan_.bursts[index]));
     if (index + 2 > kKeptBurstCount) {
       RIDGE_TRY(deleters_.send_command(make_command(Action::kDelete, plan_.bursts[deleted_burst_count_++])));
     }
   }
+  return {};
+}
+
+Status CheckpointRun::run_earlier_burst(const FileSet& burst) {
+  RIDGE_TRY(analysts_.send_command(make_command(Action::kReadContinuously, plan_.analyst_files)));
+  const NetworkUsage start_network = get_network_usage();
+  const TimePoint start_time = get_steady_time();
+  RIDGE_TRY(run_command(Action::kWrite, burst));
+  nlohmann::ordered_json figures{{"time_to_durable_s", to_seconds(get_steady_time() - start_time)}};
+  if (options_.workload.workload != Workload::kSteady) {
+    RIDGE_TRY(wait_until_protected());
+    figures["time_to_protected_s"] = to_seconds(get_steady_time() - start_time);
+  }
+  figures["connections_opened"] =
+      get_network_usage().opened_connection_count - start_network.opened_connection_count;
+  RIDGE_ASSIGN(const ShardStatus status, get_status());
+  figures["unprotected_bytes"] = status.counts.unprotected_bytes;
+  RIDGE_ASSIGN(Report reads, stop_analyst());
+  figures["analyst_burst_p99_ms"] = get_quantile_ms(reads.latencies_us, 0.99);
+  result_["earlier_bursts"].push_back(std::move(figures));
+  std::this_thread::sleep_for(options_.idle_period);
   return {};
 }
 
@@ -232,13 +252,14 @@ Status CheckpointRun::run_timed_burst() {
   for (const ClientPool* pool : {&analysts_, &deleters_})
     std::ranges::copy(pool->get_pids(), std::back_inserter(client_pids));
   const std::map<std::string, std::vector<pid_t>> pids_by_role{
-      {"meta", meta_pids}, {"storage", storage_pids}, {"client", client_pids}};
+      {"meta", meta_pids}, {"storage", storage_pids}, {"client", client_pids}, {"mount", mounts_.get_pids()}};
   std::map<std::string, ProcessUsage> start_usage;
   for (const auto& [role, pids] : pids_by_role) start_usage[role] = get_process_usage(pids);
   RIDGE_ASSIGN(const ShardStatus start_status, get_status());
   RIDGE_TRY(analysts_.send_command(make_command(Action::kReadContinuously, plan_.analyst_files)));
   RIDGE_TRY(runtime_.run(hosts_->exchange_reports({})));
 
+  const NetworkUsage start_network = get_network_usage();
   const Duration start_machine_cpu_time = get_machine_cpu_time();
   const TimePoint start_time = get_steady_time();
   RIDGE_TRY(writers_.send_command(make_command(Action::kWrite, burst), burst.is_rewritten ? 1 : 0));
@@ -250,6 +271,7 @@ Status CheckpointRun::run_timed_burst() {
   RIDGE_TRY(wait_until_protected());
   const Duration time_to_protected = get_steady_time() - start_time;
   const Duration machine_cpu_time = get_machine_cpu_time() - start_machine_cpu_time;
+  const NetworkUsage network = get_network_usage();
 
   RIDGE_ASSIGN(Report reads, stop_analyst());
   const uint64_t file_count = get_file_count(burst);
@@ -273,29 +295,35 @@ Status CheckpointRun::run_timed_burst() {
   const auto unless_faulted = [&](double value) {
     return options_.fault == Fault::kNone ? nlohmann::ordered_json(value) : nullptr;
   };
-  result_.update({{"file_count", file_count},
-                  {"logical_bytes", logical_bytes},
-                  {"stored_bytes", deleted_burst_count_ > 0 || burst.is_rewritten
-                                       ? status.counts.stored_bytes
-                                       : status.counts.stored_bytes - start_status.counts.stored_bytes},
-                  {"process_count", meta_pids.size() + storage_pids.size() + client_pids.size()},
-                  {"time_to_durable_s", to_seconds(time_to_durable)},
-                  {"time_to_protected_s", to_seconds(time_to_protected)},
-                  {"disk_limit_s", nullptr},
-                  {"close_p50_ms", get_quantile_ms(writes.latencies_us, 0.5)},
-                  {"close_p99_ms", get_quantile_ms(writes.latencies_us, 0.99)},
-                  {"close_max_ms", get_quantile_ms(writes.latencies_us, 1)},
-                  {"exposure_p99_s", to_seconds(get_quantile(exposure, 0.99))},
-                  {"analyst_burst_p50_ms", get_quantile_ms(reads.latencies_us, 0.5)},
-                  {"analyst_burst_p99_ms", get_quantile_ms(reads.latencies_us, 0.99)},
-                  {"analyst_burst_max_ms", get_quantile_ms(reads.latencies_us, 1)},
-                  {"cpu_us_per_file", unless_faulted(divide(to_seconds(total.cpu_time) * 1e6, file_count))},
-                  {"machine_cpu_us_per_file", divide(to_seconds(machine_cpu_time) * 1e6, file_count)},
-                  {"peak_memory_bytes", total.peak_memory_bytes},
-                  {"write_amplification",
-                   unless_faulted(divide(static_cast<double>(total.disk_written_bytes), logical_bytes))},
-                  {"read_amplification",
-                   unless_faulted(divide(static_cast<double>(total.disk_read_bytes), logical_bytes))}});
+  result_.update(
+      {{"file_count", file_count},
+       {"logical_bytes", logical_bytes},
+       {"stored_bytes", deleted_burst_count_ > 0 || burst.is_rewritten
+                            ? status.counts.stored_bytes
+                            : status.counts.stored_bytes - start_status.counts.stored_bytes},
+       {"process_count",
+        meta_pids.size() + storage_pids.size() + client_pids.size() + mounts_.get_pids().size()},
+       {"time_to_durable_s", to_seconds(time_to_durable)},
+       {"time_to_protected_s", to_seconds(time_to_protected)},
+       {"disk_limit_s", nullptr},
+       {"stream_limit_s", nullptr},
+       {"connections_opened", network.opened_connection_count - start_network.opened_connection_count},
+       {"network_bytes_per_logical_byte",
+        divide(static_cast<double>(network.sent_bytes - start_network.sent_bytes), logical_bytes)},
+       {"close_p50_ms", get_quantile_ms(writes.latencies_us, 0.5)},
+       {"close_p99_ms", get_quantile_ms(writes.latencies_us, 0.99)},
+       {"close_max_ms", get_quantile_ms(writes.latencies_us, 1)},
+       {"exposure_p99_s", to_seconds(get_quantile(exposure, 0.99))},
+       {"analyst_burst_p50_ms", get_quantile_ms(reads.latencies_us, 0.5)},
+       {"analyst_burst_p99_ms", get_quantile_ms(reads.latencies_us, 0.99)},
+       {"analyst_burst_max_ms", get_quantile_ms(reads.latencies_us, 1)},
+       {"cpu_us_per_file", unless_faulted(divide(to_seconds(total.cpu_time) * 1e6, file_count))},
+       {"machine_cpu_us_per_file", divide(to_seconds(machine_cpu_time) * 1e6, file_count)},
+       {"peak_memory_bytes", total.peak_memory_bytes},
+       {"write_amplification",
+        unless_faulted(divide(static_cast<double>(total.disk_written_bytes), logical_bytes))},
+       {"read_amplification",
+        unless_faulted(divide(static_cast<double>(total.disk_read_bytes), logical_bytes))}});
   return {};
 }
 

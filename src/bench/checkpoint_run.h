@@ -6,6 +6,7 @@
 #include "bench/checkpoint.h"
 #include "bench/client_pool.h"
 #include "bench/host_group.h"
+#include "bench/mount_pool.h"
 #include "local/local_cluster.h"
 #include "protocol/shard_admin_messages.h"
 #include "runtime/real/real_runtime.h"
@@ -29,6 +30,7 @@ class CheckpointRun {
   Status preload_files();
   Status measure_idle_analysts();
   Status run_earlier_bursts();
+  Status run_earlier_burst(const FileSet& burst);
   Status run_timed_burst();
   Status measure_lookups();
   Status verify_files();
@@ -55,6 +57,7 @@ class CheckpointRun {
   RealRuntime runtime_;
   std::unique_ptr<Client> client_;
   std::optional<HostGroup> hosts_;
+  MountPool mounts_;
   ClientPool writers_;
   ClientPool analysts_;
   ClientPool deleters_;

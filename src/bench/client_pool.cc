@@ -18,11 +18,16 @@ ClientPool::~ClientPool() {
 }
 
 Status ClientPool::start_clients(const std::string& config_path, uint32_t first_index, uint32_t count,
-                                 bool needs_own_session) {
+                                 std::span<const std::string> mount_points, bool needs_own_session) {
   first_index_ = first_index;
-  const std::array<const char*, 6> arguments{"ridge", "bench", "client", "--config", config_path.c_str(),
-                                             nullptr};
   for (uint32_t index = 0; index < count; ++index) {
+    const bool is_native = mount_points.empty();
+    const std::array<const char*, 6> arguments{"ridge",
+                                               "bench",
+                                               "client",
+                                               is_native ? "--config" : "--mount-point",
+                                               (is_native ? config_path : mount_points[index]).c_str(),
+                                               nullptr};
     std::array<int, 2> sockets{};
     if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0)
       return make_system_error(errno, "socketpair");

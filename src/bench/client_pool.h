@@ -18,9 +18,10 @@ class ClientPool {
 
   // Starts `count` processes of `ridge bench client`, which act as the clients from `first_index` on.
   // Linux shares the CPUs between sessions first, so a client that stands for a separate host
-  // `needs_own_session`: otherwise it gets a small part of the one share of all clients.
+  // `needs_own_session`: otherwise it gets a small part of the one share of all clients. With `mount_points`,
+  // each works through one of them.
   Status start_clients(const std::string& config_path, uint32_t first_index, uint32_t count,
-                       bool needs_own_session = false);
+                       std::span<const std::string> mount_points, bool needs_own_session = false);
   std::vector<pid_t> get_pids() const;
 
   // Gives each client the command for the files of the client `owner_shift` places after it.

@@ -5,7 +5,21 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "layout/chunk.h"
+
 namespace ridge {
+
+std::vector<ByteRange> list_own_records(const Command& command) {
+  const FileSet& files = command.files;
+  // A verifier takes whole chunks, which makes fewer and larger reads.
+  const uint64_t record_size = command.action == Action::kWrite ? files.record_size : kChunkSize;
+  std::vector<ByteRange> records;
+  for (uint64_t offset = command.owner_index * record_size; offset < files.shared_file_size;
+       offset += files.client_count * record_size) {
+    records.push_back({offset, std::min(offset + record_size, files.shared_file_size)});
+  }
+  return records;
+}
 
 void merge_report(Report& total, const Report& report) {
   total.wrong_read_count += report.wrong_read_count;

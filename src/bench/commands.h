@@ -33,6 +33,9 @@ struct Command {
   Duration mean_read_interval{};  // Of kReadContinuously.
 };
 
+// Returns the ranges of a shared file that the owner writes or verifies.
+std::vector<ByteRange> list_own_records(const Command& command);
+
 struct Report {
   uint64_t wrong_read_count = 0;
   uint64_t error_count = 0;

@@ -100,14 +100,10 @@ Task<> LoadGenerator::process_own_files(const Command& command) {
 Task<Status> LoadGenerator::process_own_records(const Command& command) {
   const FileSet& files = command.files;
   const bool is_write = command.action == Action::kWrite;
-  // A verifier takes whole chunks, which makes fewer and larger reads.
-  const uint64_t record_size = is_write ? files.record_size : kChunkSize;
   RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, 0),
                                                             is_write ? O_WRONLY | O_CREAT : O_RDONLY));
-  for (uint64_t offset = command.owner_index * record_size; offset < files.shared_file_size;
-       offset += files.client_count * record_size) {
-    const ByteRange range{offset, std::min(offset + record_size, files.shared_file_size)};
-    RIDGE_CO_TRY(co_await (is_write ? file.write(offset, generate_contents(files, 0, range))
+  for (const ByteRange range : list_own_records(command)) {
+    RIDGE_CO_TRY(co_await (is_write ? file.write(range.begin, generate_contents(files, 0, range))
                                     : verify_range(files, 0, range)));
   }
   co_await record_operation(file.close(), get_time());

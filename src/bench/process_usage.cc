@@ -23,6 +23,19 @@ std::map<std::string, uint64_t> read_counters(pid_t pid, std::string_view file_n
   return counters;
 }
 
+// The file has pairs of lines: one of names, and one of values.
+uint64_t read_network_counter(const char* path, std::string_view counter_name) {
+  std::ifstream file(path);
+  for (std::string name_line, value_line; std::getline(file, name_line) && std::getline(file, value_line);) {
+    std::istringstream names(name_line);
+    std::istringstream values(value_line);
+    for (std::string name, value; names >> name && values >> value;) {
+      if (name == counter_name) return std::stoull(value);
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 ProcessUsage get_process_usage(std::span<const pid_t> pids) {
@@ -50,6 +63,11 @@ Duration get_machine_cpu_time() {
   std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> io_wait >> interrupt >>
       soft_interrupt;
   return Duration(1s) * (user + nice + system + interrupt + soft_interrupt) / ::sysconf(_SC_CLK_TCK);
+}
+
+NetworkUsage get_network_usage() {
+  return {read_network_counter("/proc/net/snmp", "ActiveOpens"),
+          read_network_counter("/proc/net/netstat", "OutOctets")};
 }
 
 void wait_until_idle(std::span<const pid_t> pids) {

@@ -24,6 +24,13 @@ ProcessUsage get_process_usage(std::span<const pid_t> pids);
 // Returns the busy time of all cores, including interrupts, kernel threads and unrelated programs.
 Duration get_machine_cpu_time();
 
+// Totals of the network namespace, unrelated programs included.
+struct NetworkUsage {
+  uint64_t opened_connection_count = 0;  // Outgoing TCP connections.
+  uint64_t sent_bytes = 0;               // With IP and TCP headers, on all interfaces.
+};
+NetworkUsage get_network_usage();
+
 // Returns after the first second in which the processes together use less than 0.8 s of CPU time, or after
 // five minutes.
 void wait_until_idle(std::span<const pid_t> pids);

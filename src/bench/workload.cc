@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kGoldenGamma = 0x9e3779b97f4a7c15;
 constexpr double kSmallMeanSize = 32 * kKiB;
 constexpr double kLargeMeanSize = 3'750'000;
-constexpr int kSteadyBurstCount = 5;
+constexpr uint32_t kSteadyBurstCount = 5;
 
 // The purposes of a file's random values.
 enum class Stream : uint8_t {
@@ -157,7 +157,9 @@ WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& ro
       break;
   }
   if (burst.large_file_count > 0 || burst.shared_file_size > 0) plan.default_policy = {.geometry = {8, 2}};
-  for (int index = 1; index <= (options.workload == Workload::kSteady ? kSteadyBurstCount : 1); ++index) {
+  const uint32_t default_count = options.workload == Workload::kSteady ? kSteadyBurstCount : 1;
+  for (uint32_t index = 1; index <= (options.burst_count > 0 ? options.burst_count : default_count);
+       ++index) {
     burst.path = fmt::format("{}/burst-{}", root_path, index);
     burst.seed = mix_bits(plan.analyst_files.seed + index);
     plan.bursts.push_back(burst);

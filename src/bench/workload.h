@@ -55,6 +55,7 @@ struct WorkloadOptions {
   uint64_t seed = 0;
   uint32_t client_count = 0;
   bool is_single_directory = false;
+  uint32_t burst_count = 0;  // Zero means 5 for `steady`, and otherwise 1.
   uint64_t record_size = 1'000'003;
   uint64_t preloaded_file_count = 0;
   uint64_t preloaded_file_size = 64;

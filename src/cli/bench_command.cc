@@ -6,6 +6,7 @@
 
 #include "bench/checkpoint.h"
 #include "bench/load_generator.h"
+#include "bench/posix_load_generator.h"
 #include "cli/text.h"
 #include "config/quantities.h"
 
@@ -47,11 +48,15 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
     return report_usage_error("--fault applies only to a cluster that the benchmark starts; omit --config");
   }
   if (!options.config_path.empty() &&
-      (options.target_cache_bytes || options.resync_share_percent || !options.client_settings.empty())) {
+      (options.target_cache_bytes || options.resync_share_percent || !options.client_settings.empty() ||
+       options.is_tls_on_loopback_enabled || options.target_capacity_bytes)) {
     return report_usage_error(
-        "--cache, --resync-share and --client-setting apply only to a cluster that the benchmark starts; "
+        "--tls, --capacity, --cache, --resync-share and --client-setting apply only to a cluster that the "
+        "benchmark starts; "
         "omit --config");
   }
+  if (options.workload.workload == Workload::kRewrite && options.workload.burst_count > 1)
+    return report_usage_error("--bursts does not apply to the workload 'rewrite'");
   if (options.has_analyst_host && options.host_count < 2)
     return report_usage_error("--analyst-host needs at least 2 --hosts");
   if (options.is_verify_only && (options.config_path.empty() || !bench_options.seed))
@@ -69,9 +74,10 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
   return ExitCode::kFailure;
 }
 
-Result<ExitCode> run_client(const GlobalOptions& global) {
+Result<ExitCode> run_client(const GlobalOptions& global, const std::string& mount_point) {
   MessageChannel channel(STDIN_FILENO);
-  RIDGE_TRY(serve_benchmark_commands(global.config_path, channel));
+  RIDGE_TRY(mount_point.empty() ? serve_benchmark_commands(global.config_path, channel)
+                                : serve_posix_commands(mount_point, channel));
   return ExitCode::kSuccess;
 }
 
@@ -80,7 +86,12 @@ Result<ExitCode> run_client(const GlobalOptions& global) {
 void add_bench_command(CommandLine& command_line) {
   command_line.add_group("bench", "Measure performance");
   // An empty group hides the command, which only `bench checkpoint` runs.
-  command_line.add_command("bench client", "One client process of a benchmark", run_client).group("");
+  const auto mount_point = std::make_shared<std::string>();
+  command_line
+      .add_command("bench client", "One client process of a benchmark",
+                   bind_arguments(run_client, mount_point))
+      .group("")
+      ->add_option("--mount-point", *mount_point);
 
   auto bench_options = std::make_shared<BenchOptions>();
   CheckpointOptions& options = bench_options->checkpoint;
@@ -110,10 +121,24 @@ void add_bench_command(CommandLine& command_line) {
       .add_option("--clients", options.workload.client_count,
                   "Client processes on all hosts (400 at scale 1)")
       ->check(CLI::Range(1, 4000));
+  command.add_flag("--tls", options.is_tls_on_loopback_enabled,
+                   "Use TLS although the cluster is on loopback");
+  add_choice_option(command, "--interface", options.uses_mounts, {{"native", false}, {"mount", true}},
+                    "The client library, or one mount for each client (default: native)");
+  command
+      .add_option("--bursts", options.workload.burst_count,
+                  "Bursts in a row; the result is that of the last (default: 1; 5 for `steady`)")
+      ->check(CLI::Range(1, 1000));
+  add_parsed_option(command, "--idle", options.idle_period, parse_duration,
+                    "Time without writes between two bursts");
+  add_parsed_option(command, "--capacity", options.target_capacity_bytes, parse_size,
+                    "Of each target (default: the whole file system)");
   command.add_option("--seed", bench_options->seed, "Selects sizes and contents (default: random)");
   command.add_option("--directory", options.directory,
                      "Where the cluster's data goes (default: the working directory)");
-  command.add_option("--depth", options.max_operation_count, "Files that a client has in progress")
+  command
+      .add_option("--depth", options.max_operation_count,
+                  "Files that a client has in progress (default: 256; 8 through a mount)")
       ->check(CLI::Range(1, 16384));
   add_parsed_option(command, "--window", options.max_byte_count, parse_size,
                     "Bytes that a client has in progress");

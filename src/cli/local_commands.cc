@@ -91,6 +91,8 @@ void add_up_options(CLI::App& command, LocalClusterOptions& options) {
             "Threads per metadata node (default: 1 to 4, by the core count)");
   add_count("--shards", options.shard_count, kMaxShardCount,
             "Metadata shards (default: two per thread, at least 16)");
+  command.add_flag("--tls", options.is_tls_on_loopback_enabled,
+                   "Use TLS also on loopback, for the nodes and for clients of DIR/ridge.toml");
   add_parsed_option(command, "--capacity", options.target_capacity_bytes, parse_target_capacity,
                     "Capacity of each target (default: the whole file system)")
       ->type_name("SIZE");

@@ -36,6 +36,7 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   reader.read_string("key", key_text);
   reader.read_path("key_file", key_path);
   reader.read_flag("tls", options.transport.is_tls_enabled);
+  reader.read_flag("tls_on_loopback", options.transport.is_tls_on_loopback_enabled);
   reader.read_duration("connect_timeout", options.connect_timeout);
   reader.read_duration("request_timeout", options.shard_timeout);
   reader.read_size("unstriped_below", options.write_shape.unstriped_below_bytes);
@@ -58,11 +59,16 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   return options;
 }
 
+std::string format_transport_settings(const TransportOptions& options) {
+  if (!options.is_tls_enabled) return "tls = false\n";
+  return options.is_tls_on_loopback_enabled ? "tls_on_loopback = true\n" : "";
+}
+
 std::string format_client_config(const ConnectionOptions& options) {
   return fmt::format(
       "# RidgeFS client configuration. It contains a key: keep it private.\nmeta = {}\nkey = {}\n{}",
       quote_addresses(options.meta_addresses), quote_setting(format_key(options.key)),
-      options.transport.is_tls_enabled ? "" : "tls = false\n");
+      format_transport_settings(options.transport));
 }
 
 }  // namespace ridge

@@ -20,4 +20,7 @@ Result<ConnectionOptions> load_client_config(const std::string& path);
 // Returns the contents of a client configuration file, which include the key.
 std::string format_client_config(const ConnectionOptions& options);
 
+// Returns the lines, for a client or a node, of the settings that differ from their defaults.
+std::string format_transport_settings(const TransportOptions& options);
+
 }  // namespace ridge

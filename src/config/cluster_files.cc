@@ -22,7 +22,7 @@ std::string format_node_config(const NodeConfig& config) {
   const auto add_integer = [&](std::string_view key, uint64_t value, uint64_t default_value) {
     if (value != default_value) text += fmt::format("{} = {}\n", key, value);
   };
-  if (!config.node.transport.is_tls_enabled) text += "tls = false\n";
+  text += format_transport_settings(config.node.transport);
   if (!config.is_http_enabled) text += "http = false\n";
   add_duration("failure_delay", config.root.failure_delay, defaults.root.failure_delay);
   add_duration("meta_failure_delay", config.root.meta_failure_delay, defaults.root.meta_failure_delay);
@@ -65,7 +65,10 @@ Status update_cluster_files(const std::string& directory, const NodeConfig& conf
   const std::string client_path = directory + "/" + kClientConfigName;
   RIDGE_TRY(replace_private_file(directory + "/" + kNodeConfigName, format_node_config(config)));
   RIDGE_ASSIGN(ConnectionOptions client, load_client_config(client_path));
-  if (client.meta_addresses == config.node.meta_addresses) return {};
+  if (client.meta_addresses == config.node.meta_addresses &&
+      client.transport.is_tls_on_loopback_enabled == config.node.transport.is_tls_on_loopback_enabled)
+    return {};
+  client.transport = config.node.transport;
   client.meta_addresses = config.node.meta_addresses;
   return replace_private_file(client_path, format_client_config(client));
 }

@@ -70,6 +70,7 @@ Result<NodeConfig> load_node_config(const std::string& path) {
   reader.read_addresses("meta", config.node.meta_addresses);
   reader.read_path("secret_file", config.secret_path);
   reader.read_flag("tls", config.node.transport.is_tls_enabled);
+  reader.read_flag("tls_on_loopback", config.node.transport.is_tls_on_loopback_enabled);
   reader.read_string("name", config.node.name);
   reader.read_address("address", config.node.address);
   reader.read_string("listen_host", config.node.listen_host);

@@ -43,6 +43,7 @@ void apply_node_options(const LocalClusterOptions& options, NodeConfig& config) 
   config.target.cache_bytes = options.target_cache_bytes.value_or(config.target.cache_bytes);
   config.files.resync_share_percent =
       options.resync_share_percent.value_or(config.files.resync_share_percent);
+  config.node.transport.is_tls_on_loopback_enabled |= options.is_tls_on_loopback_enabled;
   if (options.failure_delay)
     config.root.failure_delay = config.root.meta_failure_delay = *options.failure_delay;
 }
@@ -178,7 +179,8 @@ Result<LocalClusterState> update_cluster_directory(const std::string& directory,
   const std::string host = config.node.meta_addresses.front().host;
   RIDGE_TRY(add_nodes(host, options.meta_count.value_or(0), options.storage_count.value_or(0), state));
   if (config.node.meta_addresses.size() > meta_count || options.target_capacity_bytes ||
-      options.target_cache_bytes || options.failure_delay || options.resync_share_percent) {
+      options.target_cache_bytes || options.failure_delay || options.resync_share_percent ||
+      options.is_tls_on_loopback_enabled) {
     RIDGE_TRY(update_cluster_files(directory, config));
   }
   if (state.storage_addresses.size() > storage_count) RIDGE_TRY(save_cluster_state(directory, state));

@@ -28,6 +28,7 @@ struct LocalClusterOptions {
   std::optional<uint64_t> target_cache_bytes;     // 8 to 256 MiB. Applies to nodes as they start.
   std::optional<Duration> failure_delay;          // 60 s. Applies to nodes as they start.
   std::optional<uint32_t> resync_share_percent;   // As in FileOptions. Applies to nodes as they start.
+  bool is_tls_on_loopback_enabled = false;        // It stays on. Applies to nodes as they start.
   Duration ready_timeout = 120s;
 };
 

@@ -9,7 +9,8 @@ REQUIRED_FIELDS = {
     "file_count", "logical_bytes", "stored_bytes", "process_count", "time_to_durable_s",
     "time_to_protected_s", "disk_limit_s", "close_p99_ms", "exposure_p99_s", "analyst_idle_p99_ms",
     "analyst_burst_p99_ms", "cpu_us_per_file", "peak_memory_bytes", "write_amplification", "wrong_read_count",
-    "lookup_p50_ms", "lookup_p99_ms",
+    "lookup_p50_ms", "lookup_p99_ms", "stream_limit_s", "connections_opened",
+    "network_bytes_per_logical_byte",
 }
 
 
@@ -22,7 +23,8 @@ def make_arguments(directory: Path, workload: str, scale: float = 0.002) -> list
     ("workload", "file_count", "stored_ratio", "destroyed_count"),
     [
         ("small --preload 3000", 1000, 2, 1),
-        ("large", 8, 1.25, 2),
+        ("large --tls --bursts 2", 8, 1.25, 2),
+        ("small --tls --interface mount", 1000, 2, 1),
         ("large -N 2 --ec 2+1 --sync immediate", 8, 3, 3),
         ("shared", 1, 1.25, 2),
         ("metadata --single-directory", 4000, 0, 1),
