@@ -47,14 +47,16 @@ TEST(Codec, PreservesZeroAndEmptyValues) {
   EXPECT_EQ(*decode<Outer>(encode(message)), message);
 }
 
-TEST(Codec, RefusesAnUnknownFieldInsteadOfDroppingIt) {
-  EXPECT_TRUE(decode<OuterPrefix>(encode(Outer{.inner = {.count = 0}, .limit = 4}))
-                  .has_error_code(ErrorCode::kProtocol));
+TEST(Codec, RefusesAnUnknownFieldUnlessItIsZero) {
+  struct Extended {
+    InodeId inode_id{};
+    uint32_t appended_field = 0;
+  };
+  EXPECT_TRUE(decode<OuterPrefix>(encode(Extended{kRootInode, 0})).has_value());
+  EXPECT_TRUE(decode<OuterPrefix>(encode(Extended{kRootInode, 1})).has_error_code(ErrorCode::kProtocol));
 }
 
-TEST(Codec, ToleratesAppendedFieldsThatAreZero) {
-  EXPECT_EQ(decode<OuterPrefix>(encode(Outer{.inode_id = InodeId{9}, .inner = {.count = 0}}))->inode_id,
-            InodeId{9});
+TEST(Codec, DecodesAppendedFieldsOfAnOlderValueAsZero) {
   EXPECT_EQ(*decode<Outer>(encode(OuterPrefix{InodeId{9}})),
             (Outer{.inode_id = InodeId{9}, .inner = {.count = 0}}));
 }
