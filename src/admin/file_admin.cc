@@ -172,17 +172,18 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, Mir
   co_return co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request));
 }
 
-Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, bool is_dry_run) {
+Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
   RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
   RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher.fetch_layout(inode_id));
+  if (options.should_keep_sync_mode) policy.sync_mode = layout.sync_mode;
   ConversionPlan plan = plan_conversion(layout, policy);
   if (plan.additions.empty() && plan.removals.empty()) co_return false;
   for (MirrorChange& addition : plan.additions) {
-    addition.is_dry_run = is_dry_run;
+    addition.is_dry_run = options.is_dry_run;
     RIDGE_CO_TRY(co_await change_mirrors(inode_id, addition));
   }
-  if (is_dry_run) co_return true;
+  if (options.is_dry_run) co_return true;
   RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
   for (MirrorChange& removal : plan.removals) {
     Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, removal);

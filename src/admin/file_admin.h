@@ -50,6 +50,11 @@ struct VerifyReport {
   std::vector<MirrorId> skipped_mirror_ids;  // They are not current.
 };
 
+struct ConversionOptions {
+  bool is_dry_run = false;
+  bool should_keep_sync_mode = false;
+};
+
 // Operator functions on single regular files. Run thousands of calls concurrently: they batch by shard. A
 // refusal is kRefused or kAlreadyExists, and changes nothing. Messages do not name the path.
 class FileAdmin {
@@ -66,7 +71,7 @@ class FileAdmin {
   Task<Result<ChangeMirrorsReply>> change_mirrors(InodeId inode_id, MirrorChange change);
   // Gives the file the mirrors of `policy`: adds them, resyncs, and then deletes the old ones, so that it is
   // never less protected than before. Mirrors with nosync stay. Returns false if it already had them.
-  Task<Result<bool>> convert_mirrors(InodeId inode_id, Policy policy, bool is_dry_run = false);
+  Task<Result<bool>> convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options = {});
   // Returns once the mirrors hold all that was saved before the call. An empty list means all without nosync.
   Task<Status> resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids = {});
   // Reads every blob of the current mirrors from its disk.

@@ -9,16 +9,10 @@ ridge_add_library(cli absl::random_random CLI11::CLI11 nlohmann_json::nlohmann_j
   ridge_config
   ridge_fuse
   ridge_local
+  ridge_monitoring
   ridge_node
+  ridge_report
 )
-
-# Embeds the status page.
-foreach(extension html css js)
-  file(READ monitoring/page/page.${extension} page_${extension})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitoring/page/page.${extension})
-endforeach()
-configure_file(monitoring/page/assets.h.in page_assets.h @ONLY)
-target_include_directories(ridge_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(ridge main.cc)
 target_link_libraries(ridge PRIVATE ridge_cli)

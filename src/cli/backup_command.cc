@@ -8,11 +8,11 @@
 #include "cli/commands.h"
 #include "cli/node_config_option.h"
 #include "cli/table.h"
-#include "cli/text.h"
 #include "config/client_config.h"
 #include "config/node_config.h"
 #include "config/quantities.h"
 #include "node/process.h"
+#include "report/text.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {

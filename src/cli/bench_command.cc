@@ -7,7 +7,7 @@
 #include "bench/checkpoint.h"
 #include "bench/load_generator.h"
 #include "bench/posix_load_generator.h"
-#include "cli/text.h"
+#include "cli/output.h"
 #include "config/quantities.h"
 
 namespace ridge {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "cli/text.h"
+#include "cli/output.h"
 
 namespace ridge {
 namespace {

@@ -161,6 +161,13 @@ Task<> FileBatch::run_job(FileName name, Task<Status> task) {
 }
 
 Status FileBatch::check_store_operand(const Operand& operand) {
+  if (operand.error) return *operand.error;
+  if (operand.is_local_symlink) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a symbolic link outside the mount, which this command does not follow; its target is "
+                      "ridge:{}",
+                      operand.store_path);
+  }
   if (operand.store_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not inside a RidgeFS mount; a path in the store begins with 'ridge:/'");
@@ -177,10 +184,27 @@ Status FileBatch::check_store_operand(const Operand& operand) {
   return {};
 }
 
+Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode symlink_mode) {
+  operand.is_local_symlink = false;
+  RIDGE_CO_TRY(check_store_operand(operand));
+  const bool has_slash = operand.store_path.ends_with('/');
+  // Only the kernel knows where a link in a mount leads: its target may be absolute, or leave the mount.
+  if (!operand.has_store_prefix() && (has_slash || symlink_mode == SymlinkMode::kFollow)) {
+    RIDGE_CO_ASSIGN(StoreEntry entry, co_await resolver_->resolve_entry(
+                                          remove_trailing_slash(operand).store_path, SymlinkMode::kNoFollow));
+    if (entry.attributes.type == FileType::kSymlink) {
+      operand = co_await operands_.follow_symlink(operand.text);
+      RIDGE_CO_TRY(check_store_operand(operand));
+    } else if (!has_slash) {
+      co_return entry;
+    }
+    symlink_mode = SymlinkMode::kNoFollow;
+  }
+  co_return co_await resolver_->resolve_entry(operand.store_path, symlink_mode);
+}
+
 Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operand, SymlinkMode symlink_mode) {
-  const Status check = check_store_operand(operand);
-  Result<StoreEntry> entry =
-      check ? co_await resolver_->resolve_entry(operand.store_path, symlink_mode) : check.error();
+  Result<StoreEntry> entry = co_await find_entry(operand, symlink_mode);
   if (!entry) {
     co_await report_failure(get_file_name(operand), entry.error());
     co_return std::nullopt;

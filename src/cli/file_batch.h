@@ -84,7 +84,9 @@ class FileBatch {
   Task<Operand> parse_operand(std::string text) { return operands_.parse_operand(std::move(text)); }
   // Fails unless the operand names a path of the connected cluster.
   Status check_store_operand(const Operand& operand);
-  // Reports an error itself.
+  // A symbolic link outside the mounts is followed in either mode. `text` of the result is empty.
+  Task<Result<StoreEntry>> find_entry(Operand operand, SymlinkMode symlink_mode);
+  // The same with `text`. It reports an error itself.
   Task<std::optional<StoreEntry>> resolve_operand(const Operand& operand, SymlinkMode symlink_mode);
 
   // Also stops the command if the error came from a cluster that is no longer reachable.

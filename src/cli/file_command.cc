@@ -52,21 +52,31 @@ CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name
   return command;
 }
 
-CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count) {
-  return add_count_option(command, "-N", count, 1, UINT32_MAX, "Number of data mirrors (default: 1)");
+Policy PolicyOptions::apply_to(Policy policy) const {
+  if (data_mirror_count || geometry) {
+    policy.data_mirror_count = data_mirror_count.value_or(1);
+    policy.geometry = geometry.value_or(Geometry());
+  }
+  policy.sync_mode = sync_mode.value_or(policy.sync_mode);
+  return policy;
 }
 
-CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry) {
-  return add_parsed_option(command, "--ec", geometry, parse_geometry,
-                           "Parity: K data units and P parity units")
+CLI::Option* add_mirror_count_option(CLI::App& command, PolicyOptions& options) {
+  return add_count_option(command, "-N", options.data_mirror_count, 1, UINT32_MAX,
+                          "Number of data mirrors; without --ec they have no parity");
+}
+
+CLI::Option* add_geometry_option(CLI::App& command, PolicyOptions& options) {
+  return add_parsed_option(command, "--ec", options.geometry, parse_geometry,
+                           "Parity: K data units and P parity units; without -N, for one data mirror")
       ->type_name("K+P");
 }
 
-void add_policy_options(CLI::App& command, Policy& policy) {
-  add_mirror_count_option(command, policy.data_mirror_count);
-  add_geometry_option(command, policy.geometry);
-  add_parsed_option(command, "--sync", policy.sync_mode, parse_sync_mode,
-                    "delayed (the default): resync in the background; immediate: before close returns")
+void add_policy_options(CLI::App& command, PolicyOptions& options) {
+  add_mirror_count_option(command, options);
+  add_geometry_option(command, options);
+  add_parsed_option(command, "--sync", options.sync_mode, parse_sync_mode,
+                    "delayed: resync in the background; immediate: before close returns (default: unchanged)")
       ->type_name("MODE");
 }
 

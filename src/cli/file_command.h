@@ -38,10 +38,20 @@ CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name
 CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name,
                               const std::string& description, ClusterCommand body);
 
-CLI::Option* add_mirror_count_option(CLI::App& command, uint32_t& count);
-CLI::Option* add_geometry_option(CLI::App& command, Geometry& geometry);
-// Adds -N, --ec and --sync.
-void add_policy_options(CLI::App& command, Policy& policy);
+// The options -N, --ec and --sync.
+struct PolicyOptions {
+  std::optional<uint32_t> data_mirror_count;
+  std::optional<Geometry> geometry;
+  std::optional<SyncMode> sync_mode;
+
+  // Either of -N and --ec replaces both the mirrors and the parity of `policy`. --sync replaces its sync
+  // mode.
+  Policy apply_to(Policy policy) const;
+};
+
+CLI::Option* add_mirror_count_option(CLI::App& command, PolicyOptions& options);
+CLI::Option* add_geometry_option(CLI::App& command, PolicyOptions& options);
+void add_policy_options(CLI::App& command, PolicyOptions& options);
 CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& timeout);
 
 // Returns kRefused if the policy is past a limit, or the cluster has too few failure domains for it.

@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
-#include "cli/layout_format.h"
+#include "report/layout_format.h"
 
 namespace ridge {
 namespace {

@@ -14,7 +14,7 @@ constexpr uint64_t kMaxConcurrentVerifyCount = 256;
 constexpr uint64_t kMaxConcurrentVerifyBytes = 256 * kMiB;
 
 struct MirrorArguments : FileArguments {
-  Policy policy;
+  PolicyOptions policy;
   std::optional<uint32_t> total_count;
   std::optional<MirrorId> mirror_id;
   std::string new_path;
@@ -31,12 +31,14 @@ Task<Status> visit_files(FileBatch& batch, const MirrorArguments& arguments) {
                              std::bind_front(Action, std::ref(batch), std::cref(arguments)));
 }
 
-Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, const Status& placement,
-                         const Operand& operand) {
+Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, const Operand& operand) {
   RIDGE_CO_TRY(batch.check_store_operand(operand));
   Session& session = batch.get_session();
   RIDGE_CO_ASSIGN(Link link, co_await batch.get_resolver().resolve_link(operand.store_path));
-  RIDGE_CO_TRY(placement);
+  RIDGE_CO_ASSIGN(const InodeReply directory,
+                  co_await session.get_namespace().get_inode(session.get_credentials(), link.directory_id));
+  const Policy policy = arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}));
+  RIDGE_CO_TRY(check_placement(session, policy));
   if (arguments.is_dry_run) {
     if (co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kNoFollow)) {
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
@@ -47,19 +49,18 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
                                                  .directory_id = link.directory_id,
                                                  .name = std::move(link.name),
                                                  .mode = 0666 & ~session.get_umask(),
-                                                 .policy = arguments.policy}));
+                                                 .policy = policy}));
   }
-  batch.get_report().add_success(get_file_name(operand), "created with " + format_policy(arguments.policy));
+  batch.get_report().add_success(get_file_name(operand), "created with " + format_policy(policy));
   co_return {};
 }
 
-Task<> create_operand(FileBatch& batch, const MirrorArguments& arguments, Status placement, Operand operand) {
-  co_await batch.run_job(get_file_name(operand), create_file(batch, arguments, placement, operand));
+Task<> create_operand(FileBatch& batch, const MirrorArguments& arguments, Operand operand) {
+  co_await batch.run_job(get_file_name(operand), create_file(batch, arguments, operand));
 }
 
 Task<Status> run_create(FileBatch& batch, const MirrorArguments& arguments) {
-  return batch.visit_operands(std::bind_front(create_operand, std::ref(batch), std::cref(arguments),
-                                              check_placement(batch.get_session(), arguments.policy)));
+  return batch.visit_operands(std::bind_front(create_operand, std::ref(batch), std::cref(arguments)));
 }
 
 // An empty `description` reports the added mirrors.
@@ -83,12 +84,13 @@ Task<Status> extend_file(FileBatch& batch, const MirrorArguments& arguments, con
   const MirrorAction action = arguments.mirror_id     ? MirrorAction::kAddParity
                               : arguments.total_count ? MirrorAction::kExtendToTotal
                                                       : MirrorAction::kAddDataMirrors;
-  return apply_change(batch, entry,
-                      {.action = action,
-                       .mirror_id = arguments.mirror_id.value_or(MirrorId{}),
-                       .count = arguments.total_count.value_or(arguments.policy.data_mirror_count),
-                       .geometry = arguments.policy.geometry},
-                      "");
+  return apply_change(
+      batch, entry,
+      {.action = action,
+       .mirror_id = arguments.mirror_id.value_or(MirrorId{}),
+       .count = arguments.total_count.value_or(arguments.policy.data_mirror_count.value_or(1)),
+       .geometry = arguments.policy.geometry.value_or(Geometry())},
+      "");
 }
 
 Task<Status> delete_mirror(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
@@ -118,16 +120,21 @@ Task<Status> resync_file(FileBatch& batch, const MirrorArguments& arguments, con
 
 // A directory comes before its files, so that files created meanwhile have the new layout too.
 Task<Status> convert_entry(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
-  bool is_changed = entry.attributes.policy != arguments.policy;
+  const Policy policy = arguments.policy.apply_to(entry.attributes.policy.value_or(Policy{}));
+  bool is_changed = entry.attributes.policy != policy;
   if (entry.attributes.type == FileType::kDirectory) {
-    RIDGE_CO_TRY(co_await set_directory_policy(batch, entry, arguments.policy));
+    RIDGE_CO_TRY(co_await set_directory_policy(batch, entry, policy));
   } else {
     RIDGE_CO_ASSIGN(is_changed, co_await batch.get_session().get_file_admin().convert_mirrors(
-                                    entry.attributes.inode_id, arguments.policy, arguments.is_dry_run));
+                                    entry.attributes.inode_id, policy,
+                                    {.is_dry_run = arguments.is_dry_run,
+                                     .should_keep_sync_mode = !arguments.policy.sync_mode}));
   }
-  batch.get_report().add_success(
-      get_file_name(entry), (is_changed ? "converted to " : "already has ") + format_policy(arguments.policy),
-      {{"changed", is_changed}});
+  const std::string text = arguments.policy.sync_mode ? format_policy(policy)
+                                                      : fmt::format("-N {}{}", policy.data_mirror_count,
+                                                                    format_parity_option(policy.geometry));
+  batch.get_report().add_success(get_file_name(entry), (is_changed ? "converted to " : "already has ") + text,
+                                 {{"changed", is_changed}});
   co_return {};
 }
 
@@ -263,11 +270,11 @@ class MirrorCommands {
     CLI::App& command =
         add_command("extend", "Add data mirrors, or parity; the copy is made in the background", kMutation,
                     visit_files<extend_file>);
-    CLI::Option* count = add_mirror_count_option(command, arguments_->policy.data_mirror_count);
+    CLI::Option* count = add_mirror_count_option(command, arguments_->policy);
     CLI::Option* total = add_count_option(command, "--total", arguments_->total_count, 1, UINT32_MAX,
                                           "Add data mirrors until there are this many")
                              ->excludes(count);
-    CLI::Option* geometry = add_geometry_option(command, arguments_->policy.geometry);
+    CLI::Option* geometry = add_geometry_option(command, arguments_->policy);
     add_id_option(command)
         ->description("Add parity to this data mirror")
         ->excludes(count)
@@ -309,7 +316,6 @@ class MirrorCommands {
         "convert", "Replace the mirrors of files without leaving them unprotected; -r also sets the policy",
         kMutation, run_convert);
     add_policy_options(command, arguments_->policy);
-    // The default of one mirror without parity would silently remove all redundancy.
     command.callback([&command] {
       if (command.count("-N") + command.count("--ec") == 0) throw CLI::RequiredError("-N or --ec");
     });

@@ -1,6 +1,6 @@
 #include "cli/mirror_splitter.h"
 
-#include "cli/layout_format.h"
+#include "report/layout_format.h"
 
 namespace ridge {
 namespace {

@@ -22,19 +22,22 @@ struct RemoveArguments : FileArguments {
 };
 
 struct PolicyArguments : FileArguments {
-  Policy policy;
+  PolicyOptions policy;
 };
 
 Task<Status> make_directory(FileBatch& batch, const MkdirArguments& arguments, const Operand& operand) {
-  RIDGE_CO_TRY(batch.check_store_operand(operand));
   Session& session = batch.get_session();
   const uint32_t mode = 0777 & ~session.get_umask();
-  if (arguments.is_dry_run) {
-    const Result<StoreEntry> entry =
-        co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kFollow);
-    if (entry && (!arguments.should_create_parents || entry->attributes.type != FileType::kDirectory)) {
+  const bool needs_lookup =
+      arguments.is_dry_run || (arguments.should_create_parents && !operand.has_store_prefix());
+  if (needs_lookup && co_await batch.find_entry(remove_trailing_slash(operand), SymlinkMode::kNoFollow)) {
+    const Result<StoreEntry> entry = co_await batch.find_entry(operand, SymlinkMode::kFollow);
+    if (!entry || !arguments.should_create_parents || entry->attributes.type != FileType::kDirectory) {
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     }
+  } else if (const Status check = batch.check_store_operand(operand); !check) {
+    co_return check;
+  } else if (arguments.is_dry_run) {
     if (!arguments.should_create_parents)
       RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
   } else if (arguments.should_create_parents) {
@@ -107,8 +110,10 @@ class Mover {
     // A trailing slash on either path requires the source to be a directory.
     const bool must_be_directory = source.store_path.ends_with('/') || new_path.ends_with('/');
     if (arguments_.is_dry_run || must_be_directory) {
-      const std::string path = must_be_directory ? join_path(source.store_path, "") : source.store_path;
-      RIDGE_CO_TRY(co_await resolver.resolve_entry(path, SymlinkMode::kNoFollow));
+      RIDGE_CO_ASSIGN(const StoreEntry entry,
+                      co_await batch_.find_entry(remove_trailing_slash(source), SymlinkMode::kNoFollow));
+      if (must_be_directory && entry.attributes.type != FileType::kDirectory)
+        co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
     }
     RIDGE_CO_ASSIGN(const Link new_link, co_await resolver.resolve_link(new_path));
     if (!arguments_.is_dry_run) {
@@ -129,15 +134,17 @@ class Mover {
 };
 
 Task<Status> run_move(FileBatch& batch, const MoveArguments& arguments) {
-  const Operand destination = co_await batch.parse_operand(arguments.destination);
-  if (const Status check = batch.check_store_operand(destination); !check) {
-    co_return add_context(check.error(), destination.text);
-  }
-  const Result<StoreEntry> directory = co_await batch.get_resolver().resolve_entry(
-      join_path(destination.store_path, ""), SymlinkMode::kFollow);
+  Operand destination = co_await batch.parse_operand(arguments.destination);
+  Result<StoreEntry> directory = co_await batch.find_entry(
+      co_await batch.parse_operand(destination.text.empty() ? "" : join_path(destination.text, "")),
+      SymlinkMode::kFollow);
   const bool is_absent =
       directory.has_error_code(ErrorCode::kNotFound) || directory.has_error_code(ErrorCode::kNotDirectory);
-  if (!directory && (!is_absent || arguments.paths.size() != 1 || !arguments.list_path.empty())) {
+  if (directory) {
+    destination.store_path = directory->path;
+  } else if (const Status check = batch.check_store_operand(destination); !check) {
+    co_return add_context(check.error(), destination.text);
+  } else if (!is_absent || arguments.paths.size() != 1 || !arguments.list_path.empty()) {
     co_return add_context(directory.error(), "cannot move into " + destination.text);
   }
   Mover mover(batch, arguments, destination,
@@ -167,9 +174,8 @@ Task<Result<StoreEntry>> resolve_removable_entry(FileBatch& batch, const Operand
   RIDGE_CO_TRY(batch.check_store_operand(operand));
   RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
   const bool has_slash = operand.store_path.ends_with('/');
-  const std::string path = operand.store_path.substr(0, operand.store_path.size() - has_slash);
   RIDGE_CO_ASSIGN(StoreEntry entry,
-                  co_await batch.get_resolver().resolve_entry(path, SymlinkMode::kNoFollow));
+                  co_await batch.find_entry(remove_trailing_slash(operand), SymlinkMode::kNoFollow));
   if (has_slash && entry.attributes.type != FileType::kDirectory)
     co_return make_error(ErrorCode::kNotDirectory, "not a directory");
   entry.text = operand.text;
@@ -190,16 +196,18 @@ Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
 }
 
 Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
-  RIDGE_CO_TRY(co_await set_directory_policy(batch, directory, arguments.policy));
-  batch.get_report().add_success(get_file_name(directory), format_policy(arguments.policy),
-                                 convert_policy_to_json(arguments.policy));
+  const Policy policy = arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}));
+  RIDGE_CO_TRY(co_await set_directory_policy(batch, directory, policy));
+  batch.get_report().add_success(get_file_name(directory), format_policy(policy),
+                                 convert_policy_to_json(policy));
   co_return {};
 }
 
 Task<Status> run_policy_set(FileBatch& batch, const PolicyArguments& arguments) {
-  return batch.visit_entries(
-      {.types = Selection::Types::kDirectories, .is_recursive = arguments.is_recursive},
-      std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
+  return batch.visit_entries({.types = Selection::Types::kDirectories,
+                              .is_recursive = arguments.is_recursive,
+                              .needs_attributes = true},
+                             std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
 }
 
 Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
@@ -240,10 +248,11 @@ void add_namespace_commands(CommandLine& command_line) {
 
   command_line.add_group("policy", "The layout that new files in a directory inherit");
   const auto policy = std::make_shared<PolicyArguments>();
-  add_policy_options(
+  CLI::App& set =
       add_file_command(command_line, "policy set", "Set the policy; existing files keep their layouts",
-                       kQuietMutation, policy, run_policy_set),
-      policy->policy);
+                       {.is_mutating = true}, policy, run_policy_set);
+  add_policy_options(set, policy->policy);
+  set.add_flag("-v,--verbose", policy->is_verbose, "Print a line for each directory, which is the default");
   add_file_command(command_line, "policy get", "Print the policy", {}, std::make_shared<FileArguments>(),
                    run_policy_get);
 }

@@ -8,12 +8,12 @@
 
 #include "cli/allocator.h"
 #include "cli/commands.h"
-#include "cli/monitoring/node_monitor.h"
 #include "cli/node_config_option.h"
 #include "cli/table.h"
 #include "config/cluster_files.h"
 #include "config/quantities.h"
 #include "config/settings.h"
+#include "monitoring/node_monitor.h"
 #include "node/process.h"
 #include "node/storage_thread.h"
 #include "runtime/real/real_runtime.h"

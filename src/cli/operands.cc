@@ -29,6 +29,13 @@ std::string normalize_store_path(std::string_view path) {
   return normalized;
 }
 
+Result<std::string> get_canonical_path(const std::string& path) {
+  std::error_code error;
+  std::string canonical_path = std::filesystem::canonical(path, error);
+  if (error) return make_system_error(error.value(), "cannot resolve the path");
+  return canonical_path;
+}
+
 }  // namespace
 
 class OperandReader::BlockingReader {
@@ -55,11 +62,22 @@ class OperandReader::BlockingReader {
     Operand operand{.text = std::move(text)};
     if (operand.has_store_prefix()) {
       operand.store_path = normalize_store_path(operand.text.substr(kStorePrefix.size()));
-    } else if (const std::optional<MountedPath> mounted = translate_local_path(operand.text)) {
-      const bool needs_slash = operand.text.ends_with('/');
-      operand.store_path = normalize_store_path(mounted->store_path + (needs_slash ? "/" : ""));
-      operand.mount_config_path = mounted->config_path;
+      return operand;
     }
+    if (!mount_table_) load_mount_table();
+    if (operand.text.empty() || !mount_table_->has_ridge_mount_or_automount()) return operand;
+    if (!is_entry_name(get_base_name(operand.text))) return follow_symlink(std::move(operand.text));
+    // The last component may be missing, or a symbolic link that the command must not follow.
+    translate_operand(operand, resolve_parent(operand.text));
+    if (!operand.store_path.empty() || operand.error) return operand;
+    Operand target = follow_symlink(operand.text);
+    target.is_local_symlink = true;
+    return target.store_path.empty() ? operand : target;
+  }
+
+  Operand follow_symlink(std::string text) {
+    Operand operand{.text = std::move(text)};
+    translate_operand(operand, get_canonical_path(operand.text));
     return operand;
   }
 
@@ -90,39 +108,43 @@ class OperandReader::BlockingReader {
     mount_table_ = table ? std::move(*table) : MountTable();
   }
 
-  std::optional<MountedPath> translate_canonical_path(const std::string& path) {
-    if (mount_table_->is_automount(path)) {
+  void translate_operand(Operand& operand, const Result<std::string>& canonical_path) {
+    if (!canonical_path) {
+      operand.error = canonical_path.error();
+      return;
+    }
+    if (mount_table_->is_automount(*canonical_path)) {
       // Any lookup below the mount point triggers the mount, even one that fails.
-      std::ignore = ::access((path + "/.").c_str(), F_OK);
+      std::ignore = ::access((*canonical_path + "/.").c_str(), F_OK);
       load_mount_table();
     }
-    return mount_table_->translate_path(path);
-  }
-
-  std::optional<MountedPath> translate_local_path(const std::string& path) {
-    if (!mount_table_) load_mount_table();
-    if (path.empty() || !mount_table_->has_ridge_mount_or_automount()) return std::nullopt;
-    // The last component may be missing, or a symbolic link that the command must not follow.
-    const std::string name = get_base_name(path);
-    if (!name.empty() && name != "." && name != "..") {
-      const std::string directory = get_parent_prefix(path) + ".";
-      const std::string& canonical_directory = resolve_local_path(directory);
-      if (canonical_directory.empty()) return std::nullopt;
-      auto mounted = translate_canonical_path(join_path(canonical_directory, name));
-      if (mounted) return mounted;
+    if (const std::optional<MountedPath> mounted = mount_table_->translate_path(*canonical_path)) {
+      operand.store_path =
+          normalize_store_path(mounted->store_path + (operand.text.ends_with('/') ? "/" : ""));
+      operand.mount_config_path = mounted->config_path;
     }
-    return translate_canonical_path(resolve_local_path(path));
   }
 
-  // Returns an empty string after an error. Each lookup inside a mount is a round trip, so results are
-  // cached.
-  const std::string& resolve_local_path(const std::string& path) {
+  // Returns `path` with all components but the last made canonical.
+  Result<std::string> resolve_parent(const std::string& path) {
+    RIDGE_ASSIGN(const std::string directory, resolve_directory(get_parent_prefix(path)));
+    return join_path(directory, get_base_name(path));
+  }
+
+  // `prefix` is a result of get_parent_prefix(). Its last components may be missing, as for `mkdir -p`, but
+  // none may be a dangling link. Each lookup inside a mount is a round trip, so results are cached.
+  Result<std::string> resolve_directory(const std::string& prefix) {
+    if (const auto entry = canonical_paths_.find(prefix); entry != canonical_paths_.end())
+      return entry->second;
+    Result<std::string> path = get_canonical_path(prefix + ".");
+    if (path.has_error_code(ErrorCode::kNotFound) && is_entry_name(get_base_name(prefix))) {
+      RIDGE_ASSIGN(std::string missing_path, resolve_parent(prefix));
+      std::error_code error;
+      if (!std::filesystem::is_symlink(missing_path, error)) path = std::move(missing_path);
+    }
     if (canonical_paths_.size() >= kMaxCachedDirectoryCount) canonical_paths_.clear();
-    const auto [entry, is_new] = canonical_paths_.try_emplace(path);
-    std::error_code error;
-    if (is_new)
-      entry->second = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
-    return entry->second;
+    if (path) canonical_paths_.emplace(prefix, *path);
+    return path;
   }
 
   std::vector<std::string> paths_;
@@ -155,6 +177,18 @@ Task<Result<std::optional<Operand>>> OperandReader::read_operand() {
 Task<Operand> OperandReader::parse_operand(std::string text) {
   return thread_pool_.run([reader = reader_, text = std::move(text)] { return reader->parse_operand(text); });
 }
+
+Task<Operand> OperandReader::follow_symlink(std::string text) {
+  return thread_pool_.run(
+      [reader = reader_, text = std::move(text)] { return reader->follow_symlink(text); });
+}
+
+Operand remove_trailing_slash(Operand operand) {
+  if (operand.store_path.ends_with('/') && operand.store_path != "/") operand.store_path.pop_back();
+  return operand;
+}
+
+bool is_entry_name(std::string_view name) { return !name.empty() && name != "." && name != ".."; }
 
 std::string join_path(std::string_view directory, std::string_view name) {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);

@@ -7,11 +7,10 @@
 #include <vector>
 
 #include "base/result.h"
+#include "report/text.h"
 #include "runtime/real/thread_pool.h"
 
 namespace ridge {
-
-inline constexpr std::string_view kStorePrefix = "ridge:";
 
 // The arguments that all commands on files share.
 struct FileArguments {
@@ -28,6 +27,9 @@ struct Operand {
   std::string text;               // As the user wrote it.
   std::string store_path;         // Absolute. Empty if `text` is neither "ridge:..." nor inside a mount.
   std::string mount_config_path;  // Empty unless `text` is inside a mount.
+  // `text` is a symbolic link outside the mounts, and the two paths are those of its target.
+  bool is_local_symlink = false;
+  std::optional<Error> error;  // Why the kernel cannot resolve `text`.
 
   bool has_store_prefix() const { return text.starts_with(kStorePrefix); }
 };
@@ -44,6 +46,8 @@ class OperandReader {
 
   // For a PATH that is the value of another argument.
   Task<Operand> parse_operand(std::string text);
+  // Returns the operand for the file that the kernel reaches through the local symbolic link `text`.
+  Task<Operand> follow_symlink(std::string text);
 
  private:
   class BlockingReader;
@@ -54,6 +58,10 @@ class OperandReader {
   ThreadPool thread_pool_{1};
 };
 
+// Changes only `store_path`.
+Operand remove_trailing_slash(Operand operand);
+// False for an empty name, "." and "..".
+bool is_entry_name(std::string_view name);
 // Returns `directory` and `name` with one slash between them.
 std::string join_path(std::string_view directory, std::string_view name);
 // Returns the last component, ignoring trailing slashes. It is empty for the root.

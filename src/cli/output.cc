@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 
 #include "base/units.h"
 #include "cli/progress.h"
@@ -84,6 +85,11 @@ Task<> Output::write_batches() {
   }
   pending_data_ = {};
   pending_text_.clear();
+}
+
+void print_error(std::string_view message) {
+  erase_progress_line();
+  std::fputs(fmt::format("ridge: {}\n", escape_for_terminal(message)).c_str(), stderr);
 }
 
 }  // namespace ridge

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "cli/text.h"
+#include "report/text.h"
 #include "runtime/real/thread_pool.h"
 #include "runtime/task_group.h"
 
@@ -53,5 +53,8 @@ class Output {
 
 // Writes all of `data`, at `offset` or else at the descriptor's position. Returns an errno value, or zero.
 int write_fully(int descriptor, const ByteChain& data, std::optional<uint64_t> offset = std::nullopt);
+
+// Prints "ridge: <message>" on stderr, escaped for a terminal.
+void print_error(std::string_view message);
 
 }  // namespace ridge

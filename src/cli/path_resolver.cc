@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kMaxCachedDirectoryCount = 65536;
 constexpr Duration kCacheLifetime = 1s;
 
-bool is_entry_name(std::string_view name) { return !name.empty() && name != "." && name != ".."; }
-
 }  // namespace
 
 Task<Result<InodeId>> PathResolver::resolve_directory(std::string path) {

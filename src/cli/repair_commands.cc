@@ -4,11 +4,11 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
-#include "cli/layout_format.h"
 #include "cli/progress.h"
-#include "cli/server_summary.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
+#include "report/layout_format.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 namespace {

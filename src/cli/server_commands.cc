@@ -1,12 +1,12 @@
 // server and rebalance.
 
-#include "cli/cluster_description.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/progress.h"
-#include "cli/server_summary.h"
 #include "cli/table.h"
 #include "cluster/operator_command.h"
+#include "report/cluster_description.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 namespace {

@@ -1,11 +1,11 @@
 // status, df and resync.
 
-#include "cli/cluster_description.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
-#include "cli/server_summary.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
+#include "report/cluster_description.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 namespace {

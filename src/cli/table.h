@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cli/text.h"
+#include "report/text.h"
 
 namespace ridge {
 

@@ -20,8 +20,14 @@ Result<Address> parse_node_address(std::string_view text, uint16_t default_port)
                       "invalid address '{}': expected one HOST or HOST:PORT, with an IPv6 host in brackets",
                       text);
   }
-  if (text.find(':') != std::string_view::npos && !text.ends_with(']')) return parse_address(text);
-  return parse_address(fmt::format("{}:{}", text, default_port));
+  if (text.find(':') == std::string_view::npos || text.ends_with(']'))
+    return parse_address(fmt::format("{}:{}", text, default_port));
+  RIDGE_ASSIGN(Address address, parse_address(text));
+  if (address.port == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid address '{}': expected a port from 1 to 65535, or none for the default", text);
+  }
+  return address;
 }
 
 struct SettingsReader::Document {

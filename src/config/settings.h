@@ -15,7 +15,7 @@ namespace ridge {
 inline constexpr uint16_t kDefaultMetaPort = 7600;
 inline constexpr uint16_t kDefaultStoragePort = 7700;
 
-// Accepts "host:port", and "host" or "[IPv6 address]" for `default_port`.
+// Accepts "host:port", and "host" or "[IPv6 address]" for `default_port`. It refuses port 0.
 Result<Address> parse_node_address(std::string_view text, uint16_t default_port);
 
 // Typed access to the top-level keys of a TOML file. Each read_* method leaves `value` unchanged if the key

@@ -48,9 +48,12 @@ class Copier {
   }
 
   // Gives the same result for a path in the store and for that path through a mount.
-  EndpointPath get_underlying_path(const Operand& operand) {
-    return batch_.check_store_operand(operand) ? EndpointPath{store_.get(), operand.store_path}
-                                               : get_endpoint_path(operand);
+  Task<EndpointPath> find_underlying_path(const Operand& operand) {
+    if (operand.has_store_prefix() || operand.store_path.empty()) co_return get_endpoint_path(operand);
+    const Result<StoreEntry> entry = co_await batch_.find_entry(operand, SymlinkMode::kFollow);
+    if (entry) co_return EndpointPath{store_.get(), entry->path};
+    co_return entry.has_error_code(ErrorCode::kNotFound) ? EndpointPath{store_.get(), operand.store_path}
+                                                         : get_endpoint_path(operand);
   }
 
   std::string format_path(const Endpoint* endpoint, std::string_view path) const {
@@ -70,7 +73,7 @@ class Copier {
                            node ? operand.text : node.error().message);
     }
     if (arguments_.is_recursive)
-      co_await find_destination_ancestors(get_underlying_path(operand), is_directory);
+      co_await find_destination_ancestors(co_await find_underlying_path(operand), is_directory);
     co_return {};
   }
 
@@ -87,7 +90,7 @@ class Copier {
   }
 
   Task<Status> check_not_into_itself(const Operand& operand) {
-    const EndpointPath source = get_underlying_path(operand);
+    const EndpointPath source = co_await find_underlying_path(operand);
     if (source.endpoint != ancestor_endpoint_) co_return {};
     RIDGE_CO_ASSIGN(const CopyNode node,
                     co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));

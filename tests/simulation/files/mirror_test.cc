@@ -334,7 +334,7 @@ SIMULATION_TEST_F(Mirrors, AConversionFinishesWhileTheFileIsWrittenContinuously)
     writers.spawn(write_until_stopped(*this, file, offset, is_stopped));
   for (const Policy& policy : {Policy{.geometry = {4, 2}}, kParityPolicy, kTwoMirrors}) {
     EXPECT_OK(co_await admin->convert_mirrors(file.id, policy));
-    EXPECT_FALSE((co_await admin->convert_mirrors(file.id, policy, true)).value());
+    EXPECT_FALSE((co_await admin->convert_mirrors(file.id, policy, {.is_dry_run = true})).value());
   }
   is_stopped = true;
   co_await writers.join();

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "cli/monitoring/http_server.h"
-#include "cli/text.h"
+#include "monitoring/http_server.h"
 #include "protocol/monitoring_messages.h"
+#include "report/text.h"
 
 namespace ridge {
 

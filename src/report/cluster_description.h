@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "admin/cluster_admin.h"
-#include "cli/text.h"
+#include "report/text.h"
 
 namespace ridge {
 

@@ -1,4 +1,4 @@
-#include "cli/server_summary.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 

@@ -1,4 +1,4 @@
-#include "cli/monitoring/http_server.h"
+#include "monitoring/http_server.h"
 
 #include <absl/strings/str_split.h>
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "admin/file_admin.h"
-#include "cli/text.h"
+#include "report/text.h"
 
 namespace ridge {
 

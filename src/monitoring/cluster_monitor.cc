@@ -1,12 +1,11 @@
-#include "cli/monitoring/cluster_monitor.h"
+#include "monitoring/cluster_monitor.h"
 
 #include "admin/cluster_admin.h"
-#include "cli/cluster_description.h"
-#include "cli/layout_format.h"
-#include "cli/monitoring/metrics.h"
-#include "cli/operands.h"
-#include "cli/server_summary.h"
 #include "client/namespace/path_resolution.h"
+#include "monitoring/metrics.h"
+#include "report/cluster_description.h"
+#include "report/layout_format.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 namespace {

@@ -12,6 +12,9 @@ namespace ridge {
 
 using Json = nlohmann::ordered_json;
 
+// Marks a path as one in the store.
+inline constexpr std::string_view kStorePrefix = "ridge:";
+
 // Replaces control characters, bidirectional overrides, backslashes and invalid UTF-8 with C escape
 // sequences.
 std::string escape_for_terminal(std::string_view text);
@@ -22,8 +25,5 @@ std::string format_json(const Json& value);
 
 // Returns the time in the format of RFC 3339, with nanoseconds.
 std::string format_utc_time(WallTime time);
-
-// Prints "ridge: <message>" on stderr, escaped for a terminal.
-void print_error(std::string_view message);
 
 }  // namespace ridge

@@ -1,13 +1,10 @@
-#include "cli/text.h"
+#include "report/text.h"
 
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <boost/locale/utf.hpp>
-#include <cstdio>
 #include <nlohmann/json.hpp>
-
-#include "cli/progress.h"
 
 namespace ridge {
 namespace {
@@ -99,11 +96,6 @@ std::string format_json(const Json& value) {
 std::string format_utc_time(WallTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E9SZ", absl::FromUnixNanos(time.time_since_epoch().count()),
                           absl::UTCTimeZone());
-}
-
-void print_error(std::string_view message) {
-  erase_progress_line();
-  std::fputs(fmt::format("ridge: {}\n", escape_for_terminal(message)).c_str(), stderr);
 }
 
 }  // namespace ridge

@@ -1,4 +1,4 @@
-#include "cli/monitoring/metrics.h"
+#include "monitoring/metrics.h"
 
 #include <absl/strings/str_replace.h>
 #include <unistd.h>

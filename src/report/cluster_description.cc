@@ -1,10 +1,10 @@
-#include "cli/cluster_description.h"
+#include "report/cluster_description.h"
 
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
-#include "cli/server_summary.h"
+#include "report/server_summary.h"
 
 namespace ridge {
 namespace {

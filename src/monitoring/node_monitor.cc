@@ -1,7 +1,7 @@
-#include "cli/monitoring/node_monitor.h"
+#include "monitoring/node_monitor.h"
 
-#include "cli/monitoring/cluster_monitor.h"
-#include "cli/monitoring/metrics.h"
+#include "monitoring/cluster_monitor.h"
+#include "monitoring/metrics.h"
 #include "node/server_connection.h"
 #include "page_assets.h"
 

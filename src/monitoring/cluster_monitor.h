@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/file_admin.h"
-#include "cli/monitoring/http_server.h"
-#include "cli/text.h"
 #include "client/namespace/namespace_client.h"
+#include "monitoring/http_server.h"
+#include "report/text.h"
 #include "runtime/task_group.h"
 
 namespace ridge {

@@ -1,4 +1,4 @@
-#include "cli/layout_format.h"
+#include "report/layout_format.h"
 
 #include <fmt/format.h>
 
