@@ -118,7 +118,7 @@ def test_policy_is_inherited_and_checked(shared_cluster: Cluster, store_director
         (3, "parity", "in-sync", 1),
         (4, "parity", "in-sync", 2),
     ]
-    shared_cluster.run("policy", "set", store)
+    shared_cluster.run("policy", "set", store, "-N", 1, "--sync", "delayed")
     [policy] = shared_cluster.run_json("policy", "get", store)
     assert (policy["mirror_count"], policy["ec"], policy["sync"]) == (1, None, "delayed")
 
