@@ -44,6 +44,10 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
 std::string explain_damage(const DamagedFile& file, const ClusterMap& map) {
   absl::btree_set<std::string> causes;
   for (const TargetId target_id : file.target_ids) {
+    if (target_id == kUnsavedBlob.target_id) {
+      causes.insert("their writer failed to save them");
+      continue;
+    }
     const TargetInfo* target = map.find_target(target_id);
     const TargetState state = target != nullptr ? target->state : TargetState::kDown;
     causes.insert(fmt::format("{} {}", get_server_name(map, target_id),

@@ -141,6 +141,9 @@ Task<Status> Client::close() {
   ClientContext& context = implementation_->context;
   for (const auto& [inode_id, writer] : context.file_writers) writer->seal_buffers();
   co_await context.tasks.join();
+  for (const auto& [inode_id, writer] : context.file_writers) writer->mark_unsaved_bytes();
+  co_await context.tasks.join();
+  context.retry_tasks.cancel_all();
 
   size_t pending_count = context.grant_pools.size();
   Event finished;
@@ -153,7 +156,6 @@ Task<Status> Client::close() {
   context.names.get_leases().set_enabled(false);
   co_await context.caller.close();
 
-  for (const auto& [inode_id, writer] : context.file_writers) writer->hand_over_failure();
   if (context.unreported_failure) co_return *std::exchange(context.unreported_failure, std::nullopt);
   co_return {};
 }
@@ -279,15 +281,6 @@ Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId
   }
   apply_buffered_writes(attributes);
   co_return attributes;
-}
-
-Task<> Client::flush_file(InodeId inode_id) {
-  FileWriter* writer = implementation_->find_writer(inode_id);
-  if (writer == nullptr) co_return;
-  const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
-  co_await writer->flush();
-  // After a failure the next sync tries again, and reports it.
-  std::ignore = co_await writer->announce_commits();
 }
 
 }  // namespace ridge

@@ -74,9 +74,6 @@ class Client {
   void apply_buffered_writes(Attributes& attributes);
   // NamespaceClient::set_attributes(), ordered after the inode's buffered writes.
   Task<Result<Attributes>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change);
-  // Waits until the inode's buffered writes are committed or have failed; its handles report the failure.
-  // Call it before releasing a lock, so that the next owner reads them.
-  Task<> flush_file(InodeId inode_id);
 
  private:
   class Implementation;

@@ -8,6 +8,7 @@
 #include "client/client_options.h"
 #include "client/grant_pool.h"
 #include "client/namespace/namespace_client.h"
+#include "client/space_checker.h"
 #include "client/write_budget.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/chunk_writer.h"
@@ -34,15 +35,17 @@ struct ClientContext {
   NamespaceClient names{caller};
   ChunkWriter chunk_writer{*connection, options.connection.write_shape};
   ChunkReader chunk_reader{*connection};
+  SpaceChecker space_checker{*connection};
   absl::btree_map<ShardId, std::unique_ptr<GrantPool>> grant_pools;
   WriteBudget write_budget{options.write_buffer_bytes};
   Semaphore put_budget{options.write_buffer_bytes};
   Semaphore read_ahead_budget{options.read_ahead_bytes};
   // The inodes that have a handle or uncommitted writes.
   absl::btree_map<InodeId, FileWriter*> file_writers;
-  // The first failed commit whose handles were all destroyed without reporting it.
+  // The first failed save that no call has reported.
   std::optional<Error> unreported_failure;
-  TaskGroup tasks;
+  TaskGroup tasks;        // Client::close() waits for these,
+  TaskGroup retry_tasks;  // and cancels these.
 };
 
 // Returns the error for opening an inode that is not a regular file.

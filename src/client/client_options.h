@@ -15,8 +15,9 @@ struct ClientOptions {
   uint64_t write_buffer_bytes = 256 * kMiB;
   // Bounds the bytes that were read ahead for all open files. Zero disables read-ahead.
   uint64_t read_ahead_bytes = 128 * kMiB;
-  // Buffered writes are committed after this time, even without a sync.
-  Duration write_back_delay = 30s;
+  // Without a sync, a buffered write is saved after between half of this time and all of it. A chunk that a
+  // streaming writer is filling waits until it is full.
+  Duration write_back_delay = 1600ms;
   // How long a read or an immediate sync waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
   // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). The mount and the

@@ -188,7 +188,10 @@ Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credenti
                              .modification_time = options.modification_time};
   RIDGE_CO_ASSIGN(ChangeContentsReply reply,
                   co_await context_.caller.call_mutation(get_shard_id(inode_id), std::move(request)));
-  co_return InodeReply{.attributes = reply.attributes, .layout = std::move(reply.layout), .is_written = true};
+  co_return InodeReply{.attributes = reply.attributes,
+                       .layout = std::move(reply.layout),
+                       .is_written = true,
+                       .is_watched = reply.is_watched};
 }
 
 }  // namespace ridge

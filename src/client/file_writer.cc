@@ -1,6 +1,6 @@
 #include "client/file_writer.h"
 
-#include <spdlog/spdlog.h>
+#include <absl/cleanup/cleanup.h>
 
 #include "client/file_writer_change.h"
 #include "client/namespace/file_watcher.h"
@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t kBufferOverheadBytes = 8 * kKiB;
 // Reached only by overwriting buffered bytes.
 constexpr uint64_t kMaxBufferMemoryBytes = 2 * kChunkSize;
+// A buffer that grows by this much between two write-back checks belongs to a streaming writer.
+constexpr uint64_t kMinStreamingGrowthBytes = kChunkSize / 8;
+// So does one of this size whose writer waits for buffer space.
+constexpr uint64_t kMinThrottledStreamBytes = 128 * kKiB;
 
 Task<Result<ChangeContentsReply>> send_attribute_change(NamespaceClient& names, Credentials credentials,
                                                         InodeId inode_id, AttributeChange change) {
@@ -51,26 +55,20 @@ FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, con
 FileWriter::~FileWriter() {
   context_.caller.remove_open_reference(inode_id_);
   context_.file_writers.erase(inode_id_);
-  hand_over_failure();
 }
 
-void FileWriter::hand_over_failure() {
-  if (std::exchange(is_failure_reported_, true)) return;
-  const Error error = add_context(last_failure_, fmt::format("inode {} was not closed", inode_id_));
-  spdlog::error("{}", error.message);
-  if (!context_.unreported_failure) context_.unreported_failure = error;
+Task<> FileWriter::wait_for_buffer_space() {
+  has_throttled_write_ |= context_.write_budget.is_exhausted();
+  ++throttled_write_count_;
+  const absl::Cleanup end_wait = [this] { --throttled_write_count_; };
+  co_await context_.write_budget.wait_for_space();
 }
 
-Status FileWriter::check_failure(const Caller& caller) {
-  if (caller.initial_failure_count == failure_count_) return {};
-  is_failure_reported_ = true;
-  return last_failure_;
-}
-
-Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data) {
+Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
-    co_await context_.write_budget.wait_for_space();
-    RIDGE_CO_TRY(check_failure(caller));
+    co_await wait_for_buffer_space();
+    if (source == WriteSource::kCall) RIDGE_CO_TRY(report_failure(caller));
+    mark_unsaved_bytes();
     if (open_append_) seal_buffer(*open_append_);
 
     const ChunkIndex index = (offset + position) / kChunkSize;
@@ -78,7 +76,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
     std::unique_ptr<Change>& slot = open_chunks_[index];
     if (!slot) slot = create_buffer(caller.credentials, index);
-    add_to_buffer(*slot, chunk_offset, data.slice(position, length));
+    add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length));
     position += length;
   }
   co_return {};
@@ -86,13 +84,14 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
 
 Task<Status> FileWriter::append(const Caller& caller, ByteChain data) {
   if (data.empty()) co_return {};
-  co_await context_.write_budget.wait_for_space();
-  RIDGE_CO_TRY(check_failure(caller));
+  co_await wait_for_buffer_space();
+  RIDGE_CO_TRY(report_failure(caller));
+  mark_unsaved_bytes();
   if (!open_append_) {
     seal_buffers();
     open_append_ = create_buffer(caller.credentials, std::nullopt);
   }
-  add_to_buffer(*open_append_, open_append_->buffer.get_byte_count(), data);
+  add_to_buffer(caller, *open_append_, open_append_->buffer.get_byte_count(), data);
   co_return {};
 }
 
@@ -106,13 +105,15 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   return change;
 }
 
-void FileWriter::add_to_buffer(Change& change, uint64_t offset, const ByteChain& data) {
+void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data) {
+  if (std::ranges::count(change.caller_ids, caller.id) == 0) change.caller_ids.push_back(caller.id);
   ExtentBuffer& buffer = change.buffer;
   buffer.write(offset, data);
   change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);
+  last_written_index_ = change.chunk_index;
   last_write_time_ = get_runtime().get_wall_time();
   if (write_back_deadline_ == TimePoint::max()) {
-    write_back_deadline_ = get_time() + context_.options.write_back_delay;
+    write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
     wake_committer();
   }
   if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
@@ -136,6 +137,27 @@ void FileWriter::seal_buffer(Change& change) {
   if (open_chunks_.empty()) write_back_deadline_ = TimePoint::max();
   start_storing(change);
   wake_committer();
+}
+
+// The write-back check. It seals the buffers that existed at the previous check, except for those that a
+// streaming writer is about to fill: a chunk that is stored in pieces has to be folded.
+void FileWriter::seal_idle_buffers() {
+  const bool is_throttled = std::exchange(has_throttled_write_, throttled_write_count_ > 0);
+  std::vector<Change*> changes;
+  if (open_append_) changes.push_back(open_append_.get());
+  for (const auto& [index, change] : open_chunks_) changes.push_back(change.get());
+  std::erase_if(changes, [&](Change* change) {
+    const uint64_t byte_count = change->buffer.get_byte_count();
+    const std::optional<uint64_t> previous_count = std::exchange(change->checked_byte_count, byte_count);
+    return !previous_count || byte_count - *previous_count >= kMinStreamingGrowthBytes ||
+           (is_throttled && byte_count >= kMinThrottledStreamBytes &&
+            change->chunk_index == last_written_index_);
+  });
+  write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
+  for (Change* change : changes) {
+    change->is_grouped_with_next = change != changes.back();
+    seal_buffer(*change);
+  }
 }
 
 void FileWriter::seal_buffers() {
@@ -165,17 +187,20 @@ Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
 }
 
 Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
+  if (change.size) mark_unsaved_bytes();
   return run_in_order(std::bind_front(send_attribute_change, std::ref(context_.names), std::move(credentials),
                                       inode_id_, change));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
+  mark_unsaved_bytes();
   return run_in_order(bind_mutation(
       context_.caller,
       PunchHoleRequest{.header = {std::move(credentials)}, .inode_id = inode_id_, .range = range}));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
+  mark_unsaved_bytes();
   ++truncating_handle_count_;
   return run_in_order(bind_mutation(context_.caller, CommitWriteRequest{.header = {std::move(credentials)},
                                                                         .inode_id = inode_id_,
@@ -218,8 +243,9 @@ Task<Status> FileWriter::announce_commits() {
 
 Task<Status> FileWriter::sync(const Caller& caller) {
   co_await flush();
-  RIDGE_CO_TRY(check_failure(caller));
-  RIDGE_CO_TRY(co_await announce_commits());
+  const Status announcement = co_await announce_commits();
+  RIDGE_CO_TRY(report_failure(caller));
+  RIDGE_CO_TRY(announcement);
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
   RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));

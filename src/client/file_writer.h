@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <functional>
@@ -9,6 +10,7 @@
 
 #include "client/client_context.h"
 #include "client/extent_buffer.h"
+#include "client/open_file.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -23,7 +25,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // The part of a handle that the writer needs.
   struct Caller {
     Credentials credentials;
-    uint64_t initial_failure_count = 0;  // get_failure_count() when the handle was opened.
+    uint64_t id = 0;
+    uint64_t initial_failure_count = 0;  // `failure_count_` when the handle was opened.
   };
 
   // What a read must put on top of the committed contents.
@@ -40,7 +43,22 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   FileWriter(const FileWriter&) = delete;
   ~FileWriter();
 
-  Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data);
+  // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
+  // is removed first, the bytes are marked as lost in the layout. Removing a caller again has no effect.
+  Caller add_caller(Credentials credentials);
+  void remove_caller(const Caller& caller);
+  // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
+  bool has_unreported_failure(const Caller& caller) const {
+    return uninformed_caller_ids_.contains(caller.id);
+  }
+  // Returns the last failed save since the caller was added.
+  Status report_failure(const Caller& caller);
+  // Returns an error if `range` has discarded bytes whose failure is neither reported nor marked yet.
+  Status check_unsaved_range(ByteRange range) const;
+  // Queues the change that marks those bytes as lost.
+  void mark_unsaved_bytes();
+
+  Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data);
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
@@ -55,9 +73,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // does not, because their refresh may wait for a page whose read waits for their own commits.
   Task<Status> announce_commits();
   Task<Status> sync(const Caller& caller);
-  uint64_t get_failure_count() const { return failure_count_; }
-  // Leaves a failure that no handle has reported to Client::close().
-  void hand_over_failure();
 
   Task<Overlay> get_overlay(ByteRange range);
   // False if a change that an overlay cannot express was made since.
@@ -67,16 +82,18 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Also remembers `attributes`, if they are the newest.
   void apply_buffered_writes(Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
+  const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
   using OperationResult = SharedResult<Result<Attributes>>;
 
-  Status check_failure(const Caller& caller);
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
                                         std::optional<ChunkIndex> chunk_index);
-  void add_to_buffer(Change& change, uint64_t offset, const ByteChain& data);
+  Task<> wait_for_buffer_space();
+  void seal_idle_buffers();
+  void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data);
   void seal_buffer(Change& change);
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
   Task<Result<Attributes>> run_in_order(Operation operation);
@@ -94,13 +111,19 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Status> commit_batch(size_t change_count);
   Task<Status> prepare_retry(size_t change_count, Error error);
   void record_reply(ChangeContentsReply reply);
-  void discard_buffers(Error error);
+  Task<> announce_in_background(std::shared_ptr<FileWriter> self);
+
+  // Failed saves, in file_writer_failure.cc.
+  Task<> discard_buffers(Error error);
+  Task<Result<ChangeContentsReply>> send_unsaved_write(Credentials credentials, UnsavedWrite write);
+  Task<> resend_unsaved_write(std::shared_ptr<FileWriter> self, Credentials credentials, UnsavedWrite write);
 
   ClientContext& context_;
   const InodeId inode_id_;
   Attributes attributes_;                     // The newest seen. They never include the commit in flight.
   std::shared_ptr<const FileLayout> layout_;  // The newest seen. It decides the shape of new blobs.
   WallTime last_write_time_;
+  std::optional<ChunkIndex> last_written_index_;  // Absent after an append.
 
   // At most one of these two is not empty.
   absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
@@ -119,9 +142,19 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Generation watched_generation_ = 0;       // Of the last commit that another mount watched.
   Generation announced_generation_ = 0;
   uint32_t truncating_handle_count_ = 0;
+  uint32_t throttled_write_count_ = 0;  // The calls that wait for buffer space.
+  bool has_throttled_write_ = false;    // One has waited since the last write-back check.
+
+  uint64_t last_caller_id_ = 0;
+  absl::btree_set<uint64_t> caller_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
-  bool is_failure_reported_ = true;
+  // The discarded bytes, for as long as a caller that wrote some of them has not been given the error.
+  absl::btree_set<uint64_t> uninformed_caller_ids_;
+  UnsavedWrite unsaved_write_;
+  Credentials unsaved_credentials_;
+
+  bool is_announcing_ = false;
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;
   Condition work_available_;

@@ -19,6 +19,8 @@ struct FileWriter::Change {
   std::optional<ChunkIndex> chunk_index;  // Absent for appends.
   uint64_t base_offset = 0;               // The file offset of the buffer's offset 0. A guess, for appends.
   ExtentBuffer buffer;
+  absl::InlinedVector<uint64_t, 1> caller_ids;  // Of the callers that wrote to `buffer`.
+  std::optional<uint64_t> checked_byte_count;   // Its size at the last write-back check.
   std::optional<WriteBudget::Account> account;
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
   bool is_closing = false;

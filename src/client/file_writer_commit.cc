@@ -58,23 +58,35 @@ void FileWriter::wake_committer() {
 }
 
 // `self` keeps the writer alive after its last handle is destroyed.
-Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> self) {
+Task<> FileWriter::run_committer(std::shared_ptr<FileWriter> self) {
   // Lets the caller of wake_committer() finish its changes to the queue.
   co_await yield_now();
   while (!queue_.empty() || write_back_deadline_ != TimePoint::max()) {
-    if (get_time() >= write_back_deadline_) seal_buffers();
+    if (get_time() >= write_back_deadline_) seal_idle_buffers();
     if (queue_.empty()) {
       co_await work_available_.wait_until(write_back_deadline_);
       continue;
     }
+    const bool is_awaited =
+        queue_.front()->sequence <= flushed_sequence_ || queue_.front()->operation_result.use_count() > 1;
     if (queue_.front()->operation) {
       co_await run_first_operation();
     } else if (const Status status = co_await commit_batch(co_await wait_for_batch()); !status) {
-      discard_buffers(status.error());
+      co_await discard_buffers(status.error());
     }
     changes_finished_.notify_all();
+    if (!is_awaited && watched_generation_ > announced_generation_ && !std::exchange(is_announcing_, true)) {
+      context_.tasks.spawn(announce_in_background(self));
+    }
   }
   is_committer_running_ = false;
+}
+
+// After a failure the next sync tries again, and reports it.
+Task<> FileWriter::announce_in_background([[maybe_unused]] std::shared_ptr<FileWriter> self) {
+  Status status;
+  while (status && watched_generation_ > announced_generation_) status = co_await announce_commits();
+  is_announcing_ = false;
 }
 
 Task<> FileWriter::run_first_operation() {
@@ -196,17 +208,6 @@ void FileWriter::record_reply(ChangeContentsReply reply) {
   if (reply.layout.mirrors.empty()) return;
   if (is_file_synchronized(reply.layout)) synchronized_generation_ = reply.layout.data_generation;
   layout_ = std::make_shared<FileLayout>(std::move(reply.layout));
-}
-
-// Later bytes are discarded too, so that an append never lands after a gap.
-void FileWriter::discard_buffers(Error error) {
-  ++failure_count_;
-  last_failure_ = add_context(std::move(error), "buffered writes were not saved");
-  is_failure_reported_ = false;
-  open_chunks_.clear();
-  open_append_.reset();
-  write_back_deadline_ = TimePoint::max();
-  std::erase_if(queue_, [](const auto& change) { return !change->operation; });
 }
 
 }  // namespace ridge

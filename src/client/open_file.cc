@@ -27,13 +27,14 @@ OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& crede
     : context(client_context),
       access(access_mask),
       writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
-      caller{credentials, writer->get_failure_count()},
+      caller(writer->add_caller(credentials)),
       reader(context, credentials, std::move(reply)) {
   // The writer holds its own reference.
   context.names.release_file(writer->get_committed_attributes().inode_id);
 }
 
 OpenFile::Handle::~Handle() {
+  writer->remove_caller(caller);
   if (is_closed) return;
   end_truncation();
   if ((access & kWriteAccess) != 0) writer->seal_buffers();
@@ -54,6 +55,10 @@ Status OpenFile::Handle::require_access(AccessMask required_access) const {
   if ((access & required_access) == required_access) return {};
   return make_error(ErrorCode::kPermissionDenied, "the file is not open for {}",
                     required_access == kReadAccess ? "reading" : "writing");
+}
+
+Status OpenFile::Handle::report_new_failure() const {
+  return writer->has_unreported_failure(caller) ? writer->report_failure(caller) : Status();
 }
 
 Task<Error> OpenFile::Handle::describe_error(Error error) const {
@@ -99,6 +104,7 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
     } else {
       co_await handle.writer->flush();
     }
+    RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
     Result<FileContents> contents = co_await handle.reader.read(range);
     if (!contents) co_return co_await handle.describe_error(contents.error());
     if (overlay.end_offset <= offset) co_return std::move(contents->data);
@@ -115,10 +121,10 @@ Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget
   co_return co_await handle_->reader.seek(offset, target);
 }
 
-Task<Status> OpenFile::write(uint64_t offset, ByteChain data) {
+Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(offset, data.size()));
-  const Status status = co_await handle_->writer->write(handle_->caller, offset, std::move(data));
+  const Status status = co_await handle_->writer->write(handle_->caller, offset, std::move(data), source);
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
 }
@@ -134,18 +140,42 @@ Task<Status> OpenFile::append(ByteChain data) {
 Task<Status> OpenFile::truncate(uint64_t size) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(0, size));
+  RIDGE_CO_TRY(handle_->report_new_failure());
   RIDGE_CO_TRY(co_await handle_->writer->set_attributes(handle_->caller.credentials,
                                                         {.size = size, .is_open_for_writing = true}));
-  co_return {};
+  co_return handle_->report_new_failure();
 }
 
 Task<Status> OpenFile::punch_hole(ByteRange range) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   range = intersect_range(range, kWholeFile);
   if (range.empty()) co_return {};
+  RIDGE_CO_TRY(handle_->report_new_failure());
   RIDGE_CO_TRY(co_await handle_->writer->punch_hole(handle_->caller.credentials, range));
-  co_return {};
+  co_return handle_->report_new_failure();
 }
+
+Task<Status> OpenFile::check_space(ByteRange range) {
+  RIDGE_CO_TRY(check_file_range(range.begin, range.size()));
+  const Attributes attributes = get_cached_attributes();
+  // An upper bound, because the attributes do not say where the holes are.
+  const uint64_t allocated_bytes = std::min(intersect_range(range, {0, attributes.size}).size(),
+                                            attributes.stored_chunk_count * kChunkSize);
+  co_return co_await handle_->context.space_checker.check_space(*handle_->writer->get_layout(),
+                                                                range.size() - allocated_bytes);
+}
+
+Task<bool> OpenFile::flush() {
+  co_await handle_->writer->flush();
+  co_return handle_->writer->has_unreported_failure(handle_->caller);
+}
+
+Task<> OpenFile::mark_unsaved_bytes() {
+  handle_->writer->mark_unsaved_bytes();
+  co_await handle_->writer->flush();
+}
+
+void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
 
 Task<Status> OpenFile::sync() {
   RIDGE_CO_TRY(handle_->require_access(0));

@@ -9,6 +9,11 @@ namespace ridge {
 
 enum class SeekTarget : uint8_t { kData, kHole };
 
+enum class WriteSource : uint8_t {
+  kCall,     // The application gets the result.
+  kMapping,  // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
+};
+
 // These return kTooLarge past kMaxFileSize and kMaxAppendSize.
 Status check_file_range(uint64_t offset, uint64_t size);
 Status check_append_size(uint64_t size);
@@ -18,7 +23,8 @@ Status check_append_size(uint64_t size);
 // Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All
 // handles of one inode in one Client share that buffer and read their own writes. If buffered bytes cannot be
 // committed, all of them are discarded, and every later write, sync and close of the handles that were open
-// at that time returns the error.
+// at that time returns the error. If a handle that wrote some of them never returns it, they are marked as
+// lost: every client's reads of them fail, and `ridge lost list` names the file.
 //
 // Calls may run concurrently, and are safe to cancel: a cancelled change may still take effect, in order.
 // The handle must outlive its calls, and must not outlive its Client.
@@ -45,16 +51,26 @@ class OpenFile {
 
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
-  Task<Status> write(uint64_t offset, ByteChain data);
+  Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);
   // Adds `data` in one piece at the offset that is the end of the file when it is committed.
   Task<Status> append(ByteChain data);
   // These two are ordered after the buffered writes, and are durable when they return.
   Task<Status> truncate(uint64_t size);
   Task<Status> punch_hole(ByteRange range);
+  // Returns kNoSpace if the unallocated bytes of `range`, with their mirrors and parity, do not fit the
+  // cluster now. It reserves nothing.
+  Task<Status> check_space(ByteRange range);
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.
   Task<Status> sync();
+  // Waits until the buffered writes are committed or discarded. Returns true if bytes of this handle were
+  // discarded, and none of its calls has returned the error yet.
+  Task<bool> flush();
+  // Marks those bytes as lost, for a caller that cannot pass the error on.
+  Task<> mark_unsaved_bytes();
+  // Declares that no later result reaches the application, so that each failed save is marked as lost.
+  void stop_reporting();
   // Syncs a writable handle, and ends its O_TRUNC. Afterwards only get_inode_id() and get_cached_attributes()
   // are useful: other calls fail.
   Task<Status> close();

@@ -22,6 +22,8 @@ class OpenFile::Handle {
   Task<Status> truncate_on_open();
   void end_truncation();
   Status require_access(AccessMask required_access) const;
+  // Returns a failed save once, so that the application can still free space afterwards.
+  Status report_new_failure() const;
   // Adds the file's path or inode number to the message.
   Task<Error> describe_error(Error error) const;
 

@@ -38,6 +38,7 @@ class WriteBudget {
   // Returns, in order of arrival, once at most the capacity is used. The caller then records one write
   // before it suspends, which may exceed the capacity by its own size.
   Task<> wait_for_space();
+  bool is_exhausted() const { return used_bytes_ > capacity_bytes_ || admission_.get_available_count() == 0; }
   // Flushes the least recently written buffers.
   void flush_excess();
 

@@ -145,7 +145,8 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
     RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));
   } else {
-    RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data)));
+    const WriteSource source = info.writepage != 0 ? WriteSource::kMapping : WriteSource::kCall;
+    RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data), source));
   }
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
   if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
@@ -189,14 +190,18 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   co_return co_await handle->file.sync();
 }
 
-// Each close(2) waits for this request, and gets its result.
+// Each close of a descriptor waits for this request, but only close(2) gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
   Status sync_status;
-  if (handle->file.is_writable()) sync_status = co_await handle->file.sync();
+  if (handle->file.is_writable()) {
+    if (co_await handle->file.flush() && co_await is_closing_implicitly(request.get_thread_id()))
+      co_await handle->file.mark_unsaved_bytes();
+    sync_status = co_await handle->file.sync();
+  }
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   co_return sync_status ? unlock_status : sync_status;
 }
@@ -206,17 +211,19 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
+  handle->file.stop_reporting();
   if (!handle->lock_owners.empty()) co_await release_handle_locks(request.get_context(), *handle);
   co_return co_await handle->file.close();
 }
 
-// Blobs are immutable, so space cannot be reserved for later writes: only the size and the contents change.
+// Blobs are immutable, so space is checked, but cannot be reserved for later writes.
 Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, ByteRange range) {
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
   }
   const auto handle = get_handle(request, handle_id);
   const Credentials credentials = request.get_credentials();
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RIDGE_CO_TRY(co_await handle->file.check_space(range));
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));

@@ -14,17 +14,20 @@ constexpr Duration kFlockRetryDelay = 50ms;
 // The kernel has checked that the descriptor permits the lock.
 const Credentials kPrecheckedCredentials{.is_prechecked = true};
 
-// The next owner must read what this one wrote.
-Task<Status> commit_and_unlock(Client& client, InodeId inode_id, FileLock lock) {
-  co_await client.flush_file(inode_id);
-  co_return co_await client.get_namespace().set_lock(kPrecheckedCredentials, inode_id, lock);
+// The next owner must read what this one wrote. The lock is released even if the save fails.
+Task<Status> save_and_unlock(Client& client, OpenFile& file, FileLock lock) {
+  const Status save_status = co_await file.sync();
+  RIDGE_CO_TRY(co_await client.get_namespace().set_lock(kPrecheckedCredentials, file.get_inode_id(), lock));
+  co_return save_status;
 }
 
-Task<Status> acquire_lock(MountContext& context, InodeId inode_id, FileLock lock, bool should_wait) {
+Task<Status> acquire_lock(MountContext& context, OpenFile& file, FileLock lock, bool should_wait) {
+  const InodeId inode_id = file.get_inode_id();
   co_await wait_for_lock_releases(context, inode_id);
-  // It may replace an exclusive lock, and so admit readers.
-  if (lock.mode == LockMode::kShared) co_await context.client.flush_file(inode_id);
   NamespaceClient& names = context.client.get_namespace();
+  // It may replace an exclusive lock, and so admit readers.
+  if (lock.mode == LockMode::kShared && names.may_hold_lock(inode_id, lock.kind, lock.owner_id))
+    RIDGE_CO_TRY(co_await file.sync());
   Status status = co_await names.set_lock(kPrecheckedCredentials, inode_id, lock, should_wait);
   if (lock.kind != LockKind::kFlock || !status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
   co_await sleep_for(kFlockRetryDelay);
@@ -34,11 +37,11 @@ Task<Status> acquire_lock(MountContext& context, InodeId inode_id, FileLock lock
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
-  const InodeId inode_id = handle->file.get_inode_id();
-  if (lock.mode == LockMode::kUnlocked) co_return co_await commit_and_unlock(context.client, inode_id, lock);
+  if (lock.mode == LockMode::kUnlocked)
+    co_return co_await save_and_unlock(context.client, handle->file, lock);
   // Before the call, because an interrupted request may still take the lock.
   handle->lock_owners.emplace(lock.kind, lock.owner_id);
-  Task<Status> acquisition = acquire_lock(context, inode_id, lock, should_wait);
+  Task<Status> acquisition = acquire_lock(context, handle->file, lock, should_wait);
   if (should_wait) acquisition = request.run_until_interrupted(std::move(acquisition));
   co_return co_await acquisition;
 }
@@ -63,7 +66,7 @@ Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint
   handle.lock_owners.erase({LockKind::kPosix, owner_id});
   const InodeId inode_id = handle.file.get_inode_id();
   if (!context.client.get_namespace().may_hold_lock(inode_id, LockKind::kPosix, owner_id)) co_return {};
-  co_return co_await commit_and_unlock(context.client, inode_id, {.owner_id = owner_id});
+  co_return co_await save_and_unlock(context.client, handle.file, {.owner_id = owner_id});
 }
 
 Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
@@ -75,8 +78,8 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
   };
   for (const auto& [kind, owner_id] : std::exchange(handle.lock_owners, {})) {
     const Status status =
-        co_await commit_and_unlock(context.client, inode_id, {.kind = kind, .owner_id = owner_id});
-    if (!status) spdlog::warn("cannot release a lock of inode {}: {}", inode_id, status.error().message);
+        co_await save_and_unlock(context.client, handle.file, {.kind = kind, .owner_id = owner_id});
+    if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
   }
 }
 

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <fstream>
+#include <sstream>
 
 #include "runtime/runtime.h"
 
@@ -39,6 +41,19 @@ Task<SystemCall> read_system_call(pid_t thread_id) {
   co_return call;
 }
 
+// The format is that of proc_pid_stat(5).
+bool is_exiting(pid_t thread_id) {
+  constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
+  constexpr int kFieldCountBeforeFlags = 6;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int index = 0; index < kFieldCountBeforeFlags; ++index) fields >> text;
+  uint64_t flags = 0;
+  fields >> flags;
+  return (flags & kExitingFlag) != 0;
+}
+
 AccessMask get_open_access(uint64_t flags) {
   // A descriptor with O_PATH can be opened again through /proc, in any mode and without a lookup.
   if ((flags & O_PATH) != 0) return kReadAccess | kWriteAccess;
@@ -52,6 +67,13 @@ Task<bool> is_filling_cache_without_mapping(pid_t thread_id) {
   const int64_t number = (co_await read_system_call(thread_id)).number;
   co_return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range ||
       number == SYS_fadvise64 || number == SYS_readahead;
+}
+
+Task<bool> is_closing_implicitly(pid_t thread_id) {
+  // A thread that was killed during its close may be gone.
+  if (is_exiting(thread_id) || (thread_id != 0 && ::getpgid(thread_id) < 0)) co_return true;
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+  co_return number != kNoSystemCall&& number != SYS_close&& number != SYS_io_uring_enter;
 }
 
 Task<AccessMask> get_special_file_access(pid_t thread_id) {

@@ -14,6 +14,10 @@ namespace ridge {
 // fault, and if the mount may not inspect the thread.
 Task<bool> is_filling_cache_without_mapping(pid_t thread_id);
 
+// True if the thread closes a descriptor by exiting, or by a call that drops the result, such as dup2(2).
+// Only the first is known if the mount may not inspect the thread.
+Task<bool> is_closing_implicitly(pid_t thread_id);
+
 // Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.
 Task<AccessMask> get_special_file_access(pid_t thread_id);

@@ -134,7 +134,9 @@ Status validate_layer(const Layer& layer) {
 std::vector<SizedBlob> list_blobs(const Chunk& chunk) {
   std::vector<SizedBlob> blobs;
   visit_layers(chunk, [&](const Layer& layer) {
-    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t size) { blobs.push_back({blob, size}); });
+    visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t size) {
+      if (blob != kUnsavedBlob) blobs.push_back({blob, size});
+    });
   });
   const auto get_id = [](const SizedBlob& sized_blob) { return sized_blob.blob.blob_id; };
   std::ranges::sort(blobs, {}, get_id);

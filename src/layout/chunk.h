@@ -35,6 +35,9 @@ struct BlobRef {
   bool operator==(const BlobRef&) const = default;
 };
 
+// The only unit of a layer whose bytes a client accepted but could not store. No target has it.
+inline constexpr BlobRef kUnsavedBlob{.is_missing = true};
+
 using BlobList = absl::InlinedVector<BlobRef, 1>;
 
 // Reed-Solomon units over the data units of the layer that contains it, each `unit_size` bytes long.
@@ -209,12 +212,16 @@ bool has_blob(const Owner& owner, Predicate predicate) {
   return is_found;
 }
 
+inline bool has_unsaved_layer(const Chunk& chunk) {
+  return has_blob(chunk, [](const BlobRef& blob) { return blob == kUnsavedBlob; });
+}
+
 struct SizedBlob {
   BlobRef blob;
   uint64_t size = 0;
 };
 
-// Returns each blob that the chunk references once, sorted by blob id.
+// Returns each blob that the chunk references once, sorted by blob id. It leaves out kUnsavedBlob.
 std::vector<SizedBlob> list_blobs(const Chunk& chunk);
 
 // Returns the blobs of one data or parity mirror, without retained ones.

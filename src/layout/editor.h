@@ -43,6 +43,16 @@ struct FileWrite {
   std::optional<uint64_t> assumed_append_offset;
 };
 
+// Bytes that a client accepted from an application and could not store.
+struct UnsavedWrite {
+  static constexpr size_t kMaxRangeCount = 1024;
+  static constexpr uint64_t kMaxByteCount = 64 * kGiB;  // For `ranges`, and for `appended_byte_count`.
+
+  Generation base_generation = 0;  // Bytes that were saved after it are newer, and stay.
+  RangeList ranges;                // Offsets of the file.
+  uint64_t appended_byte_count = 0;
+};
+
 struct MirrorFlagChange {
   std::optional<bool> is_nosync;
   std::optional<bool> is_preferred;
@@ -64,6 +74,8 @@ class LayoutEditor {
   Status apply_write(FileWrite write);
   Status truncate(uint64_t size);
   Status punch_hole(ByteRange range);
+  // Makes the bytes of `write` lost. Returns kTooLarge past the limits of UnsavedWrite.
+  Status mark_unsaved(const UnsavedWrite& write);
   // Keeps the retained snapshot until it is called again with SessionId{}. Call it before truncate().
   void set_truncating_session(SessionId session_id);
   // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.

@@ -200,6 +200,7 @@ Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t uni
 Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range,
                                             CallOptions options) {
   const BlobRef& blob = get_unit(layer, unit_index);
+  if (blob == kUnsavedBlob) co_return Error{ErrorCode::kDataUnavailable, "their writer failed to save them"};
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection_.call_target(
       blob.target_id,

@@ -124,6 +124,12 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
   for (; old_blob != old_blobs.end(); ++old_blob) account_blob(*old_blob, -1);
   for (; new_blob != new_blobs.end(); ++new_blob) account_blob(*new_blob, 1);
   if (target_counts != nullptr) totals_.add_counts(inode_id, counts);
+
+  const int unsaved_change = int{new_chunk != nullptr && has_unsaved_layer(*new_chunk)} -
+                             int{old_chunk != nullptr && has_unsaved_layer(*old_chunk)};
+  if (unsaved_change == 0) return;
+  target_index_.modify_group(transaction, get_chunk_group(inode_id, index))
+      .add_blobs(kMissingBlobTarget, unsaved_change);
 }
 
 void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,

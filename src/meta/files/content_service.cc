@@ -72,6 +72,7 @@ void ContentService::add_handlers(RpcService& service) {
   service.add_handler(this, &ContentService::get_grant_states);
   service.add_handler(this, &ContentService::commit_write);
   service.add_handler(this, &ContentService::punch_hole);
+  service.add_handler(this, &ContentService::mark_unsaved);
   service.add_handler(this, &ContentService::get_layout);
   service.add_handler(this, &ContentService::resync_file);
 }
@@ -249,22 +250,34 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
       [&](RequestContext& context) { return apply_commit(context, request); });
 }
 
+Result<ChangeContentsReply> ContentService::apply_change(RequestContext& context, InodeId inode_id,
+                                                         absl::FunctionRef<Status(LayoutEditor&)> change) {
+  RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
+  RIDGE_TRY(state_.write_holds.check_write(inode.id));
+  FileEdit edit(state_, context.transaction, inode);
+  RIDGE_TRY(change(edit.get_editor()));
+  edit.finish(get_write_queue_update(inode));
+  record_content_change(context.caller, context.now, inode);
+  state_.shard.get_inodes().store(context.transaction, inode);
+  return ChangeContentsReply{get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
+                             inode.contents.layout.size,
+                             state_.shard.get_watches().is_watched(inode.id, context.session_id)};
+}
+
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
+  const auto change = [&](LayoutEditor& editor) { return editor.punch_hole(request.range); };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
-      [&](RequestContext& context) -> Result<ChangeContentsReply> {
-        RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
-        RIDGE_TRY(state_.write_holds.check_write(inode.id));
-        FileEdit edit(state_, context.transaction, inode);
-        RIDGE_TRY(edit.get_editor().punch_hole(request.range));
-        edit.finish(get_write_queue_update(inode));
-        record_content_change(context.caller, context.now, inode);
-        state_.shard.get_inodes().store(context.transaction, inode);
-        return ChangeContentsReply{
-            get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
-            inode.contents.layout.size, state_.shard.get_watches().is_watched(inode.id, context.session_id)};
-      });
+      [&](RequestContext& context) { return apply_change(context, request.inode_id, change); });
+}
+
+Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& identity,
+                                                               MarkUnsavedRequest request) {
+  const auto change = [&](LayoutEditor& editor) { return editor.mark_unsaved(request.write); };
+  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) { return apply_change(context, request.inode_id, change); });
 }
 
 Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {
@@ -274,7 +287,7 @@ Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {
   };
   std::vector<BlobRef> blobs;
   visit_all_blobs([&](const BlobRef& blob) {
-    if (state_.map_tracker.is_unverified(blob.target_id)) blobs.push_back(blob);
+    if (blob != kUnsavedBlob && state_.map_tracker.is_unverified(blob.target_id)) blobs.push_back(blob);
   });
   const BlobCheck check = co_await check_blobs(state_.connection, blobs);
   visit_all_blobs([&](BlobRef& blob) { blob.is_missing |= check.missing_blob_ids.contains(blob.blob_id); });

@@ -33,12 +33,16 @@ class ContentService {
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
   Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
+  // Runs a change of contents that commits no blobs.
+  Result<ChangeContentsReply> apply_change(RequestContext& context, InodeId inode_id,
+                                           absl::FunctionRef<Status(LayoutEditor&)> change);
 
   Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
   Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);
   Task<Result<GetGrantStatesReply>> get_grant_states(const Identity& identity, GetGrantStatesRequest request);
   Task<Result<ChangeContentsReply>> commit_write(const Identity& identity, CommitWriteRequest request);
   Task<Result<ChangeContentsReply>> punch_hole(const Identity& identity, PunchHoleRequest request);
+  Task<Result<ChangeContentsReply>> mark_unsaved(const Identity& identity, MarkUnsavedRequest request);
   Task<Result<GetLayoutReply>> get_layout(const Identity& identity, GetLayoutRequest request);
   Task<Result<ResyncFileReply>> resync_file(const Identity& identity, ResyncFileRequest request);
 

@@ -77,6 +77,8 @@ class FinalChecker {
     increment_counter("check: lost file", lost_files_.size());
     for (const auto& [inode_id, file] : lost_files_) {
       spdlog::info("{} (inode {}) is lost: {}", file.path, inode_id, file.reason);
+      // Its only lost bytes are those of a save that was never acknowledged.
+      if (file.reason.ends_with(", and their writer failed to save them")) continue;
       EXPECT_GT(damaged_count, 0) << "data loss without damage: " << file.path << ": " << file.reason;
     }
     for (const SharedFile& file : run_.files.get_files()) {

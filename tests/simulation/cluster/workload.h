@@ -30,6 +30,8 @@ std::unique_ptr<Workload> make_lock_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_rename_workload();
 // Changes names and a size that the clients with leases poll.
 std::unique_ptr<Workload> make_lease_workload(const Scenario& scenario);
+// Writes without a sync or close, so that no call can report a failed save.
+std::unique_ptr<Workload> make_unsynced_workload(const Scenario& scenario);
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

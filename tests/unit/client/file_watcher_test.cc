@@ -54,12 +54,27 @@ SIMULATION_TEST_F(FileWatching, EveryKindOfSaveWaitsForTheHandler) {
   CO_ASSERT_OK(co_await file.sync());
   EXPECT_EQ(cached_size, 3U);
   CO_ASSERT_OK(co_await file.append(to_chain("d")));
-  co_await client->flush_file(inode_id);
+  co_await sleep_for(ClientOptions().write_back_delay + 2 * handler_delay);
   EXPECT_EQ(cached_size, 4U);
   CO_ASSERT_OK(co_await file.truncate(5));
   EXPECT_EQ(std::exchange(cached_size, 0), 5U);
   CO_ASSERT_OK(co_await file.punch_hole({0, 2}));
   EXPECT_EQ(cached_size, 5U);
+}
+
+SIMULATION_TEST_F(FileWatching, PutThroughANameOnAnotherShardWaitsForTheHandler) {
+  CO_ASSERT_OK(co_await start_watching());
+  NamespaceClient& names = client->get_namespace();
+  InodeId directory_id = kRootInode;
+  for (int index = 0; get_shard_id(directory_id) == get_shard_id(inode_id); ++index) {
+    CO_ASSERT_LT(index, 100);
+    CO_ASSERT_ASSIGN(const InodeReply directory,
+                     co_await names.make_directory(root_user, kRootInode, std::to_string(index), 0755));
+    directory_id = directory.attributes.inode_id;
+  }
+  CO_ASSERT_OK(co_await names.link(root_user, inode_id, directory_id, "b"));
+  CO_ASSERT_OK(co_await client->put_file(root_user, Link{directory_id, "b"}, to_chain("abc")));
+  EXPECT_EQ(cached_size, 3U);
 }
 
 SIMULATION_TEST_F(FileWatching, SavesWaitForTheHandlerAcrossFailovers) {

@@ -150,7 +150,7 @@ SIMULATION_TEST_F(OpenFiles, SparseFileCostsOnlyItsData) {
 
 SIMULATION_TEST_F(OpenFiles, WriteBufferIsBoundedForManyFiles) {
   constexpr size_t kFileCount = 200;
-  CO_ASSERT_OK(co_await start(kTwoMirrors, {.write_buffer_bytes = kMiB}));
+  CO_ASSERT_OK(co_await start(kTwoMirrors, {.write_buffer_bytes = kMiB, .write_back_delay = 60s}));
   const std::string data = make_random_data(60 * kKiB);
   std::vector<OpenFile> files;
   for (size_t index = 0; index < kFileCount; ++index) {
@@ -169,7 +169,7 @@ SIMULATION_TEST_F(OpenFiles, WriteBufferIsBoundedForManyFiles) {
     CO_ASSERT_LE(uncommitted_count * data.size(), kMiB + data.size());
   }
   // Progress did not depend on the write-back timer.
-  EXPECT_LT(get_time() - start_time, ClientOptions().write_back_delay);
+  EXPECT_LT(get_time() - start_time, 30s);
   files.clear();
   CO_ASSERT_OK(co_await client->close());
   for (size_t index = 0; index < kFileCount; ++index) {
@@ -205,8 +205,37 @@ SIMULATION_TEST_F(OpenFiles, WritesBackWithoutSync) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), kCreateFlags));
   CO_ASSERT_OK(co_await file.write(0, to_chain("data")));
-  co_await sleep_for(ClientOptions().write_back_delay + 5s);
+  co_await sleep_for(2s);
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "data"));
+}
+
+SIMULATION_TEST_F(OpenFiles, WritesBackALogThatKeepsGrowing) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), kCreateFlags));
+  for (uint64_t line_count = 1; line_count <= 100; ++line_count) {
+    CO_ASSERT_OK(co_await file.append(to_chain("\n")));
+    co_await sleep_for(100ms);
+    CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_layout(file.get_inode_id()));
+    CO_ASSERT_GE(reply.attributes.size + 20, line_count);
+  }
+}
+
+SIMULATION_TEST_F(OpenFiles, WriteBackKeepsTheChunksOfAStreamWhole) {
+  constexpr uint64_t kBlockSize = 256 * kKiB;
+  constexpr uint64_t kChunkCount = 3;
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), kCreateFlags));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("header")));
+  const ByteChain block = to_chain(make_random_data(kBlockSize));
+  // Each chunk takes 4 s.
+  for (uint64_t offset = 0; offset < kChunkCount * kChunkSize; offset += kBlockSize) {
+    CO_ASSERT_OK(co_await file.write(kChunkSize + offset, block));
+    co_await sleep_for(125ms);
+    if (offset != kChunkSize / 2) continue;
+    EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "header"));
+  }
+  CO_ASSERT_OK(co_await file.close());
+  EXPECT_EQ(file.get_cached_attributes().data_generation, 1 + kChunkCount);
 }
 
 SIMULATION_TEST_F(OpenFiles, TimesSetAfterWritesSurviveClose) {

@@ -192,14 +192,14 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
       SetXattrRequest::kMethod,       SetLockRequest::kMethod,
       TestLockRequest::kMethod,       AcquireGrantRequest::kMethod,
       RenewGrantsRequest::kMethod,    CommitWriteRequest::kMethod,
-      PunchHoleRequest::kMethod,      GetLayoutRequest::kMethod,
-      ResyncFileRequest::kMethod,     ChangeMirrorsRequest::kMethod,
-      PollRecallsRequest::kMethod,    RenewLeasesRequest::kMethod,
-      LeaseNameSetRequest::kMethod,   RestoreFileRequest::kMethod,
-      WaitForFileRequest::kMethod,    GetShardStatusRequest::kMethod,
-      WaitForShardRequest::kMethod,   WatchFilesRequest::kMethod,
-      NotifyWatchersRequest::kMethod, RelayRequest::kMethod,
-      GetTargetLoadRequest::kMethod};
+      PunchHoleRequest::kMethod,      MarkUnsavedRequest::kMethod,
+      GetLayoutRequest::kMethod,      ResyncFileRequest::kMethod,
+      ChangeMirrorsRequest::kMethod,  PollRecallsRequest::kMethod,
+      RenewLeasesRequest::kMethod,    LeaseNameSetRequest::kMethod,
+      RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
+      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
+      WatchFilesRequest::kMethod,     NotifyWatchersRequest::kMethod,
+      RelayRequest::kMethod,          GetTargetLoadRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},
