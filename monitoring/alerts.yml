@@ -26,6 +26,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No metadata node reports the cluster's status."
+      - alert: RidgeShardsDoNotAnswer
+        expr: min(ridge_cluster_unavailable_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} metadata shards do not answer. Run 'ridge metadata replicas'."
+      - alert: RidgeCountsStayIncomplete
+        expr: min(ridge_cluster_counts_are_lower_bounds) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "It is unknown whether all files are protected. Run 'ridge status'."
       - alert: RidgeMassOutage
         expr: max(ridge_cluster_mass_outage) > 0
         for: 1m
@@ -62,6 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} storage servers are down. Run 'ridge server list'."
+      - alert: RidgeServersHaveFailed
+        expr: max(ridge_cluster_failed_servers - min_over_time(ridge_cluster_failed_servers[1d])) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} storage servers failed in the last day. Run 'ridge server list'."
+      - alert: RidgeDiskHasFailed
+        expr: max by (server, directory) (ridge_cluster_disk_failed) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk {{ $labels.directory }} of {{ $labels.server }} has failed. Run 'ridge status'."
       - alert: RidgeServersAreSlow
         expr: max(max_over_time(ridge_cluster_slow_servers[2m])) > 0
         for: 5m

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/cluster_view.h"
 #include "client/namespace/namespace_client.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/shard_admin_messages.h"
@@ -23,6 +24,22 @@ enum class StatusDetail : uint8_t {
 Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection,
                                           StatusDetail detail = StatusDetail::kHealth);
 
+struct PartialFileStatus {
+  ShardStatus total;  // Of the other shards.
+  std::vector<ShardId> unavailable_shard_ids;
+
+  // False if the counts are lower bounds.
+  bool is_exact() const {
+    return unavailable_shard_ids.empty() && !total.outage_counts.is_partial &&
+           total.unchecked_target_count == 0;
+  }
+};
+
+// As get_file_status(), but it leaves out the shards that do not answer within a few seconds. With a `view`,
+// the detail is kHealth.
+Task<Result<PartialFileStatus>> get_partial_file_status(ClusterConnection& connection,
+                                                        const ClusterView* view);
+
 // Returns the upper bound of the bucket with that fraction of the samples at or below it, or zero without
 // any.
 Duration get_quantile(const DurationHistogram& histogram, double fraction);
@@ -38,7 +55,8 @@ struct WaitResult {
   uint64_t pending_file_count = 0;
   uint64_t lost_file_count = 0;
   uint64_t unplaceable_file_count = 0;
-  std::vector<std::string> pending_server_names;  // Unreachable and not yet failed. Repair only.
+  uint64_t nonredundant_file_count = 0;           // They do not affect `outcome`.
+  std::vector<std::string> pending_server_names;  // Unreachable and not yet failed.
 };
 
 struct WaitOptions {
@@ -46,7 +64,8 @@ struct WaitOptions {
   std::function<void(const WaitResult&)> report_progress;  // Optional. Called about once a second.
 };
 
-// Waits until all that was saved before the call is protected, also while writers continue.
+// Waits until all that was saved before the call is protected, also while writers continue. A file is
+// pending while servers that are down leave it unreadable, without redundancy or without a placement.
 Task<Result<WaitResult>> wait_for_resync(ClusterConnection& connection, WaitOptions options = {});
 // Waits until every server answers or is failed, and no blob remains to be rebuilt or drained.
 Task<Result<WaitResult>> wait_for_repair(ClusterConnection& connection, WaitOptions options = {});
@@ -59,7 +78,8 @@ struct LostFile {
   std::string reason;
 };
 
-// Calls `visitor` once for each file with bytes that cannot be read now.
+// Calls `visitor` once for each file with bytes that cannot be read now. It then fails with kBusy if there
+// may be more.
 Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
                              std::function<void(const LostFile&)> visitor);
 

@@ -5,25 +5,26 @@
 #include <vector>
 
 #include "cluster/connection.h"
+#include "cluster/target_states.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
 
-// A wait that finds unplaceable files continues for this long if servers or space may be about to return.
+// A wait that finds unplaceable files continues for this long if space may be about to return.
 inline constexpr Duration kUnplaceableGracePeriod = 10s;
 // Even a wait with a deadline that has passed has this long to find that nothing is pending.
 inline constexpr Duration kMinWaitTime = 250ms;
 
-struct ClusterView {
-  ClusterMap map;                                // The targets of `unreachable_target_ids` are kDown in it.
+// The targets of `unreachable_target_ids` are kDown in its `map`.
+struct ClusterView : GetClusterStatusReply {
   std::vector<TargetId> unreachable_target_ids;  // Up in the root group's map, but they did not answer.
-  std::vector<TargetReport> target_reports;
 };
 
-// Probes the servers, so that the view is no older than the call.
-Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection);
+// With `should_probe` the view is no older than the call, and otherwise about a second old.
+Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection, bool should_probe = true);
 
-bool has_down_target(const ClusterMap& map);
+// Returns the sorted names of the servers with a target that is down.
+std::vector<std::string> list_down_servers(const ClusterMap& map);
 
 // Runs make_task(shard_id) for all shards at once. Returns the results in order, or the first error.
 template <typename Value, typename MakeTask>

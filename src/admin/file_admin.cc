@@ -15,7 +15,7 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kMaxViewAge = 5s;
+constexpr Duration kMaxViewAge = 1s;
 constexpr int kMaxConversionAttemptCount = 8;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
 constexpr uint64_t kMaxConcurrentChangeCount = 256;
@@ -89,16 +89,16 @@ class FileAdmin::Implementation {
   Implementation(ShardCaller& caller, Credentials credentials) : fetcher(caller, std::move(credentials)) {}
 
   // Concurrent calls share one probe of the servers.
-  Task<Result<std::shared_ptr<const ClusterMap>>> get_probed_map(uint64_t minimum_epoch) {
+  Task<Result<std::shared_ptr<const ClusterView>>> get_view(uint64_t minimum_epoch = 0) {
     const auto is_usable = [&] {
-      return map_ != nullptr && map_->epoch >= minimum_epoch && get_time() - map_time_ < kMaxViewAge;
+      return view_ != nullptr && view_->map.epoch >= minimum_epoch && get_time() - view_time_ < kMaxViewAge;
     };
-    if (is_usable()) co_return map_;
+    if (is_usable()) co_return view_;
     const Semaphore::Permit permit = co_await probe_mutex_.acquire();
-    if (is_usable()) co_return map_;
+    if (is_usable()) co_return view_;
     RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(fetcher.get_connection()));
-    map_time_ = get_time();
-    co_return map_ = std::make_shared<ClusterMap>(std::move(view.map));
+    view_time_ = get_time();
+    co_return view_ = std::make_shared<ClusterView>(std::move(view));
   }
 
   // Returns an epoch that is no older than the call. Concurrent calls share requests.
@@ -107,21 +107,24 @@ class FileAdmin::Implementation {
     co_return fetcher.get_connection().get_map()->epoch;
   }
 
-  Task<Result<WaitOutcome>> wait_for_file(InodeId inode_id, WaitOutcome& outcome) {
-    const TimePoint grace_end = get_time() + kUnplaceableGracePeriod;
+  Task<Result<WaitOutcome>> wait_for_file(InodeId inode_id) {
     WaitForFileRequest request{.header = fetcher.make_header(), .inode_id = inode_id};
     RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
+    RIDGE_CO_ASSIGN(std::shared_ptr<const ClusterView> view, co_await get_view());
     while (true) {
+      request.map_epoch = std::max(request.map_epoch, view->map.epoch);
+      request.unreachable_target_ids = view->unreachable_target_ids;
       RIDGE_CO_ASSIGN(const WaitForFileReply reply,
                       co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
       request.barrier = reply.barrier;
-      outcome = reply.outcome;
-      if (outcome == WaitOutcome::kPending) continue;
-      if (outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return outcome;
-      RIDGE_CO_ASSIGN(const auto map, co_await get_probed_map(request.map_epoch));
-      if (!has_down_target(*map) && map->epoch == request.map_epoch) co_return outcome;
-      request.map_epoch = map->epoch;
-      co_await sleep_for(1s);
+      const std::shared_ptr<const ClusterView> used_view = view;
+      const bool awaits_servers = reply.outcome == WaitOutcome::kUnplaceable && has_down_target(view->map);
+      if (awaits_servers) co_await sleep_for(kMaxViewAge);
+      RIDGE_CO_ASSIGN(view, co_await get_view());
+      if (reply.outcome != WaitOutcome::kPending && !awaits_servers &&
+          (view == used_view || has_same_readable_blobs(used_view->map, view->map))) {
+        co_return reply.outcome;
+      }
     }
   }
 
@@ -141,8 +144,8 @@ class FileAdmin::Implementation {
 
  private:
   Semaphore probe_mutex_{1};
-  std::shared_ptr<const ClusterMap> map_;
-  TimePoint map_time_;
+  std::shared_ptr<const ClusterView> view_;
+  TimePoint view_time_;
 };
 
 FileAdmin::FileAdmin(ShardCaller& caller, Credentials credentials)
@@ -155,10 +158,10 @@ Task<Result<LayoutReport>> FileAdmin::describe_layout(InodeId inode_id) {
   for (ChunkIndex next_index = 0;;) {
     RIDGE_CO_ASSIGN(GetLayoutReply page, co_await implementation_->fetcher.fetch_page(
                                              inode_id, next_index, kMaxChunkPageSize, true));
-    RIDGE_CO_ASSIGN(const auto map, co_await implementation_->get_probed_map(page.map_epoch));
+    RIDGE_CO_ASSIGN(const auto view, co_await implementation_->get_view(page.map_epoch));
     next_index = page.end_chunk_index;
-    builder.add_page(std::move(page), *map);
-    if (next_index == kEndChunkIndex) co_return builder.finish(*map);
+    builder.add_page(std::move(page), view->map);
+    if (next_index == kEndChunkIndex) co_return builder.finish(view->map);
   }
 }
 
@@ -220,11 +223,10 @@ Task<Status> FileAdmin::read_mirror(InodeId inode_id, MirrorId mirror_id, bool s
 }
 
 Task<Result<WaitOutcome>> FileAdmin::wait_for_resync(InodeId inode_id, TimePoint deadline) {
-  WaitOutcome outcome = WaitOutcome::kPending;
-  Task<Result<WaitOutcome>> wait = implementation_->wait_for_file(inode_id, outcome);
+  Task<Result<WaitOutcome>> wait = implementation_->wait_for_file(inode_id);
   if (deadline == TimePoint::max()) co_return co_await wait;
   const Duration timeout = std::max(deadline - get_time(), kMinWaitTime);
-  co_return (co_await with_timeout(timeout, std::move(wait))).value_or(outcome);
+  co_return (co_await with_timeout(timeout, std::move(wait))).value_or(WaitOutcome::kPending);
 }
 
 Task<Status> FileAdmin::restore_file(InodeId inode_id) {

@@ -64,7 +64,7 @@ class FileAdmin {
   FileAdmin(ShardCaller& caller, Credentials credentials);
   ~FileAdmin();
 
-  // Uses the servers that answered at this object's first call, or at most a few seconds ago.
+  // Uses the servers that answered at this object's first call, or at most a second ago.
   Task<Result<LayoutReport>> describe_layout(InodeId inode_id);
 
   // extend, split, delete and set.
@@ -80,7 +80,8 @@ class FileAdmin {
   // kConflict if the mirror changes meanwhile.
   Task<Status> read_mirror(InodeId inode_id, MirrorId mirror_id, bool should_allow_stale, DataSink sink);
 
-  // Waits for all that was saved before the call. Returns kPending at `deadline`.
+  // Waits for all that was saved before the call. It sees the servers as describe_layout() does, and keeps
+  // waiting while those that are down leave the file unprotected. Returns kPending at `deadline`.
   Task<Result<WaitOutcome>> wait_for_resync(InodeId inode_id, TimePoint deadline = TimePoint::max());
   // `ridge lost restore`.
   Task<Status> restore_file(InodeId inode_id);

@@ -32,13 +32,13 @@ Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, R
                          options.tolerance);
   }
   RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
-  std::erase_if(view.target_reports, [&](const TargetReport& report) {
+  std::erase_if(view.targets, [&](const TargetReport& report) {
     const TargetInfo* target = view.map.find_target(report.id);
     return target == nullptr || !is_target_writable(*target);
   });
   double live_bytes = 0;
   double capacity_bytes = 0;
-  for (const TargetReport& report : view.target_reports) {
+  for (const TargetReport& report : view.targets) {
     live_bytes += static_cast<double>(report.status.live_bytes);
     capacity_bytes += static_cast<double>(report.status.capacity_bytes);
   }
@@ -46,13 +46,13 @@ Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, R
     return live_bytes * static_cast<double>(report.status.capacity_bytes) / std::max(capacity_bytes, 1.0);
   };
   std::vector<TargetId> full_target_ids;
-  for (const TargetReport& report : view.target_reports) {
+  for (const TargetReport& report : view.targets) {
     if (static_cast<double>(report.status.live_bytes) >= get_share_bytes(report))
       full_target_ids.push_back(report.id);
   }
   Result<RebalanceResult> result = RebalanceResult();
   TaskGroup tasks;
-  for (const TargetReport& report : view.target_reports) {
+  for (const TargetReport& report : view.targets) {
     const double share_bytes = get_share_bytes(report);
     if (static_cast<double>(report.status.live_bytes) <= share_bytes * (1 + options.tolerance)) continue;
     const uint64_t excess_bytes = report.status.live_bytes - static_cast<uint64_t>(share_bytes);

@@ -12,6 +12,8 @@
 namespace ridge {
 namespace {
 
+// Longer than an election, and than a shard waits for its count of outages.
+constexpr Duration kShardStatusTimeout = 5s;
 constexpr size_t kMaxPathLookupCount = 256;
 
 void add_elements(std::vector<uint64_t>& totals, const std::vector<uint64_t>& values) {
@@ -58,19 +60,23 @@ std::string explain_damage(const DamagedFile& file, const ClusterMap& map) {
   return fmt::format("no other mirror or parity holds the current bytes, and {}", fmt::join(causes, ", "));
 }
 
+enum class Completeness : uint8_t { kPartial, kComplete };
+
 class LostFileLister {
  public:
   LostFileLister(NamespaceClient& client, ClusterConnection& connection, ClusterView view,
                  std::function<void(const LostFile&)> visitor)
       : client_(client), connection_(connection), view_(std::move(view)), visitor_(std::move(visitor)) {}
 
-  Task<Result<EmptyReply>> list_shard(ShardId shard_id) {
+  Task<Result<Completeness>> list_shard(ShardId shard_id) {
     ListDamagedFilesRequest request{view_.map.epoch, view_.unreachable_target_ids};
     absl::btree_map<InodeId, DamagedFile> files;
+    bool is_complete = true;
     Status status;
     TaskGroup lookups;
     do {
       RIDGE_CO_ASSIGN(ListDamagedFilesReply reply, co_await connection_.call_shard(shard_id, request));
+      is_complete &= !reply.is_partial;
       request.cursor = std::move(reply.next_cursor);
       for (const DamagedFile& entry : reply.files) merge_entry(files[entry.inode_id], entry);
       while (!files.empty() && (request.cursor.empty() || files.begin()->first < reply.end_inode_id)) {
@@ -80,7 +86,7 @@ class LostFileLister {
     } while (!request.cursor.empty() && status);
     co_await lookups.join();
     RIDGE_CO_TRY(status);
-    co_return EmptyReply();
+    co_return is_complete ? Completeness::kComplete : Completeness::kPartial;
   }
 
  private:
@@ -125,6 +131,28 @@ Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection, StatusD
   co_return total;
 }
 
+Task<Result<PartialFileStatus>> get_partial_file_status(ClusterConnection& connection,
+                                                        const ClusterView* view) {
+  GetShardStatusRequest request;
+  if (view != nullptr) request = {view->map.epoch, true, view->unreachable_target_ids};
+  std::vector<Task<std::optional<Result<ShardStatus>>>> calls;
+  for (uint32_t id = 1; id <= connection.get_map()->get_shard_count(); ++id)
+    calls.push_back(with_timeout(kShardStatusTimeout, connection.call_shard(ShardId{id}, request)));
+  PartialFileStatus status;
+  uint32_t id = 0;
+  for (const std::optional<Result<ShardStatus>>& reply : co_await when_all(std::move(calls))) {
+    ++id;
+    if (!reply || reply->has_error_code(ErrorCode::kTimeout) ||
+        reply->has_error_code(ErrorCode::kUnreachable)) {
+      status.unavailable_shard_ids.push_back(ShardId{id});
+      continue;
+    }
+    RIDGE_CO_TRY(*reply);
+    add_shard_status(status.total, **reply);
+  }
+  co_return status;
+}
+
 Duration get_quantile(const DurationHistogram& histogram, double fraction) {
   const uint64_t total_count = std::reduce(histogram.counts.begin(), histogram.counts.end());
   uint64_t count = 0;
@@ -148,9 +176,13 @@ Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connect
                              std::function<void(const LostFile&)> visitor) {
   RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
   LostFileLister lister(client, connection, std::move(view), std::move(visitor));
-  RIDGE_CO_TRY(
-      co_await run_on_shards<EmptyReply>(connection, std::bind_front(&LostFileLister::list_shard, &lister)));
-  co_return {};
+  RIDGE_CO_ASSIGN(const std::vector<Completeness> results,
+                  co_await run_on_shards<Completeness>(
+                      connection, std::bind_front(&LostFileLister::list_shard, &lister)));
+  if (std::ranges::count(results, Completeness::kPartial) == 0) co_return {};
+  co_return make_error(ErrorCode::kBusy,
+                       "the list may be incomplete: restarted servers are still being asked for their blobs; "
+                       "run 'ridge repair wait' first");
 }
 
 }  // namespace ridge

@@ -1,6 +1,6 @@
 // The functions of cluster_admin.h that pause resync and wait for it.
 
-#include <absl/container/btree_set.h>
+#include <numeric>
 
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
@@ -34,11 +34,15 @@ class ClusterWait {
 
  private:
   WaitResult get_progress() const {
-    WaitResult result{.pending_server_names = pending_server_names_};
+    WaitResult result{.pending_file_count = exposed_file_count_,
+                      .pending_server_names = pending_server_names_};
+    if (pending_server_names_.empty())
+      result.pending_server_names = list_down_servers(*connection_.get_map());
     for (const WaitForShardReply& reply : replies_) {
       result.pending_file_count += reply.pending_file_count;
       result.lost_file_count += reply.lost_file_count;
       result.unplaceable_file_count += reply.unplaceable_file_count;
+      result.nonredundant_file_count += reply.nonredundant_file_count;
     }
     return result;
   }
@@ -53,41 +57,69 @@ class ClusterWait {
     co_return EmptyReply();
   }
 
-  // Returns the epoch of a map in which every target answers or has failed.
-  Task<Result<uint64_t>> wait_for_servers() {
+  // Returns once every target answers or has failed.
+  Task<Status> wait_for_servers() {
     while (true) {
       RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
-      absl::btree_set<std::string> names;
-      for (const TargetInfo& target : view.map.targets) {
-        if (target.state == TargetState::kDown) names.insert(get_server_name(view.map, target.id));
-      }
-      pending_server_names_.assign(names.begin(), names.end());
-      if (names.empty()) co_return view.map.epoch;
+      pending_server_names_ = list_down_servers(view.map);
+      if (pending_server_names_.empty()) co_return {};
       verdict_.reset();
       co_await sleep_for(kServerPollInterval);
     }
   }
 
+  Task<Result<uint64_t>> count_exposed_files(const ClusterView& view, ShardId shard_id) {
+    CountExposedFilesRequest request{view.map.epoch, view.unreachable_target_ids};
+    while (true) {
+      RIDGE_CO_ASSIGN(CountExposedFilesReply reply, co_await connection_.call_shard(shard_id, request));
+      if (reply.file_count > 0 || reply.next_cursor.empty()) co_return reply.file_count;
+      request.cursor = std::move(reply.next_cursor);
+    }
+  }
+
+  // Waits for the shards' queues. Returns kPending if their answer does not hold for the servers that are up.
+  Task<Result<WaitOutcome>> run_round() {
+    if (is_repair_only_) RIDGE_CO_TRY(co_await wait_for_servers());
+    RIDGE_CO_TRY(co_await connection_.refresh_map());
+    const std::shared_ptr<const ClusterMap> map = connection_.get_map();
+    RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(
+        connection_, std::bind_front(&ClusterWait::wait_for_shard, this, map->epoch)));
+    const WaitResult counts = get_progress();
+    if (counts.lost_file_count > 0) co_return WaitOutcome::kLost;
+
+    RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
+    pending_server_names_ = list_down_servers(view.map);
+    if (!pending_server_names_.empty()) {
+      if (is_repair_only_) co_return WaitOutcome::kPending;
+      RIDGE_CO_ASSIGN(
+          const std::vector<uint64_t> file_counts,
+          co_await run_on_shards<uint64_t>(
+              connection_, std::bind_front(&ClusterWait::count_exposed_files, this, std::cref(view))));
+      exposed_file_count_ =
+          std::max(counts.unplaceable_file_count, std::reduce(file_counts.begin(), file_counts.end()));
+      if (exposed_file_count_ > 0) co_return WaitOutcome::kPending;
+      // The count leaves out a target that failed or restarted meanwhile.
+      RIDGE_CO_TRY(co_await connection_.refresh_map());
+    }
+    if (!has_same_intact_blobs(*map, *connection_.get_map())) co_return WaitOutcome::kPending;
+    co_return counts.unplaceable_file_count > 0 ? WaitOutcome::kUnplaceable : WaitOutcome::kProtected;
+  }
+
   Task<Status> wait_for_verdict() {
     const TimePoint grace_end = get_time() + kUnplaceableGracePeriod;
-    while (true) {
-      if (is_repair_only_) RIDGE_CO_TRY(co_await wait_for_servers());
-      RIDGE_CO_TRY(co_await connection_.refresh_map());
+    for (Backoff backoff(kServerPollInterval, kProgressInterval);; co_await backoff.wait()) {
       const uint64_t map_epoch = connection_.get_map()->epoch;
-      RIDGE_CO_TRY(co_await run_on_shards<EmptyReply>(
-          connection_, std::bind_front(&ClusterWait::wait_for_shard, this, map_epoch)));
-      WaitResult& verdict = verdict_.emplace(get_progress());
-      verdict.outcome = verdict.lost_file_count > 0          ? WaitOutcome::kLost
-                        : verdict.unplaceable_file_count > 0 ? WaitOutcome::kUnplaceable
-                                                             : WaitOutcome::kProtected;
-      if (verdict.outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return {};
-      RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
+      RIDGE_CO_ASSIGN(const WaitOutcome outcome, co_await run_round());
+      verdict_.reset();
+      if (outcome == WaitOutcome::kPending) continue;
+      exposed_file_count_ = 0;
+      verdict_.emplace(get_progress()).outcome = outcome;
+      if (outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return {};
       RIDGE_CO_ASSIGN(const ShardStatus status,
                       co_await get_file_status(connection_, StatusDetail::kCounters));
       const bool may_free_space =
           status.counts.pending_deletion_count + status.counts.reclaiming_file_count > 0;
-      if (!has_down_target(view.map) && view.map.epoch == map_epoch && !may_free_space) co_return {};
-      co_await sleep_for(kProgressInterval);
+      if (connection_.get_map()->epoch == map_epoch && !may_free_space) co_return {};
     }
   }
 
@@ -101,6 +133,7 @@ class ClusterWait {
   bool is_repair_only_;
   std::vector<WaitForShardReply> replies_;
   std::vector<std::string> pending_server_names_;
+  uint64_t exposed_file_count_ = 0;    // Because of the servers that are down. It is a lower bound.
   std::optional<WaitResult> verdict_;  // Of the last complete round.
   Status status_;
   Event finished_;

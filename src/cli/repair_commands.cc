@@ -65,7 +65,7 @@ Task<Status> run_lost_restore(FileBatch& batch, const FileArguments& arguments) 
 }
 
 Task<Result<ScrubState>> fetch_scrub_state(ClusterConnection& connection) {
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply status, co_await fetch_cluster_status(connection));
+  RIDGE_CO_ASSIGN(const ClusterView status, co_await fetch_cluster_view(connection));
   ScrubState state;
   for (size_t index = 0; index < status.targets.size(); ++index) {
     if (status.map.targets.at(index).state == TargetState::kFailed) continue;

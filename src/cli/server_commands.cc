@@ -18,8 +18,7 @@ struct ServerArguments {
 };
 
 Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply status,
-                  co_await fetch_cluster_status(context.session.get_connection()));
+  RIDGE_CO_ASSIGN(const ClusterView status, co_await fetch_cluster_view(context.session.get_connection()));
   std::vector<Json> rows =
       arguments->should_list_targets ? list_target_rows(status) : list_server_rows(status);
   for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(status.map, name));

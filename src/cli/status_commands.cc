@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/file_wait.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
 #include "report/cluster_description.h"
@@ -21,40 +22,52 @@ std::string format_status(const Json& status) {
           ? "paused"
           : fmt::format("{}/s, {} s left", format_size(status.at("resync_bytes_per_second")),
                         status.at("resync_time_left_s").is_null() ? "?" : get_text("resync_time_left_s"));
+  std::string disk_lines;
+  for (const Json& disk : status.at("failed_disks")) {
+    disk_lines += fmt::format("failed disk  {} of {} (target {}): {}\n",
+                              format_value("", disk.at("directory")), format_value("", disk.at("server")),
+                              format_value("", disk.at("target_id")), format_value("", disk.at("reason")));
+  }
   return fmt::format(
-      "{}{}\n\n"
+      "{}\n\n"
       "unprotected  {} files, {}; the oldest has waited {} s\n"
       "resync       {} files queued, {} cannot be placed; {}\n"
       "damaged      {} files degraded, {} unavailable, {} lost\n"
-      "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}\n"
-      "metadata     down: {}\n"
+      "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}\n{}"
+      "metadata     down: {}; shards that do not answer: {}\n"
       "space        {} of files, {} stored, {} available\n",
-      get_text("summary"), status.at("counts_are_lower_bounds") ? " (still counting)" : "",
-      get_text("unprotected_file_count"), get_text("unprotected_bytes"), get_text("oldest_queued_age_s"),
-      get_text("queued_file_count"), get_text("unplaceable_file_count"), progress,
-      get_text("degraded_file_count"), get_text("unavailable_file_count"), get_text("lost_file_count"),
-      get_text("server_count"), get_text("down_servers"), get_text("failed_servers"),
-      get_text("slow_servers"), get_text("half_connected_servers"), get_text("down_meta_nodes"),
-      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
+      get_text("summary"), get_text("unprotected_file_count"), get_text("unprotected_bytes"),
+      get_text("oldest_queued_age_s"), get_text("queued_file_count"), get_text("unplaceable_file_count"),
+      progress, get_text("degraded_file_count"), get_text("unavailable_file_count"),
+      get_text("lost_file_count"), get_text("server_count"), get_text("down_servers"),
+      get_text("failed_servers"), get_text("slow_servers"), get_text("half_connected_servers"), disk_lines,
+      get_text("down_meta_nodes"), get_text("unavailable_shards"), get_text("logical_bytes"),
+      get_text("stored_bytes"), get_text("available_bytes"));
 }
 
 Task<Result<ExitCode>> run_status(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster, co_await fetch_cluster_status(connection));
+  RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
   Json object;
   RIDGE_CO_TRY(co_await describe_cluster(connection, cluster, object));
   // Scripts read the status through a pipe, so only a terminal gets the text form.
   if (context.is_json) {
     context.output.write_json(object);
   } else {
-    context.output.write(context.output.is_terminal() ? format_status(object) : object.dump(2) + '\n');
+    context.output.write(context.output.is_terminal()
+                             ? format_status(object)
+                             : object.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
   }
-  co_return ExitCode::kSuccess;
+  if (object["unavailable_shards"].empty()) co_return ExitCode::kSuccess;
+  co_return make_error(
+      ErrorCode::kUnreachable,
+      "metadata shards {} do not answer, so their files are not counted; see 'ridge metadata replicas'",
+      format_value("", object["unavailable_shards"]));
 }
 
 Task<Result<ExitCode>> run_df(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster, co_await fetch_cluster_status(connection));
+  RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection, StatusDetail::kCounters));
   Json object = describe_space(cluster, status.counts);
   object["file_count"] = status.counts.file_count;
@@ -67,7 +80,7 @@ Task<Result<ExitCode>> run_resync_status(ClusterContext context) {
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection, StatusDetail::kCounters));
   Json object = {{"paused", connection.get_settings().is_resync_paused},
                  {"stale_file_count", status.counts.stale_file_count}};
-  RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
+  RIDGE_CO_TRY(co_await describe_resync(connection, {status}, object));
   object["exposed_file_count"] = status.counts.exposed_queue_length;
   object["retrying_file_count"] = status.counts.retrying_file_count;
   object["running_task_count"] = status.running_task_count;
@@ -80,31 +93,6 @@ Task<Result<ExitCode>> change_resync(bool is_paused, ClusterContext context) {
   RIDGE_CO_TRY(co_await set_resync_paused(context.session.get_connection(), is_paused));
   if (context.is_json) context.output.write_json({{"result", "ok"}, {"paused", is_paused}});
   co_return ExitCode::kSuccess;
-}
-
-Task<Status> wait_for_file(FileBatch& batch, const StoreEntry& entry) {
-  const Result<WaitOutcome> outcome = co_await batch.get_session().get_file_admin().wait_for_resync(
-      entry.attributes.inode_id, batch.get_deadline());
-  if (outcome.has_error_code(ErrorCode::kStaleHandle)) co_return {};  // It was removed meanwhile.
-  if (!outcome) co_return outcome.error();
-  switch (*outcome) {
-    case WaitOutcome::kProtected:
-      batch.get_report().add_success(get_file_name(entry), "in sync");
-      break;
-    case WaitOutcome::kPending:
-      batch.stop(make_error(ErrorCode::kTimeout, "timeout: {} is not yet protected", entry.text));
-      break;
-    case WaitOutcome::kLost:
-      co_return make_error(ErrorCode::kDataUnavailable, "some bytes are lost; see 'ridge lost list'");
-    case WaitOutcome::kUnplaceable:
-      co_return make_error(ErrorCode::kNoSpace,
-                           "cannot be placed: too few failure domains are up, or they have no space");
-  }
-  co_return {};
-}
-
-Task<Status> wait_for_files(FileBatch& batch) {
-  return batch.visit_entries({.is_recursive = true}, std::bind_front(wait_for_file, std::ref(batch)));
 }
 
 Result<ExitCode> run_resync_wait(const GlobalOptions& global, const WaitArguments& arguments) {

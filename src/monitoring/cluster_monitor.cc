@@ -3,9 +3,9 @@
 #include "admin/cluster_admin.h"
 #include "client/namespace/path_resolution.h"
 #include "monitoring/metrics.h"
+#include "monitoring/node_monitor.h"
 #include "report/cluster_description.h"
 #include "report/layout_format.h"
-#include "report/server_summary.h"
 
 namespace ridge {
 namespace {
@@ -33,12 +33,14 @@ ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection)
 
 Task<> ClusterMonitor::sample_backlog() {
   for (;; co_await sleep_for(kSampleInterval)) {
-    const Result<ShardStatus> status = co_await get_file_status(*connection_, StatusDetail::kCounters);
-    if (!status) continue;
-    const auto time_s =
-        std::chrono::floor<std::chrono::seconds>(get_runtime().get_wall_time().time_since_epoch());
-    history_.push_back(Json::array(
-        {time_s.count(), status->counts.unprotected_file_count, status->counts.unprotected_bytes}));
+    // This uses the root group's own probes, which are up to a second old.
+    const Result<ClusterView> cluster = co_await fetch_cluster_view(*connection_, /*should_probe=*/false);
+    if (!cluster) continue;
+    const Result<PartialFileStatus> status = co_await get_partial_file_status(*connection_, &*cluster);
+    if (!status || !status->is_exact()) continue;
+    const FileCounts& counts = status->total.counts;
+    history_.push_back(
+        Json::array({get_wall_time_s(), counts.unprotected_file_count, counts.unprotected_bytes}));
     if (history_.size() > kMaxSampleCount) history_.pop_front();
   }
 }
@@ -46,10 +48,20 @@ Task<> ClusterMonitor::sample_backlog() {
 Task<Status> ClusterMonitor::refresh_overview() {
   const Semaphore::Permit permit = co_await refresh_mutex_.acquire();
   if (get_time() < overview_expiry_time_) co_return {};
-  RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster, co_await fetch_cluster_status(*connection_));
+  const uint64_t time_s = get_wall_time_s();
+  RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(*connection_));
   Json status;
   RIDGE_CO_TRY(co_await describe_cluster(*connection_, cluster, status));
-  overview_ = {{"status", std::move(status)}, {"servers", list_server_rows(cluster)}};
+  Json meta_nodes = Json::array();
+  for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
+    if (node.is_removed) continue;
+    const Address http_address{node.address.host, get_default_http_address(node.address).port};
+    meta_nodes.push_back({{"name", node.name}, {"default_http_address", format_address(http_address)}});
+  }
+  overview_ = {{"time_s", time_s},
+               {"status", std::move(status)},
+               {"servers", list_server_rows(cluster)},
+               {"meta_nodes", std::move(meta_nodes)}};
   overview_expiry_time_ = get_time() + kOverviewLifetime;
   co_return {};
 }

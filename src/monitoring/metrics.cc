@@ -40,10 +40,14 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"server_count", "ridge_cluster_servers", "Storage servers."},
     {"down_servers", "ridge_cluster_down_servers", "Storage servers with a target that is down."},
     {"failed_servers", "ridge_cluster_failed_servers", "Storage servers whose targets have all failed."},
+    {"failed_disks", "ridge_cluster_failed_disks", "Disks that do not work although their server runs."},
     {"slow_servers", "ridge_cluster_slow_servers", "Storage servers with a target that is slow."},
     {"half_connected_servers", "ridge_cluster_half_connected_servers",
      "Storage servers that only part of the cluster reaches."},
     {"down_meta_nodes", "ridge_cluster_down_meta_nodes", "Metadata nodes that are down."},
+    {"unavailable_shards", "ridge_cluster_unavailable_shards", "Metadata shards that do not answer."},
+    {"counts_are_lower_bounds", "ridge_cluster_counts_are_lower_bounds",
+     "1 while some files are not counted."},
     {"mass_outage", "ridge_cluster_mass_outage", "1 while so many domains are down that repair is delayed."},
 };
 
@@ -132,7 +136,17 @@ void add_cluster_metrics(MetricSet& metrics, const Json& status) {
     const double number = value.is_array()     ? static_cast<double>(value.size())
                           : value.is_boolean() ? value.get<bool>()
                                                : value.get<double>();
+    // A lower bound of zero says nothing.
+    const std::string_view field = metric.field;
+    if (number == 0 && status.at("counts_are_lower_bounds") &&
+        (field.ends_with("_file_count") || field == "unprotected_bytes"))
+      continue;
     metrics.add_sample(metric.name, metric.help, number);
+  }
+  for (const Json& disk : status.at("failed_disks")) {
+    metrics.add_sample("ridge_cluster_disk_failed",
+                       "1 for each disk that does not work although its server runs.", 1,
+                       {{"server", disk.at("server")}, {"directory", disk.at("directory")}});
   }
 }
 

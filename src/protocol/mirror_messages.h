@@ -69,9 +69,10 @@ struct RestoreFileRequest {
 
 enum class WaitOutcome : uint8_t {
   kPending = 0,
-  kProtected,  // Every mirror without nosync holds it, and is placed by the rule.
+  kProtected,  // Every mirror without nosync holds it by the placement rule, and it survives another loss.
   kLost,
-  kUnplaceable,  // Too few failure domains are up, or there is no space.
+  kUnplaceable,   // Too few failure domains are up, or there is no space.
+  kNotRedundant,  // It is synchronized, but its layout is a single copy.
 };
 
 struct WaitForFileReply {
@@ -89,7 +90,8 @@ struct WaitForFileRequest {
   RequestHeader header;
   InodeId inode_id{};
   uint64_t map_epoch = 0;
-  uint64_t barrier = 0;  // Zero in the first call, then that of the previous reply.
+  uint64_t barrier = 0;                          // Zero in the first call, then that of the previous reply.
+  std::vector<TargetId> unreachable_target_ids;  // They count as down, whatever the map says.
 };
 
 }  // namespace ridge

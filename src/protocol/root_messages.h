@@ -98,6 +98,7 @@ struct TargetReport {
   // From the last answer in this term of the root group. Empty for a target that is kFailed.
   TargetStatus status;
   std::string health_reason;  // Why TargetInfo::health is not kHealthy.
+  bool is_drained_by_operator = false;
 };
 
 struct GetClusterStatusReply {

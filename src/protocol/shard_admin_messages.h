@@ -110,6 +110,7 @@ struct WaitForShardReply {
   uint64_t pending_file_count = 0;
   uint64_t lost_file_count = 0;
   uint64_t unplaceable_file_count = 0;
+  uint64_t nonredundant_file_count = 0;  // A lower bound while files are queued.
 };
 
 // Waits, for at most a second, until all that was saved before the first call is synchronized, lost or
@@ -122,6 +123,23 @@ struct WaitForShardRequest {
   uint64_t map_epoch = 0;
   uint64_t barrier = 0;         // Zero in the first call, then that of the previous reply.
   bool is_repair_only = false;  // Waits only for the replacement of blobs.
+};
+
+struct CountExposedFilesReply {
+  uint64_t file_count = 0;
+  std::string next_cursor;  // Empty at the end.
+};
+
+// Counts, in a page of the files of the targets that are down, those that are unreadable or would not survive
+// another loss. The page ends soon after the first such file.
+struct CountExposedFilesRequest {
+  static constexpr MethodId kMethod = 564;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = CountExposedFilesReply;
+
+  uint64_t map_epoch = 0;
+  std::vector<TargetId> unreachable_target_ids;  // They count as down, whatever the map says.
+  std::string cursor;
 };
 
 // Appends ranges of chunk `index` to those of earlier chunks, as offsets in the file.
@@ -142,6 +160,7 @@ struct ListDamagedFilesReply {
   std::vector<DamagedFile> files;  // A file of several chunks may have several entries.
   std::string next_cursor;         // Empty at the end.
   InodeId end_inode_id{};          // Later pages have no entry of a lower inode.
+  bool is_partial = false;         // A restarted target is still being asked for its blobs.
 };
 
 // Lists a page of the files that have bytes which cannot be read.

@@ -11,30 +11,40 @@ namespace {
 
 // The time between the two samples of the resync rate, which are only taken while there is a backlog.
 constexpr Duration kRateSampleInterval = 200ms;
+constexpr const char* kFailedDiskHealth = "failed-disk";
 
 uint64_t get_queue_length(const FileCounts& counts) {
   return counts.exposed_queue_length + counts.redundant_queue_length;
 }
 
-std::string summarize_safety(const ShardStatus& status, bool is_resync_paused) {
-  const FileCounts& counts = status.counts;
+// `status` is the rest of the object of `ridge status`.
+std::string summarize_safety(const Json& status) {
   std::vector<std::string> problems;
-  const auto add_problem = [&](uint64_t file_count, std::string_view description) {
-    if (file_count > 0) problems.push_back(fmt::format("{} {}", file_count, description));
-  };
-  add_problem(counts.lost_file_count, "lost");
-  add_problem(status.outage_counts.unavailable_file_count, "unavailable");
-  add_problem(counts.unprotected_file_count, "unprotected");
-  add_problem(counts.degraded_file_count, "degraded");
-  if (problems.empty()) return fmt::format("all {} files are protected", counts.file_count);
-  return fmt::format("of {} files, {}{}", counts.file_count, fmt::join(problems, ", "),
-                     is_resync_paused ? "; resync is paused" : "");
+  for (const char* state : {"lost", "unavailable", "unprotected", "degraded"}) {
+    const uint64_t count = status.at(fmt::format("{}_file_count", state));
+    if (count > 0) problems.push_back(fmt::format("{} {}", count, state));
+  }
+  const uint64_t file_count = status.at("file_count");
+  const size_t shard_count = status.at("unavailable_shards").size();
+  std::string text;
+  if (status.at("counts_are_lower_bounds")) {
+    text = shard_count > 0 ? fmt::format("unknown: {} metadata shards do not answer", shard_count)
+                           : "unknown: files are still being checked after a server changed its state";
+    if (!problems.empty()) text += fmt::format("; at least {}", fmt::join(problems, ", "));
+  } else {
+    text = problems.empty() ? fmt::format("all {} files are protected", file_count)
+                            : fmt::format("of {} files, {}", file_count, fmt::join(problems, ", "));
+  }
+  if (!status.at("failed_disks").empty())
+    text += fmt::format("; {} disks have failed", status.at("failed_disks").size());
+  return status.at("resync_paused") && !problems.empty() ? text + "; resync is paused" : text;
 }
 
 Json describe_nodes(const GetClusterStatusReply& cluster) {
   Json object = {{"server_count", cluster.map.servers.size()},
                  {"down_servers", Json::array()},
                  {"failed_servers", Json::array()},
+                 {"failed_disks", Json::array()},
                  {"slow_servers", Json::array()},
                  {"half_connected_servers", Json::array()},
                  {"down_meta_nodes", Json::array()},
@@ -47,6 +57,13 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
     if (servers[index].health == TargetHealth::kSlow) object["slow_servers"].push_back(name);
     if (servers[index].health == TargetHealth::kHalfConnected)
       object["half_connected_servers"].push_back(name);
+  }
+  for (const FailedDisk& disk : list_failed_disks(cluster)) {
+    object["failed_disks"].push_back(
+        {{"server", get_server_name(cluster.map, disk.target_id)},
+         {"target_id", disk.target_id},
+         {"directory", cluster.targets[to_integer(disk.target_id) - 1].directory},
+         {"reason", disk.reason}});
   }
   for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
     if (!node.is_up && !node.is_removed) object["down_meta_nodes"].push_back(node.name);
@@ -67,26 +84,36 @@ Json describe_storage(Json row, const StorageSummary& summary) {
 
 }  // namespace
 
-Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object) {
+Task<Status> describe_resync(ClusterConnection& connection, const PartialFileStatus& files, Json& object) {
+  const ShardStatus& status = files.total;
+  const bool is_complete = files.unavailable_shard_ids.empty();
+  // These files wait for servers or space, which no rate predicts.
+  const bool is_time_known = is_complete && status.counts.unplaceable_file_count +
+                                                    status.counts.retrying_file_count +
+                                                    status.outage_counts.unprotected_file_count ==
+                                                0;
   const uint64_t queue_length = get_queue_length(status.counts);
   object.update({{"queued_file_count", queue_length},
                  {"unplaceable_file_count", status.counts.unplaceable_file_count},
                  {"repairing_file_count", status.counts.repairing_file_count},
                  {"oldest_queued_age_s", to_seconds(status.oldest_queue_age)},
                  {"resync_bytes_per_second", 0},
-                 {"resync_time_left_s", queue_length == 0 ? Json(0) : Json()},
+                 {"resync_time_left_s", queue_length == 0 && is_time_known ? Json(0) : Json()},
                  {"resync_written_bytes", status.statistics.written_bytes},
                  {"repaired_bytes", status.statistics.repaired_bytes}});
-  if (queue_length == 0 || connection.get_settings().is_resync_paused) co_return {};
+  if (queue_length == 0 || !is_complete || connection.get_settings().is_resync_paused) co_return {};
   const TimePoint start_time = get_time();
   co_await sleep_for(kRateSampleInterval);
-  RIDGE_CO_ASSIGN(const ShardStatus later, co_await get_file_status(connection, StatusDetail::kCounters));
+  RIDGE_CO_ASSIGN(const PartialFileStatus later_files, co_await get_partial_file_status(connection, nullptr));
+  if (!later_files.unavailable_shard_ids.empty()) co_return {};
+  const ShardStatus& later = later_files.total;
   const double elapsed_s = to_seconds(get_time() - start_time);
   // The statistics of a shard restart with each leader, so they can fall.
   const uint64_t written_bytes = std::max(later.statistics.written_bytes, status.statistics.written_bytes) -
                                  status.statistics.written_bytes;
   object["resync_bytes_per_second"] = static_cast<uint64_t>(static_cast<double>(written_bytes) / elapsed_s);
-  if (const uint64_t later_length = get_queue_length(later.counts); later_length < queue_length) {
+  if (const uint64_t later_length = get_queue_length(later.counts);
+      later_length < queue_length && is_time_known) {
     object["resync_time_left_s"] =
         elapsed_s * static_cast<double>(queue_length) / static_cast<double>(queue_length - later_length);
   }
@@ -102,11 +129,11 @@ Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& coun
           {"capacity_bytes", total.capacity_bytes}};
 }
 
-Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster,
-                              Json& object) {
-  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
+Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& cluster, Json& object) {
+  RIDGE_CO_ASSIGN(const PartialFileStatus files, co_await get_partial_file_status(connection, &cluster));
+  const ShardStatus& status = files.total;
   const FileCounts& counts = status.counts;
-  object = {{"summary", summarize_safety(status, cluster.settings.is_resync_paused)},
+  object = {{"summary", ""},
             {"file_count", counts.file_count},
             {"stale_file_count", counts.stale_file_count},
             {"unprotected_file_count", counts.unprotected_file_count},
@@ -114,12 +141,14 @@ Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterSta
             {"degraded_file_count", counts.degraded_file_count},
             {"unavailable_file_count", status.outage_counts.unavailable_file_count},
             {"lost_file_count", counts.lost_file_count},
-            {"counts_are_lower_bounds", status.outage_counts.is_partial || status.unchecked_target_count > 0},
+            {"counts_are_lower_bounds", !files.is_exact()},
+            {"unavailable_shards", files.unavailable_shard_ids},
             {"resync_paused", cluster.settings.is_resync_paused}};
-  RIDGE_CO_TRY(co_await describe_resync(connection, status, object));
+  RIDGE_CO_TRY(co_await describe_resync(connection, files, object));
   object.update(describe_space(cluster, counts));
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
+  object["summary"] = summarize_safety(object);
   co_return {};
 }
 
@@ -139,6 +168,9 @@ std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
                  report.status.write_failure.empty() ? Json() : Json(report.status.write_failure)}});
     rows.push_back(std::move(row));
   }
+  for (const FailedDisk& disk : list_failed_disks(status))
+    rows[to_integer(disk.target_id) - 1].update(
+        {{"health", kFailedDiskHealth}, {"health_reason", disk.reason}});
   return rows;
 }
 
@@ -150,6 +182,12 @@ std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
                                      {"failure_domain", server.domain_name},
                                      {"target_count", summary.up_target_count + summary.down_target_count}},
                                     summary));
+    rows.back()["failed_disks"] = Json::array();
+  }
+  for (const FailedDisk& disk : list_failed_disks(status)) {
+    Json& row = rows[to_integer(status.map.find_target(disk.target_id)->server_id) - 1];
+    row["health"] = kFailedDiskHealth;
+    row["failed_disks"].push_back(status.targets[to_integer(disk.target_id) - 1].directory);
   }
   return rows;
 }

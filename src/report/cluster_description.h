@@ -9,11 +9,10 @@
 
 namespace ridge {
 
-// Stores the object of `ridge status` in `object`.
-Task<Status> describe_cluster(ClusterConnection& connection, const GetClusterStatusReply& cluster,
-                              Json& object);
+// Stores the object of `ridge status` in `object`, within seconds even if shards are unavailable.
+Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& cluster, Json& object);
 // Adds the backlog and the rate to `object`.
-Task<Status> describe_resync(ClusterConnection& connection, const ShardStatus& status, Json& object);
+Task<Status> describe_resync(ClusterConnection& connection, const PartialFileStatus& files, Json& object);
 Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts);
 
 std::vector<Json> list_server_rows(const GetClusterStatusReply& status);

@@ -1,5 +1,7 @@
 #include "report/server_summary.h"
 
+#include <map>
+
 namespace ridge {
 
 void StorageSummary::add_target(const TargetInfo& target, const TargetReport& report) {
@@ -22,8 +24,31 @@ std::string_view StorageSummary::get_state() const {
   return down_target_count > 0 ? "down" : up_target_count > 0 ? "up" : "failed";
 }
 
-Task<Result<GetClusterStatusReply>> fetch_cluster_status(ClusterConnection& connection) {
-  co_return co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = true});
+std::vector<FailedDisk> list_failed_disks(const GetClusterStatusReply& status) {
+  const std::vector<StorageSummary> servers = summarize_servers(status);
+  // A directory holds its target that is not failed, or else its newest.
+  std::map<std::pair<ServerId, std::string_view>, size_t> target_indexes;
+  for (size_t index = 0; index < status.targets.size(); ++index) {
+    const TargetInfo& target = status.map.targets.at(index);
+    const auto entry =
+        target_indexes.try_emplace({target.server_id, status.targets[index].directory}, index).first;
+    if (status.map.targets[entry->second].state == TargetState::kFailed) entry->second = index;
+  }
+  std::vector<FailedDisk> disks;
+  for (const auto& [directory, index] : target_indexes) {
+    const TargetInfo& target = status.map.targets[index];
+    const TargetReport& report = status.targets[index];
+    if (report.is_drained_by_operator || servers[to_integer(target.server_id) - 1].up_target_count == 0)
+      continue;
+    if (target.state == TargetState::kFailed) {
+      disks.push_back({target.id, "it is failed, so its blobs are rebuilt elsewhere"});
+    } else if (target.state == TargetState::kDown || !report.is_reachable) {
+      disks.push_back({target.id, "it hangs, or its server could not open it"});
+    } else if (!report.status.write_failure.empty()) {
+      disks.push_back({target.id, "it takes no writes: " + report.status.write_failure});
+    }
+  }
+  return disks;
 }
 
 StorageSummary summarize_cluster(const GetClusterStatusReply& status) {

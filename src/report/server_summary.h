@@ -27,8 +27,14 @@ struct StorageSummary {
   std::string_view get_state() const;
 };
 
-// Probes the servers first.
-Task<Result<GetClusterStatusReply>> fetch_cluster_status(ClusterConnection& connection);
+// A target that does not work although its server runs.
+struct FailedDisk {
+  TargetId target_id{};
+  std::string reason;
+};
+
+// It leaves out a disk that was replaced in its directory, and one that an operator has drained.
+std::vector<FailedDisk> list_failed_disks(const GetClusterStatusReply& status);
 
 StorageSummary summarize_cluster(const GetClusterStatusReply& status);
 // The result is parallel to `status.map.servers`.

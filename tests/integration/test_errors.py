@@ -32,6 +32,7 @@ from harness import Cluster, run_ridge, wait_until
         ("mirror resync --only 1,x ridge:/a", "'x'"),
         ("mirror convert ridge:/a", "-N or --ec"),
         ("find ridge:/ --state fresh", "in-sync"),
+        ("storage --address localhost:0", "expected a port from 1 to 65535"),
         ("resync wait --timeout soon", "invalid duration 'soon'"),
         ("local up cluster --storage 0", "--storage"),
         ("local up cluster --capacity 1K", "4MiB"),

@@ -228,3 +228,60 @@ def test_mount_of_another_cluster_is_refused(
 def test_invalid_path_fails_alone(shared_cluster: Cluster, path: str) -> None:
     results = shared_cluster.run_json("stat", path, "ridge:/", exit_code=3)
     assert sorted(result.get("result", "ok") for result in results) == ["error", "ok"]
+
+
+def test_policy_options_keep_what_they_do_not_name(shared_cluster: Cluster, store_directory: str) -> None:
+    store = f"ridge:{store_directory}"
+    for options, expected_policy in (
+        ("--sync immediate", "-N 1 --ec 8+2 --sync immediate"),
+        ("-N 2", "-N 2 --sync immediate"),
+        ("--ec 4+2", "-N 1 --ec 4+2 --sync immediate"),
+        ("", "-N 1 --ec 4+2 --sync immediate"),
+    ):
+        output = shared_cluster.run("policy", "set", store, *options.split()).stdout
+        assert shared_cluster.run("policy", "get", store).stdout.decode() == f"{store}: {expected_policy}\n"
+        assert expected_policy in output.decode()
+    shared_cluster.run("mkdir", f"{store}/inner")
+    shared_cluster.run("policy", "set", f"{store}/inner", "-N", 3)
+    policies = shared_cluster.run_json("policy", "set", "-r", store, "--sync", "delayed")
+    assert {(policy["mirror_count"], policy["ec"]) for policy in policies} == {(1, "4+2"), (3, None)}
+
+    shared_cluster.run("mirror", "create", "--sync", "immediate", f"{store}/inner/file")
+    assert len(shared_cluster.get_layout(f"{store_directory}/inner/file")["mirrors"]) == 3
+    shared_cluster.run("mirror", "convert", "-N", 2, f"{store}/inner/file")
+    assert shared_cluster.get_layout(f"{store_directory}/inner/file")["sync"] == "immediate"
+
+
+def test_symbolic_links_in_a_mount_mean_what_they_mean_to_the_kernel(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(storage_count=2)
+    mount_point = cluster.mount()
+    # The paths that absolute links would reach from the root of the store.
+    decoy_root = Path(f"{mount_point}{mount_point}")
+    for directory, text in ((mount_point / "step", "expected"), (decoy_root / "step", "decoy")):
+        directory.mkdir(parents=True)
+        (directory / "file").write_text(text)
+    for name, target in (
+        ("latest", mount_point / "step"),
+        ("latest-file", mount_point / "step/file"),
+        ("relative", Path("..") / mount_point.name / "step/file"),
+        ("dangling", Path("/step")),
+        ("outside", tmp_path),
+    ):
+        (mount_point / name).symlink_to(target)
+    for name in ("latest", "latest/", "latest/file", "latest-file", "relative"):
+        assert cluster.run("cat", "-r", f"{mount_point}/{name}").stdout == b"expected"
+    for name in ("dangling", "dangling/", "dangling/file", "outside", "missing/../step/file"):
+        assert cluster.run("cat", "-r", f"{mount_point}/{name}", exit_code=3).stdout == b""
+    cluster.run("rm", mount_point / "dangling/file", exit_code=3)
+    cluster.run("mkdir", "-p", mount_point / "dangling", exit_code=3)
+    cluster.run("mkdir", "-p", mount_point / "latest", mount_point / "latest/a/b", mount_point / "moved")
+    cluster.run("mv", mount_point / "moved", mount_point / "latest")
+
+    local_link = tmp_path / "link"
+    local_link.symlink_to(mount_point / "step")
+    assert cluster.run("cat", "-r", local_link).stdout == b"expected"
+    cluster.run("rm", "-r", local_link, exit_code=3)
+    cluster.run("mv", local_link, mount_point / "renamed", exit_code=3)
+    assert sorted(os.listdir(mount_point / "step")) == ["a", "file", "moved"]

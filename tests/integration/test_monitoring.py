@@ -18,6 +18,14 @@ from harness import COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 ALERTS_PATH = SOURCE_DIRECTORY / "monitoring/alerts.yml"
+# Stands for a node that is paused after it has sent `replies`.
+STALLING_FETCH = """
+fetch = (url, options) => new Promise((resolve, reject) => {
+  const reply = replies.shift();
+  if (reply) resolve({ ok: true, json: async () => reply });
+  options?.signal?.addEventListener("abort", () => reject(options.signal.reason));
+});
+"""
 
 
 def fetch_page(address: str, target: str, method: str = "GET", host: str | None = None) -> tuple[int, str]:
@@ -49,6 +57,9 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
     cluster.run("resync", "pause")
     cluster.write_file("/file", make_bytes(MIB))
     [server] = cluster.get_layout("/file")["mirrors"][0]["servers"]
+    targets = cluster.run_json("server", "list", "--targets")
+    empty_target = next(target for target in targets if target["name"] != server)
+    cluster.run("server", "fail", empty_target["name"], "--target", empty_target["target_id"])
     meta_address, storage_address = get_http_address(cluster, "meta-0"), get_http_address(cluster, server)
     metrics = (
         scrape_metrics(meta_address)
@@ -61,6 +72,7 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
         "ridge_target_live_bytes": MIB,
         "ridge_cluster_unprotected_bytes": MIB,
         "ridge_cluster_resync_paused": 1,
+        "ridge_cluster_disk_failed": 1,
     }
     assert expected_metrics.items() <= metrics.items()
     assert set(re.findall(r"\bridge_\w+", ALERTS_PATH.read_text())) <= metrics.keys()
@@ -68,7 +80,7 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
     cluster.run_local("wipe", server)
     cluster.run("server", "fail", server)
     wait_until(
-        lambda: scrape_metrics(meta_address, "/metrics/cluster")["ridge_cluster_lost_files"] == 1,
+        lambda: scrape_metrics(meta_address, "/metrics/cluster").get("ridge_cluster_lost_files") == 1,
         "the loss is reported",
     )
 
@@ -151,7 +163,7 @@ def test_server_is_read_only_and_bounded(shared_cluster: Cluster) -> None:
         assert scrape_metrics(address)["ridge_node_serving"] == 1
 
 
-def render_page(url: str, profile_directory: Path) -> str:
+def render_page(url: str, profile_directory: Path, duration_ms: int = 3000) -> str:
     options = [
         "--headless",
         "--disable-gpu",
@@ -162,7 +174,7 @@ def render_page(url: str, profile_directory: Path) -> str:
         "--disable-sync",
         "--no-proxy-server",
         f"--user-data-dir={profile_directory}",
-        "--virtual-time-budget=3000",
+        f"--virtual-time-budget={duration_ms}",
         "--dump-dom",
         *(["--no-sandbox"] if os.geteuid() == 0 else []),
     ]
@@ -189,6 +201,20 @@ def test_page_in_browser(start_cluster: Callable[..., Cluster], tmp_path: Path) 
     ]
     assert f"<td>in-sync, degraded</td><td>1</td><td>{server}</td>" in document
     assert f"{html.escape(path, quote=False)}: 8 B" in document and "<img" not in document
+    assert f"Servers that are down: {server}." in document
+
+    overview = json.loads(fetch_page(address, "/api/overview")[1])
+    overview["status"] |= {"unplaceable_file_count": 3, "lost_file_count": 1}
+    history = [[overview["time_s"] - age_s, 1, 8] for age_s in (100, 95, 10, 5)]
+    for name in ("page.js", "page.css"):
+        (tmp_path / name).write_text(fetch_page(address, f"/{name}")[1])
+    script = f"<script>const replies = {json.dumps([overview, history])};{STALLING_FETCH}</script>"
+    (tmp_path / "page.html").write_text(fetch_page(address, "/")[1] + script)
+    document = render_page(f"file://{tmp_path}/page.html", tmp_path, duration_ms=30000)
+    assert "The status is unknown" in document and '<body class="outdated">' in document
+    assert "3 cannot be placed" in document and "time left" not in document
+    assert "ridge lost restore" in document
+    assert document.count("<polyline") == 2
 
 
 def test_status_on_terminal(shared_cluster: Cluster) -> None:

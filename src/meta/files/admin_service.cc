@@ -9,45 +9,10 @@ namespace {
 
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kHealthScanWaitTime = 5s;
-constexpr Duration kOutageCountTime = 10s;
+constexpr Duration kOutageCountTime = 3s;
 constexpr Duration kEvacuationTime = 5s;
 constexpr size_t kMaxEvacuationTaskCount = 8;
-// Tells a later call that the wait has begun. No real barrier has this timestamp.
-constexpr uint64_t kPendingBarrier = 1;
 constexpr size_t kMaxDamagedPageRangeCount = 16384;
-
-// Returns `map` with the `unreachable_target_ids` that are up marked as down.
-ClusterMap mark_targets_down(ClusterMap map, std::span<const TargetId> unreachable_target_ids) {
-  for (const TargetId target_id : unreachable_target_ids) {
-    const TargetInfo* target = map.find_target(target_id);
-    if (target != nullptr && target->state == TargetState::kUp) {
-      map.targets[to_integer(target_id) - 1].state = TargetState::kDown;
-    }
-  }
-  return map;
-}
-
-TargetSet list_targets(const ClusterMap& map, TargetState state) {
-  TargetSet target_ids;
-  for (const TargetInfo& target : map.targets) {
-    if (target.state == state) target_ids.insert(target.id);
-  }
-  return target_ids;
-}
-
-// Returns what the file's `chunks` add to the counts that their stored flags give. Each count is 0 or 1.
-OutageCounts assess_outage(const FileChunks& file, const ClusterMap& map) {
-  const FileLayout& layout = file.inode.contents.layout;
-  OutageCounts counts;
-  if (file.inode.links.empty()) return counts;
-  for (const Chunk& chunk : file.chunks) {
-    const ChunkHealth health = assess_chunk(layout, chunk, map);
-    counts.degraded_file_count |= !health.degraded_mirror_ids.empty() && layout.chunk_counts.degraded == 0;
-    counts.unprotected_file_count |= health.fault_tolerance == 0 && is_file_protected(layout);
-    counts.unavailable_file_count |= !health.unavailable_ranges.empty() && layout.chunk_counts.lost == 0;
-  }
-  return counts;
-}
 
 DamagedFile assess_damage(const FileChunks& file, const ClusterMap& map) {
   DamagedFile damage{.inode_id = file.inode.id};
@@ -73,54 +38,9 @@ DamagedFile assess_damage(const FileChunks& file, const ClusterMap& map) {
 void AdminService::add_handlers(RpcService& service) {
   service.add_handler(this, &AdminService::get_status);
   service.add_handler(this, &AdminService::apply_map);
-  service.add_handler(this, &AdminService::wait_for_shard);
   service.add_handler(this, &AdminService::list_damaged_files);
   service.add_handler(this, &AdminService::evacuate_target);
   service.add_handler(this, &AdminService::check_shard);
-}
-
-Task<Status> AdminService::adopt_map(uint64_t map_epoch) {
-  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(map_epoch));
-  state_.map_tracker.update_map(*BackgroundTransaction(state_.leadership));
-  co_return {};
-}
-
-Task<bool> AdminService::wait_for_health_scan(TimePoint deadline) {
-  while (state_.map_tracker.count_unchecked_targets() > 0) {
-    if (!co_await state_.map_tracker.get_change_condition().wait_until(deadline)) co_return false;
-  }
-  co_return true;
-}
-
-Task<OutageCounts> AdminService::count_outages(std::span<const TargetId> unreachable_target_ids) {
-  const TimePoint deadline = get_time() + kOutageCountTime;
-  const Semaphore::Permit permit = co_await outage_count_mutex_.acquire();
-  const ClusterMap map = mark_targets_down(state_.shard.get_map(), unreachable_target_ids);
-  const TargetSet target_ids = list_targets(map, TargetState::kDown);
-  OutageCounts total;
-  if (target_ids.empty()) co_return total;
-  // The groups of one file lie between the first-chunk groups of its inode range and of the next.
-  absl::flat_hash_map<InodeId, OutageCounts> counted_files;
-  ChunkGroup counted_group;
-  std::string cursor;
-  do {
-    co_await yield_now();
-    for (const FileChunks& file :
-         state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), target_ids, cursor)) {
-      const ChunkGroup group = get_chunk_group(file.inode.id, 0);
-      if (std::exchange(counted_group, group) != group) counted_files.clear();
-      const OutageCounts counts = assess_outage(file, map);
-      if (counts.unprotected_file_count > counted_files[file.inode.id].unprotected_file_count)
-        total.unprotected_bytes += file.inode.contents.layout.size;
-      for (const auto member : {&OutageCounts::degraded_file_count, &OutageCounts::unprotected_file_count,
-                                &OutageCounts::unavailable_file_count}) {
-        if (counts.*member > 0 && std::exchange(counted_files[file.inode.id].*member, 1) == 0)
-          ++(total.*member);
-      }
-    }
-  } while (!cursor.empty() && get_time() < deadline);
-  total.is_partial = !cursor.empty();
-  co_return total;
 }
 
 Duration AdminService::get_oldest_queue_age(Transaction& transaction) {
@@ -145,11 +65,13 @@ Duration AdminService::get_oldest_queue_age(Transaction& transaction) {
 
 Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
                                                    GetShardStatusRequest request) {
-  RIDGE_CO_TRY(co_await adopt_map(request.map_epoch));
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   ShardStatus status;
   if (request.should_count_outages) {
-    const bool is_scanned = co_await wait_for_health_scan(get_time() + kHealthScanWaitTime);
-    status.outage_counts = co_await count_outages(request.unreachable_target_ids);
+    const TimePoint deadline = get_time() + kOutageCountTime;
+    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
+    const bool is_scanned = co_await state_.map_tracker.wait_for_passes(deadline);
+    status.outage_counts = co_await outage_counter_.count_outages(request.unreachable_target_ids, deadline);
     status.outage_counts.is_partial |= !is_scanned;
   }
   Transaction& transaction = state_.leadership.begin_transaction();
@@ -165,70 +87,26 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
 }
 
 Task<Result<EmptyReply>> AdminService::apply_map(const Identity& /*identity*/, ApplyMapRequest request) {
-  RIDGE_CO_TRY(co_await adopt_map(request.map_epoch));
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   co_await wait_for_earlier_commits(state_.leadership);
   co_return EmptyReply();
 }
 
-WaitForShardReply AdminService::assess_wait(const WaitForShardRequest& request) {
-  const FileCounts& counts = state_.totals.get().counts;
-  WaitForShardReply reply{.barrier = request.barrier, .lost_file_count = counts.lost_file_count};
-  const SectionCounts* lengths = state_.queue.find_barrier(request.barrier);
-  if (lengths == nullptr) return reply;
-  const auto get_length = [&](QueueSection section) { return (*lengths)[to_integer(section)]; };
-  if (request.is_repair_only) {
-    reply.pending_file_count = counts.repairing_file_count;
-    reply.unplaceable_file_count = counts.unplaceable_repair_file_count;
-  } else {
-    reply.pending_file_count = get_length(QueueSection::kExposed) + get_length(QueueSection::kRedundant) +
-                               get_length(QueueSection::kRetrying);
-    reply.unplaceable_file_count = get_length(QueueSection::kUnplaceable);
-  }
-  const bool has_parked_files = reply.unplaceable_file_count + get_length(QueueSection::kLost) > 0;
-  reply.is_finished = reply.pending_file_count == 0 &&
-                      (!has_parked_files || scheduler_.is_retry_finished()) &&
-                      (!request.is_repair_only || state_.map_tracker.count_unchecked_targets() == 0);
-  return reply;
-}
-
-Task<Result<WaitForShardReply>> AdminService::wait_for_shard(const Identity& /*identity*/,
-                                                             WaitForShardRequest request) {
-  RIDGE_CO_TRY(co_await adopt_map(request.map_epoch));
-  const TimePoint deadline = get_time() + kRequestTime;
-  // A barrier of an earlier term is replaced by a later one, which covers more.
-  if (state_.queue.find_barrier(request.barrier) == nullptr) {
-    if (request.barrier == 0)
-      state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
-    if (!co_await wait_for_health_scan(deadline)) {
-      const FileCounts& counts = state_.totals.get().counts;
-      co_return WaitForShardReply{
-          .barrier = kPendingBarrier,
-          .pending_file_count = counts.exposed_queue_length + counts.redundant_queue_length};
-    }
-    request.barrier = state_.queue.add_barrier();
-    if (!request.is_repair_only) scheduler_.expedite_all();
-    scheduler_.request_retry();
-  }
-  WaitForShardReply reply = assess_wait(request);
-  for (Backoff backoff(1ms, 10ms); !reply.is_finished && get_time() < deadline;
-       reply = assess_wait(request)) {
-    co_await backoff.wait();
-  }
-  if (reply.is_finished) co_await wait_for_earlier_commits(state_.leadership);
-  co_return reply;
-}
-
 Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Identity& /*identity*/,
                                                                      ListDamagedFilesRequest request) {
-  RIDGE_CO_TRY(co_await adopt_map(request.map_epoch));
-  if (request.cursor.empty()) co_await wait_for_health_scan(get_time() + kHealthScanWaitTime);
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
+  ListDamagedFilesReply reply{.next_cursor = std::move(request.cursor)};
+  if (reply.next_cursor.empty()) {
+    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
+    co_await state_.map_tracker.wait_for_passes(get_time() + kHealthScanWaitTime);
+    reply.is_partial = state_.map_tracker.has_unverified_up_target();
+  }
   const ClusterMap map = mark_targets_down(state_.shard.get_map(), request.unreachable_target_ids);
   TargetSet target_ids = list_targets(map, TargetState::kDown);
   target_ids.merge(list_targets(map, TargetState::kFailed));
   target_ids.insert(kMissingBlobTarget);
 
   const TimePoint deadline = get_time() + kRequestTime;
-  ListDamagedFilesReply reply{.next_cursor = std::move(request.cursor)};
   size_t range_count = 0;
   do {
     co_await yield_now();
@@ -287,7 +165,7 @@ Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& 
 
 Task<Result<CheckShardReply>> AdminService::check_shard(const Identity& /*identity*/,
                                                         CheckShardRequest request) {
-  RIDGE_CO_TRY(co_await adopt_map(request.map_epoch));
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   co_return co_await checker_.continue_check(request);
 }
 

@@ -30,6 +30,12 @@ FileState::FileState(Shard& owner, Transaction& transaction, const FileOptions& 
   grants.close_session_grants(transaction, kLeaderSession);
 }
 
+Task<Status> FileState::adopt_map(uint64_t map_epoch) {
+  RIDGE_CO_TRY(co_await connection.require_map_epoch(map_epoch));
+  map_tracker.update_map(*BackgroundTransaction(leadership));
+  co_return {};
+}
+
 std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inode_id) {
   Result<Inode> inode = shard.get_inodes().load_file(transaction, inode_id);
   if (!inode) return std::nullopt;

@@ -31,6 +31,8 @@ struct FileState {
   uint32_t& get_edit_count(InodeId inode_id) {
     return edit_counts_[to_integer(inode_id) % edit_counts_.size()];
   }
+  // Returns once `map_tracker` has a map of at least `map_epoch`.
+  Task<Status> adopt_map(uint64_t map_epoch);
   // Returns nullopt if there is no such regular file.
   std::optional<Inode> find_file(Transaction& transaction, InodeId inode_id);
   // Returns the chunks with a blob on `target_ids` in the next few groups of the TargetIndex, and advances

@@ -6,6 +6,7 @@
 #include "meta/files/health_scanner.h"
 #include "meta/files/mirror_service.h"
 #include "meta/files/space_reclaimer.h"
+#include "meta/files/wait_service.h"
 
 namespace ridge {
 
@@ -21,8 +22,9 @@ class FileStore::Implementation {
   HealthScanner health_scanner{*state};
   SpaceReclaimer space_reclaimer{*state};
   ContentService content_service{*state, pass_runner, scheduler};
-  MirrorService mirror_service{*state, scheduler, pass_runner};
-  AdminService admin_service{*state, resyncer, scheduler};
+  MirrorService mirror_service{*state, pass_runner};
+  AdminService admin_service{*state, resyncer};
+  WaitService wait_service{*state, scheduler};
 
  private:
   static std::unique_ptr<FileState> load_state(Shard& shard, const FileOptions& options) {
@@ -43,6 +45,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->content_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
+  implementation_->wait_service.add_handlers(service);
 }
 
 Status FileStore::create_file(Transaction& transaction, Inode& inode, const Policy& policy,

@@ -105,6 +105,19 @@ bool MapTracker::is_unverified(TargetId target_id) const {
   return mark.needs_verification || mark.is_verified_in_pass || mark.has_late_blob;
 }
 
+bool MapTracker::has_unverified_up_target() const {
+  return std::ranges::any_of(map_->targets, [&](const TargetInfo& target) {
+    return target.state == TargetState::kUp && is_unverified(target.id);
+  });
+}
+
+Task<bool> MapTracker::wait_for_passes(TimePoint deadline) {
+  while (count_unchecked_targets() > 0) {
+    if (!co_await changed_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
 MapTracker::Pass MapTracker::get_pass() const {
   Pass pass;
   for (uint32_t index = 0; index < record_.marks.size(); ++index) {

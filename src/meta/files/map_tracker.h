@@ -44,8 +44,11 @@ class MapTracker {
 
   // Counts the targets that are in the present pass, or ready for the next.
   uint64_t count_unchecked_targets() const;
+  // Returns false if targets are still unchecked at `deadline`.
+  Task<bool> wait_for_passes(TimePoint deadline);
   // True if the target may lack blobs that no chunk marks as missing yet.
   bool is_unverified(TargetId target_id) const;
+  bool has_unverified_up_target() const;
   // Returns the unfinished pass, or else begins one. It is empty if there is no work.
   Pass begin_pass(Transaction& transaction);
   Pass get_pass() const;

@@ -13,7 +13,6 @@ namespace ridge {
 namespace {
 
 constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
-constexpr Duration kWaitRequestTime = 1s;
 constexpr Duration kMaxWriteHoldTime = 2s;
 
 // Reads a file's chunks and discards changes, for a dry run.
@@ -113,7 +112,6 @@ void MirrorService::add_handlers(RpcService& service, InodeCreator& inode_creato
   inode_creator_ = &inode_creator;
   service.add_handler(this, &MirrorService::change_mirrors);
   service.add_handler(this, &MirrorService::restore_file);
-  service.add_handler(this, &MirrorService::wait_for_file);
 }
 
 Result<Inode> MirrorService::load_owned_file(Transaction& transaction, const Caller& caller,
@@ -299,39 +297,6 @@ Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, R
   RIDGE_CO_TRY(
       co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id, restore));
   co_return co_await state_.shard.get_watches().notify_watchers(identity, {request.header, request.inode_id});
-}
-
-Task<Result<WaitForFileReply>> MirrorService::wait_for_file(const Identity& identity,
-                                                            WaitForFileRequest request) {
-  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
-  const TimePoint deadline = get_time() + kWaitRequestTime;
-  const uint64_t barrier = request.barrier != 0 ? request.barrier : state_.queue.take_timestamp();
-  bool has_seen_job = false;
-  const auto read_outcome = [&](RequestContext& context) -> Result<WaitForFileReply> {
-    RIDGE_ASSIGN(const Inode inode,
-                 state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
-    state_.map_tracker.update_map(context.transaction);
-    const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
-    const bool has_job = scheduler_.has_job(inode.id);
-    WaitForFileReply reply{.barrier = barrier};
-    if (state_.map_tracker.count_unchecked_targets() > 0) return reply;
-    if (inode.contents.layout.chunk_counts.lost > 0) {
-      reply.outcome = WaitOutcome::kLost;
-    } else if (!entry || entry->pending_since > barrier) {
-      reply.outcome = WaitOutcome::kProtected;
-    } else if (entry->section == QueueSection::kUnplaceable && has_seen_job && !has_job) {
-      reply.outcome = WaitOutcome::kUnplaceable;
-    } else if (!has_seen_job) {
-      has_seen_job = scheduler_.expedite_file(inode.id);
-    }
-    return reply;
-  };
-  for (Backoff backoff(4ms, 100ms);; co_await backoff.wait()) {
-    RIDGE_CO_ASSIGN(const WaitForFileReply reply,
-                    co_await state_.shard.run_read<WaitForFileReply>(identity, request.header,
-                                                                     request.inode_id, read_outcome));
-    if (reply.outcome != WaitOutcome::kPending || get_time() >= deadline) co_return reply;
-  }
 }
 
 }  // namespace ridge

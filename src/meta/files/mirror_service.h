@@ -1,17 +1,16 @@
 #pragma once
 
-#include "meta/files/resync_scheduler.h"
+#include "meta/files/resync_pass.h"
 #include "meta/inode_creator.h"
 #include "protocol/mirror_messages.h"
 #include "rpc/server.h"
 
 namespace ridge {
 
-// Serves the requests of mirror_messages.h.
+// Serves the requests of mirror_messages.h that change a layout.
 class MirrorService {
  public:
-  MirrorService(FileState& state, ResyncScheduler& scheduler, PassRunner& pass_runner)
-      : state_(state), scheduler_(scheduler), pass_runner_(pass_runner) {}
+  MirrorService(FileState& state, PassRunner& pass_runner) : state_(state), pass_runner_(pass_runner) {}
 
   void add_handlers(RpcService& service, InodeCreator& inode_creator);
 
@@ -32,10 +31,8 @@ class MirrorService {
 
   Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
   Task<Result<EmptyReply>> restore_file(const Identity& identity, RestoreFileRequest request);
-  Task<Result<WaitForFileReply>> wait_for_file(const Identity& identity, WaitForFileRequest request);
 
   FileState& state_;
-  ResyncScheduler& scheduler_;
   PassRunner& pass_runner_;
   InodeCreator* inode_creator_ = nullptr;
   uint64_t restore_count_ = 0;

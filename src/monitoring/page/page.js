@@ -2,12 +2,17 @@
 // Text from the cluster enters the page only through textContent and attributes, so it stays text.
 
 const REFRESH_INTERVAL_MS = 5000;
-const STATE_SYMBOLS = { up: "", draining: "d", slow: "s", "half-connected": "h", down: "!", failed: "\u00d7" };
+// Longer than a node takes to report that the cluster does not answer.
+const REQUEST_TIMEOUT_MS = 12000;
+// Samples that are further apart have a missing one between them.
+const MAX_SAMPLE_GAP_S = 9;
+const STATE_SYMBOLS = { up: "", draining: "d", slow: "s", "half-connected": "h", "failed-disk": "f", down: "!", failed: "\u00d7" };
 const CHART = { left: 70, right: 1190, top: 12, bottom: 145 };
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
 function getServerState(server) {
+  if (server.health === "failed-disk") return server.health;
   if (server.state !== "up") return server.state;
   if (server.draining) return "draining";
   return server.health === "healthy" ? "up" : server.health;
@@ -36,7 +41,7 @@ function clearElement(id) {
 }
 
 async function fetchJson(url) {
-  const response = await fetch(url);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw new Error((await response.text()).trim());
   return response.json();
 }
@@ -45,17 +50,52 @@ function showSummary(text, state) {
   Object.assign(getElement("summary"), { textContent: text, className: state });
 }
 
+// Returns [state, text] for each problem, worst first.
+function listProblems(status) {
+  const countFiles = (state, count, text) => (count > 0 ? [[state, `${formatCount(count)} files ${text}`]] : []);
+  const listNames = (state, names, label, advice) => (names.length > 0 ? [[state, `${label}: ${names.join(", ")}. ${advice}`]] : []);
+  return [
+    ...listNames("failed", status.unavailable_shards, "Metadata shards that do not answer", "Run 'ridge metadata replicas'."),
+    ...countFiles("failed", status.lost_file_count, "are lost. Run 'ridge lost list'. Bring their servers back, or run 'ridge lost restore PATH'."),
+    ...countFiles("failed", status.unavailable_file_count, "cannot be read until their servers return. Run 'ridge lost list'."),
+    ...status.failed_disks.map((disk) => ["failed-disk", `Failed disk ${disk.directory} of ${disk.server}: ${disk.reason}. Replace it.`]),
+    ...countFiles("down", status.unplaceable_file_count, "cannot be placed. Add failure domains or free space."),
+    ...listNames("down", status.down_servers, "Servers that are down", "Start them, or run 'ridge server fail NODE'."),
+    ...listNames("down", status.down_meta_nodes, "Metadata nodes that are down", "Start them."),
+    ...listNames("slow", status.slow_servers, "Slow servers", "Run 'ridge server list --targets'."),
+    ...listNames("half-connected", status.half_connected_servers, "Half-connected servers", "Check their network."),
+    ...listNames("draining", status.failed_servers, "Failed servers", "Their blobs are rebuilt on other servers."),
+  ];
+}
+
+function showSource(overview) {
+  const source = clearElement("source");
+  addChild(source, "span", `Data from ${new Date(1000 * overview.time_s).toLocaleString()}. Default addresses of this page:`);
+  for (const node of overview.meta_nodes) {
+    addChild(source, "a", `${node.name} ${node.default_http_address}`, { href: `http://${node.default_http_address}/` });
+  }
+}
+
 function showStatus(status) {
-  const hasUnreadableFiles = status.lost_file_count + status.unavailable_file_count > 0;
-  const hasRisk = status.unprotected_file_count + status.degraded_file_count > 0;
+  const problems = listProblems(status);
+  const problemList = clearElement("problems");
+  for (const [state, text] of problems) addChild(problemList, "li", text, { class: state });
+  const hasUnreadableFiles = status.lost_file_count + status.unavailable_file_count + status.unavailable_shards.length > 0;
+  const hasRisk = status.unprotected_file_count + status.degraded_file_count + status.failed_disks.length +
+    status.down_servers.length + status.down_meta_nodes.length > 0 || status.counts_are_lower_bounds;
   showSummary(status.summary, hasUnreadableFiles ? "failed" : hasRisk ? "down" : "up");
   const timeLeft = status.resync_time_left_s === null ? "unknown" : formatDuration(status.resync_time_left_s);
+  const formatFileCount = (count) => {
+    if (!status.counts_are_lower_bounds) return formatCount(count);
+    return count > 0 ? `at least ${formatCount(count)}` : "unknown";
+  };
+  const progress = status.unplaceable_file_count > 0 ? `${formatCount(status.unplaceable_file_count)} cannot be placed` : `time left: ${timeLeft}`;
   const figures = [
-    ["Unprotected files", formatCount(status.unprotected_file_count),
+    ["Unprotected files", formatFileCount(status.unprotected_file_count),
       `${formatSize(status.unprotected_bytes)}, oldest ${formatDuration(status.oldest_queued_age_s)}`],
-    ["Resync", status.resync_paused ? "paused" : `${formatSize(status.resync_bytes_per_second)}/s`, `time left: ${timeLeft}`],
-    ["Degraded files", formatCount(status.degraded_file_count), `${formatCount(status.repairing_file_count)} in repair`],
-    ["Lost files", formatCount(status.lost_file_count), `${formatCount(status.unavailable_file_count)} unavailable`],
+    ["Resync", status.resync_paused ? "paused" : `${formatSize(status.resync_bytes_per_second)}/s`, progress],
+    ["Degraded files", formatFileCount(status.degraded_file_count), `${formatCount(status.repairing_file_count)} in repair`],
+    ["Lost files", formatFileCount(status.lost_file_count), `unavailable: ${formatFileCount(status.unavailable_file_count)}`],
     ["Metadata nodes down", status.down_meta_nodes.length, status.down_meta_nodes.join(", ")],
     ["Stored", formatSize(status.stored_bytes), `${formatSize(status.available_bytes)} available`],
   ];
@@ -68,10 +108,9 @@ function showStatus(status) {
 }
 
 // Each sample is [time in seconds, unprotected files, unprotected bytes].
-function showBacklog(samples) {
+function showBacklog(samples, endTime) {
   const chart = clearElement("backlog");
   if (samples.length === 0) return;
-  const endTime = samples.at(-1)[0];
   const startTime = Math.min(samples[0][0], endTime - 60);
   const maxCount = 2 * Math.ceil(Math.max(1, ...samples.map((sample) => sample[1])) / 2);
   const getX = (time) => CHART.left + ((time - startTime) / (endTime - startTime)) * (CHART.right - CHART.left);
@@ -83,9 +122,17 @@ function showBacklog(samples) {
     addChild(chart, "text", formatCount(fraction * maxCount), { x: CHART.left - 6, y: y + 4, "text-anchor": "end" });
     addChild(chart, "text", new Date(1000 * time).toLocaleTimeString(), { x: getX(time), y: CHART.bottom + 18, "text-anchor": anchor });
   }
-  const points = samples.map(([time, count]) => `${getX(time)},${getY(count)}`).join(" ");
-  addChild(chart, "polygon", "", { points: `${getX(samples[0][0])},${CHART.bottom} ${points} ${CHART.right},${CHART.bottom}` });
-  addChild(chart, "polyline", "", { points });
+  const segments = [];
+  samples.forEach(([time, count], index) => {
+    if (index === 0 || time - samples[index - 1][0] > MAX_SAMPLE_GAP_S) segments.push([]);
+    segments.at(-1).push([getX(time), getY(count)]);
+  });
+  for (const segment of segments) {
+    // The repeated point makes a single sample visible.
+    const points = [segment[0], ...segment].join(" ");
+    addChild(chart, "polygon", "", { points: `${segment[0][0]},${CHART.bottom} ${points} ${segment.at(-1)[0]},${CHART.bottom}` });
+    addChild(chart, "polyline", "", { points });
+  }
 }
 
 // Cells are kept between refreshes, so that the keyboard focus stays.
@@ -137,10 +184,16 @@ async function refreshPage(path) {
   try {
     const [overview, history, holderNames] =
       await Promise.all([fetchJson("api/overview"), fetchJson("api/history"), path ? showLayout(path) : []]);
-    showStatus(overview.status);
-    showBacklog(history);
+    const { status, time_s: time } = overview;
+    showSource(overview);
+    showStatus(status);
+    // The chart ends with the figure of the tile.
+    const latestSamples = status.counts_are_lower_bounds ? [] : [[time, status.unprotected_file_count]];
+    showBacklog([...history.filter((sample) => sample[0] < time), ...latestSamples], time);
     showServers(overview.servers, new Set(holderNames));
+    document.body.className = "";
   } catch (error) {
+    document.body.className = "outdated";
     showSummary(`The status is unknown, and the figures below are out of date: ${error.message}`, "failed");
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS, path);

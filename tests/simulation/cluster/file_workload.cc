@@ -209,8 +209,13 @@ Task<Status> record_protection(Client& client, SharedFile& file) {
   RIDGE_CO_ASSIGN(const InodeId inode_id, co_await look_up_inode(client, file.link));
   FileAdmin admin(client.get_shard_caller(), {});
   RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(inode_id));
-  if (file.started_mirror_change_count == finished_count && report.fault_tolerance > 0)
-    file.claim = {inode_id, report.layout.data_generation, report.fault_tolerance};
+  uint32_t fault_tolerance = report.fault_tolerance;
+  if (fault_tolerance == 0 && draw_boolean(0.25)) {
+    RIDGE_CO_ASSIGN(const WaitOutcome outcome, co_await admin.wait_for_resync(inode_id, get_time()));
+    fault_tolerance = outcome == WaitOutcome::kProtected;
+  }
+  if (file.started_mirror_change_count == finished_count && fault_tolerance > 0)
+    file.claim = {inode_id, report.layout.data_generation, fault_tolerance};
   co_return {};
 }
 

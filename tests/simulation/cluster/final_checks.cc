@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "admin/cluster_admin.h"
 #include "client/namespace/tree_walk.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/safety_checks.h"
 
 namespace ridge {
 namespace {
@@ -178,6 +181,12 @@ class FinalChecker {
         EXPECT_OK(co_await client_.get_file({}, path)) << "data loss within tolerance";
       }
     }
+    for (const std::string& name : run_.cluster.get_storage_names()) {
+      if (std::ranges::count(names, name) == 0) run_.cluster.start_node(name);
+    }
+    CO_ASSERT_OK(co_await run_.cluster.wait_until_ready());
+    const auto paths = std::views::keys(fault_tolerances_);
+    co_await check_safety_reports(run_.cluster, client_, {paths.begin(), paths.end()});
   }
 
   Task<> check_space_returns() {

@@ -182,6 +182,9 @@ SIMULATION_TEST_F(Resync, AnUnplaceableFileFinishesWithoutANewWrite) {
   co_await start_cluster({.storage_count = 3});
   cluster->get_host("storage-2").kill();
   const TestFile file = co_await put_file("file", 1000, kThreeMirrors);
+  // The waits give up only once the server has failed.
+  EXPECT_EQ(co_await wait_for_resync(15s), WaitOutcome::kPending);
+  EXPECT_EQ((co_await admin->wait_for_resync(file.id, get_time() + 15s)).value(), WaitOutcome::kPending);
   EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kUnplaceable);
   EXPECT_EQ((co_await admin->wait_for_resync(file.id)).value(), WaitOutcome::kUnplaceable);
   EXPECT_ERROR(co_await admin->resync_mirrors(file.id), ErrorCode::kRefused);
