@@ -1,12 +1,16 @@
 // status, df and resync.
 
+#include <unistd.h>
+
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/file_wait.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
+#include "config/client_config.h"
 #include "report/cluster_description.h"
 #include "report/server_summary.h"
+#include "runtime/real/real_runtime.h"
 
 namespace ridge {
 namespace {
@@ -45,24 +49,54 @@ std::string format_status(const Json& status) {
       get_text("stored_bytes"), get_text("available_bytes"));
 }
 
-Task<Result<ExitCode>> run_status(ClusterContext context) {
+Task<Result<ExitCode>> fetch_status(Json& status, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
-  Json object;
-  RIDGE_CO_TRY(co_await describe_cluster(connection, cluster, object));
-  // Scripts read the status through a pipe, so only a terminal gets the text form.
-  if (context.is_json) {
-    context.output.write_json(object);
-  } else {
-    context.output.write(context.output.is_terminal()
-                             ? format_status(object)
-                             : object.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+  RIDGE_CO_TRY(co_await describe_cluster(connection, cluster, status));
+  co_return ExitCode::kSuccess;
+}
+
+// Returns the configured addresses at which no metadata node answers.
+Task<std::vector<std::string>> list_silent_meta_nodes(const ConnectionOptions& options) {
+  RpcClient client(options.key, options.transport);
+  std::vector<Task<Result<FindLeaderReply>>> calls;
+  calls.reserve(options.meta_addresses.size());
+  for (const Address& address : options.meta_addresses)
+    calls.push_back(client.call(address, kNodeRoute, FindLeaderRequest{}, {.timeout = 1s}));
+  const std::vector<Result<FindLeaderReply>> replies = co_await when_all(std::move(calls));
+  std::vector<std::string> addresses;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) addresses.push_back(format_address(options.meta_addresses[index]));
   }
-  if (object["unavailable_shards"].empty()) co_return ExitCode::kSuccess;
-  co_return make_error(
+  co_return addresses;
+}
+
+Result<ExitCode> run_status(const GlobalOptions& global) {
+  RIDGE_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  Json status;
+  const Result<ExitCode> result =
+      run_cluster_command(global, std::bind_front(fetch_status, std::ref(status)));
+  if (result.has_error_code(ErrorCode::kTimeout) || result.has_error_code(ErrorCode::kUnreachable)) {
+    status = {{"summary", "unknown: the root group does not answer"},
+              {"counts_are_lower_bounds", true},
+              {"unavailable_shards", {0}},
+              {"down_meta_nodes", RealRuntime().run(list_silent_meta_nodes(options))}};
+  } else if (!result) {
+    return result;
+  }
+  // Scripts read the status through a pipe, so only a terminal gets the text form.
+  if (global.is_json) {
+    RIDGE_TRY(print_text(format_json(status) + '\n'));
+  } else if (::isatty(STDOUT_FILENO) == 0) {
+    RIDGE_TRY(print_text(status.dump(2, ' ', false, Json::error_handler_t::replace) + '\n'));
+  } else {
+    RIDGE_TRY(print_text(result ? format_status(status) : format_fields(status, false)));
+  }
+  if (!result || status["unavailable_shards"].empty()) return result;
+  return make_error(
       ErrorCode::kUnreachable,
       "metadata shards {} do not answer, so their files are not counted; see 'ridge metadata replicas'",
-      format_value("", object["unavailable_shards"]));
+      format_value("", status["unavailable_shards"]));
 }
 
 Task<Result<ExitCode>> run_df(ClusterContext context) {
@@ -105,7 +139,7 @@ Result<ExitCode> run_resync_wait(const GlobalOptions& global, const WaitArgument
 }  // namespace
 
 void add_status_commands(CommandLine& command_line) {
-  add_cluster_command(command_line, "status", "Show whether all data is safe now", run_status);
+  command_line.add_command("status", "Show whether all data is safe now", run_status);
   add_cluster_command(command_line, "df", "Show used and available space", run_df);
 
   command_line.add_group("resync", "Control background resync");

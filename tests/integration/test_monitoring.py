@@ -104,7 +104,11 @@ def test_node_metrics_need_no_quorum(start_cluster: Callable[..., Cluster]) -> N
     wait_until(
         lambda: scrape_metrics(address)["ridge_replica_has_leader"] == 0, "all leaders have stepped down"
     )
+    command = cluster.spawn("status", stdout=subprocess.PIPE)
     assert fetch_page(address, "/metrics/cluster")[0] == 503
+    status = json.loads(command.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+    assert (command.returncode, len(status["down_meta_nodes"])) == (1, 2)
+    assert status["summary"].startswith("unknown")
     cluster.run_local("up")
     wait_until(lambda: fetch_page(address, "/metrics/cluster")[0] == 200, "the status is back")
 

@@ -61,7 +61,7 @@ class SafetyChecker {
       if (status.is_exact() &&
           counts.lost_file_count + status.total.outage_counts.unavailable_file_count == 0)
         readable_claims_[path].emplace_back("status");
-      if (listing && !lost_paths.contains(path)) readable_claims_[path].emplace_back("lost list");
+      if (listing && !lost_paths.contains("/" + path)) readable_claims_[path].emplace_back("lost list");
     }
   }
 

@@ -5,7 +5,7 @@
 namespace ridge {
 namespace {
 
-class ClusterStatus : public SimulationTest, public FileCluster {};
+class ClusterStatus : public FileCluster {};
 
 SIMULATION_TEST_F(ClusterStatus, NamesTheShardsThatDoNotAnswer) {
   co_await start_cluster({.shard_count = 6, .replica_count = 1});
