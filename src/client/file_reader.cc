@@ -58,18 +58,17 @@ Task<Result<FileReader::Snapshot>> FileReader::fetch_snapshot(ByteRange range, u
   if (const Attributes* attributes = is_cached ? leases.find_attributes(inode_id, layout_version) : nullptr) {
     co_return Snapshot{*attributes, std::move(view)};
   }
-  const LeaseCache::Ticket ticket = leases.take_ticket(get_shard_id(inode_id));
-  const GetLayoutRequest request{
-      .header = {.credentials = credentials_, .valid_holder_id = ticket.valid_holder_id},
-      .inode_id = inode_id,
-      .known_layout_version = is_cached ? layout_version : 0,
-      .first_chunk_index = range.begin / kChunkSize,
-      .end_chunk_index = divide_rounding_up(range.end, kChunkSize),
-      .chunk_limit = chunk_limit,
-      .should_lease = leases.is_enabled()};
-  RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await context_.caller.call_read(get_shard_id(inode_id), request));
+  LeaseCache::RequestStamp stamp;
+  GetLayoutRequest request{.header = {credentials_},
+                           .inode_id = inode_id,
+                           .known_layout_version = is_cached ? layout_version : 0,
+                           .first_chunk_index = range.begin / kChunkSize,
+                           .end_chunk_index = divide_rounding_up(range.end, kChunkSize),
+                           .chunk_limit = chunk_limit,
+                           .should_lease = leases.is_enabled()};
+  RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await leases.call_read(get_shard_id(inode_id), request, stamp));
   if (reply.lease) {
-    leases.insert_attributes(ticket, *reply.lease, reply.attributes,
+    leases.insert_attributes(stamp, *reply.lease, reply.attributes,
                              reply.layout ? reply.layout->layout_version : layout_version);
   }
   if (reply.layout) {

@@ -1,5 +1,7 @@
 #include "meta/lease_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/shard.h"
@@ -9,6 +11,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxLeaseCount = 131072;
+constexpr size_t kMaxClosedKeyCount = 4096;
 // A recalled key is not granted again for this many validity periods, so a busy file costs few recalls.
 constexpr int kGrantBackoffPeriodCount = 5;
 // Ended leases are removed, and the record is erased if no holder is valid, at this interval.
@@ -49,13 +52,18 @@ bool LeaseTable::can_grant(LeaseKey key) const {
   return state == keys_.end() || get_time() >= state->second.next_grant_time;
 }
 
+std::shared_ptr<LeaseTable::Holder> LeaseTable::get_or_add_holder(HolderKey key) {
+  if (const auto entry = holders_.find(key); entry != holders_.end() && entry->second->id != 0)
+    return entry->second;
+  if (closed_keys_.contains(key) || holders_.size() >= kMaxLeaseCount) return nullptr;
+  const auto holder = std::make_shared<Holder>(generate_secret_id(), key.first);
+  return holders_[key] = holders_by_id_[holder->id] = holder;
+}
+
 std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, LeaseKey key) {
   if (!can_grant(key)) return std::nullopt;
-  std::shared_ptr<Holder>& holder = holders_[{context.session_id, context.caller.key_id}];
-  if (!holder || holder->id == 0) {
-    holder = std::make_shared<Holder>(generate_secret_id(), context.session_id);
-    holders_by_id_[holder->id] = holder;
-  }
+  const std::shared_ptr<Holder> holder = get_or_add_holder({context.session_id, context.caller.key_id});
+  if (!holder) return std::nullopt;
   auto& leases = keys_[key].leases;
   auto* lease = std::ranges::find(leases, holder, &Lease::holder);
   if (lease == leases.end()) {
@@ -88,7 +96,13 @@ uint64_t LeaseTable::find_name_set_id(const RequestContext& context, InodeId dir
 }
 
 void LeaseTable::release_holder(const RequestContext& context) {
-  const auto holder = holders_.find({context.session_id, context.caller.key_id});
+  const HolderKey key{context.session_id, context.caller.key_id};
+  if (closed_keys_.insert(key).second) closed_key_order_.push_back(key);
+  if (closed_key_order_.size() > kMaxClosedKeyCount) {
+    closed_keys_.erase(closed_key_order_.front());
+    closed_key_order_.pop_front();
+  }
+  const auto holder = holders_.find(key);
   if (holder == holders_.end()) return;
   holder->second->valid_until = TimePoint::min();
   remove_holder(*holder->second);
@@ -102,7 +116,9 @@ void LeaseTable::remove_holder(Holder& holder) {
 
 void LeaseTable::end_lease(LeaseKey key, const Lease& lease) {
   --lease_count_;
-  if (key.kind == LeaseKind::kInode) inode_release_hook_(lease.holder->session_id, key.inode_id);
+  if (key.kind != LeaseKind::kInode) return;
+  inode_release_hook_(lease.holder->session_id, key.inode_id,
+                      std::max(get_time(), lease.holder->valid_until));
 }
 
 void LeaseTable::record_read(InodeId inode_id) {
@@ -171,9 +187,15 @@ void LeaseTable::add_barrier(Barrier barrier) {
 Task<> LeaseTable::pass_barriers() {
   while (!barriers_.empty()) {
     const auto& [holder, recall_sequence, deadline] = barriers_.front();
+    // A holder whose period ends sooner may have had no time to answer.
+    const bool should_get_answer = deadline - get_time() > get_wait_period() / 4;
     while (holder->acknowledged_sequence < recall_sequence &&
            get_time() < std::min(deadline, holder->valid_until)) {
       co_await holder->changed.wait_until(deadline);
+    }
+    if (should_get_answer && holder->acknowledged_sequence < recall_sequence && holder->id != 0) {
+      spdlog::debug("session {} has not acknowledged recall {}", holder->session_id, recall_sequence);
+      RIDGE_RECORD_BRANCH("silent lease holder waited out");
     }
     barriers_.pop_front();
     ++passed_barrier_;
@@ -205,10 +227,13 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
   co_return PollRecallsReply{{holder->recalled_keys.begin(), holder->recalled_keys.end()}};
 }
 
-Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& /*identity*/, RenewLeasesRequest request) {
-  const auto entry = holders_by_id_.find(request.holder_id);
-  if (entry == holders_by_id_.end()) co_return make_unknown_holder_error();
-  const LeaseGrant grant = extend_validity(leadership_.begin_transaction(), *entry->second);
+Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, RenewLeasesRequest request) {
+  const std::shared_ptr<Holder> holder = get_or_add_holder({request.session_id, identity.key_id});
+  if (!holder) {
+    co_return make_error(ErrorCode::kRefused, "session {} is closed, or the shard has {} lease holders",
+                         request.session_id, kMaxLeaseCount);
+  }
+  const LeaseGrant grant = extend_validity(leadership_.begin_transaction(), *holder);
   co_await leadership_.commit_transaction();
   co_return grant;
 }

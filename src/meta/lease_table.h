@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -30,10 +31,10 @@ class LeaseTable {
   // Reads the record in a transaction of its own.
   LeaseTable(Leadership& leadership, const ShardOptions& options);
 
-  // `hook` runs when a session loses a LeaseKind::kInode lease, under which it may have opened the file.
-  void set_inode_release_hook(std::function<void(SessionId, InodeId)> hook) {
-    inode_release_hook_ = std::move(hook);
-  }
+  // Runs when a session loses a LeaseKind::kInode lease, under which it may open the file until
+  // `last_use_time`.
+  using InodeReleaseHook = std::function<void(SessionId, InodeId, TimePoint last_use_time)>;
+  void set_inode_release_hook(InodeReleaseHook hook) { inode_release_hook_ = std::move(hook); }
 
   // False if the table is full or the key was recalled a short time ago.
   bool can_grant(LeaseKey key) const;
@@ -92,6 +93,8 @@ class LeaseTable {
   using HolderKey = std::pair<SessionId, uint64_t>;  // With the id of the session's key.
 
   Duration get_wait_period() const;
+  // Returns null if the session is closed or the table is full.
+  std::shared_ptr<Holder> get_or_add_holder(HolderKey key);
   LeaseGrant extend_validity(Transaction& transaction, Holder& holder);
   void end_lease(LeaseKey key, const Lease& lease);
   void remove_holder(Holder& holder);
@@ -103,10 +106,14 @@ class LeaseTable {
 
   Leadership& leadership_;
   const ShardOptions& options_;
-  std::function<void(SessionId, InodeId)> inode_release_hook_;
+  InodeReleaseHook inode_release_hook_;
 
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
+  // A cancelled request may run after its session was closed, and nobody would answer the recall of its
+  // lease.
+  absl::flat_hash_set<HolderKey> closed_keys_;
+  std::deque<HolderKey> closed_key_order_;
   absl::flat_hash_map<LeaseKey, KeyState> keys_;
   size_t lease_count_ = 0;
   TimePoint last_valid_until_ = TimePoint::min();  // Of all holders, also those of earlier terms.

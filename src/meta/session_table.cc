@@ -10,6 +10,13 @@ namespace {
 
 constexpr uint32_t kJournalSlotCount = 256;
 constexpr uint64_t kMaxJournalSizeBytes = 8 * kMiB;
+// While a session's results have this size, only its oldest kReservedResultCount unacknowledged mutations may
+// run. The others are kBusy. No result reaches 8 KiB.
+constexpr uint64_t kMaxStoredResultBytes = 4 * kMiB;
+constexpr uint64_t kReservedResultCount = 1024;
+constexpr uint64_t kMaxRecordBytes = kMaxStoredResultBytes + kReservedResultCount * 8 * kKiB;
+// The tags, the lengths and the sequence number of an encoded result.
+constexpr uint64_t kResultOverheadBytes = 32;
 constexpr size_t kPurgePageSize = 1024;
 constexpr Duration kMaxPurgeInterval = 10min;
 
@@ -19,10 +26,13 @@ struct MinimumIssueTimeRecord {
 
 std::string make_session_key(SessionId session_id) { return make_key(KeyPrefix::kSession, session_id); }
 
-void acknowledge_results(SessionTable::Session& session, uint64_t sequence) {
-  if (sequence <= session.acknowledged_sequence) return;
-  session.acknowledged_sequence = sequence;
-  session.results.erase(session.results.begin(), session.results.upper_bound(sequence));
+uint64_t get_result_size(const Result<std::string>& result) {
+  return kResultOverheadBytes + (result ? result->size() : result.error().message.size());
+}
+
+void insert_result(SessionTable::Session& session, uint64_t sequence, Result<std::string> result) {
+  const uint64_t size_bytes = get_result_size(result);
+  if (session.results.try_emplace(sequence, std::move(result)).second) session.result_bytes += size_bytes;
 }
 
 }  // namespace
@@ -74,10 +84,19 @@ SessionTable::StoredResult SessionTable::make_stored_result(uint64_t sequence,
 void SessionTable::restore_result(Session& session, StoredResult stored) {
   if (stored.sequence <= session.acknowledged_sequence) return;
   if (stored.error) {
-    session.results.try_emplace(stored.sequence, std::move(*stored.error));
+    insert_result(session, stored.sequence, std::move(*stored.error));
   } else {
-    session.results.try_emplace(stored.sequence, std::move(stored.reply));
+    insert_result(session, stored.sequence, std::move(stored.reply));
   }
+}
+
+void SessionTable::acknowledge_results(Session& session, uint64_t sequence) {
+  if (sequence <= session.acknowledged_sequence) return;
+  session.acknowledged_sequence = sequence;
+  const auto end = session.results.upper_bound(sequence);
+  for (auto entry = session.results.begin(); entry != end; ++entry)
+    session.result_bytes -= get_result_size(entry->second);
+  session.results.erase(session.results.begin(), end);
 }
 
 SessionTable::Session& SessionTable::insert_session(SessionId session_id, SessionRecord record) {
@@ -100,8 +119,14 @@ void SessionTable::write_record(Transaction& transaction, Session& session) {
                        .keeps_files_open = session.keeps_files_open,
                        .write_time_s = get_wall_time_s(),
                        .incarnation = session.incarnation};
+  uint64_t size_bytes = 0;
   for (const auto& [sequence, result] : session.results) {
-    record.results.push_back(make_stored_result(sequence, result));
+    // Only a store of format version 1 can exceed the bound. The retry of a discarded result does not run.
+    size_bytes += get_result_size(result);
+    record.results.push_back(
+        size_bytes <= kMaxRecordBytes
+            ? make_stored_result(sequence, result)
+            : StoredResult{sequence, Error{ErrorCode::kSessionExpired, "the stored result was discarded"}});
   }
   transaction.put(make_session_key(session.id), encode(record));
   session.is_changed = false;
@@ -173,6 +198,12 @@ std::optional<Result<std::string>> SessionTable::find_result(Session& session, c
                       "{} s; check the client's clock",
                       header.issue_time_s, minimum_issue_time_s_);
   }
+  if (session.result_bytes >= kMaxStoredResultBytes &&
+      header.sequence > session.acknowledged_sequence + kReservedResultCount) {
+    return make_error(ErrorCode::kBusy,
+                      "session {} has {} bytes of stored results after unfinished request {}", session.id,
+                      session.result_bytes, session.acknowledged_sequence + 1);
+  }
   return std::nullopt;
 }
 
@@ -180,7 +211,7 @@ void SessionTable::store_result(Session& session, const RequestHeader& header,
                                 const Result<std::string>& result) {
   session.newest_issue_time_s = std::max(session.newest_issue_time_s, header.issue_time_s);
   if (RIDGE_IS_BUG_PLANTED("retry-applied-twice")) return;
-  session.results.try_emplace(session.results.end(), header.sequence, result);
+  insert_result(session, header.sequence, result);
   pending_slot_.items.push_back({.session_id = session.id,
                                  .acknowledged_sequence = session.acknowledged_sequence,
                                  .issue_time_s = header.issue_time_s,
@@ -216,8 +247,8 @@ void SessionTable::end_session(Transaction& transaction, Session& session) {
 
 void SessionTable::flush_deferred_writes(Transaction& transaction) {
   if (pending_slot_.items.empty()) return;
-  if (next_slot_index_ < kJournalSlotCount && journal_size_bytes_ < kMaxJournalSizeBytes) {
-    std::string slot = encode(pending_slot_);
+  std::string slot = encode(pending_slot_);
+  if (next_slot_index_ < kJournalSlotCount && journal_size_bytes_ + slot.size() <= kMaxJournalSizeBytes) {
     journal_size_bytes_ += slot.size();
     transaction.put(make_key(KeyPrefix::kReplyJournal, next_slot_index_++), std::move(slot));
   } else {
@@ -235,10 +266,13 @@ void SessionTable::flush_deferred_writes(Transaction& transaction) {
 Task<> SessionTable::expire_sessions() {
   while (true) {
     while (sessions_.empty()) co_await session_added_.wait();
-    co_await sleep_for(options_.session_timeout / 10);
+    const TimePoint check_time = get_time() + options_.session_timeout / 10;
+    co_await sleep_until(check_time);
     std::vector<SessionId> expired_ids;
     const TimePoint now = get_time();
-    for (const auto& [session_id, session] : sessions_) {
+    for (auto& [session_id, session] : sessions_) {
+      // While this thread was paused or blocked on its disk, it could not receive keep-alives.
+      session.last_contact_time = std::min(now, session.last_contact_time + (now - check_time));
       if (now - session.last_contact_time >= options_.session_timeout) expired_ids.push_back(session_id);
     }
     std::ranges::sort(expired_ids);

@@ -37,8 +37,9 @@ class SessionTable {
 
     // Not stored.
     TimePoint last_contact_time;
-    InodeId next_inode_id{};  // A multiple of kInodeRunLength if the session needs a new run.
-    bool is_changed = false;  // It differs from its record.
+    uint64_t result_bytes = 0;  // An upper bound of the encoded size of `results`.
+    InodeId next_inode_id{};    // A multiple of kInodeRunLength if the session needs a new run.
+    bool is_changed = false;    // It differs from its record.
   };
 
   // Reads the active sessions in a transaction of its own.
@@ -52,6 +53,8 @@ class SessionTable {
   void mark_as_keeping_files_open(Transaction& transaction, Session& session);
   std::vector<SessionId> list_sessions_keeping_files_open() const;
 
+  // Discards the results up to and including `sequence`.
+  static void acknowledge_results(Session& session, uint64_t sequence);
   // Applies the header's acknowledgement. Returns the stored result, or a refusal, if the request must not
   // run.
   std::optional<Result<std::string>> find_result(Session& session, const RequestHeader& header);

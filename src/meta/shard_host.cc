@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
-
 #include "meta/change_logger.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
@@ -90,18 +88,19 @@ class ShardHost::Implementation {
   }
 
  private:
-  Task<Result<EmptyReply>> handle_keep_alive(const Identity& identity, KeepAliveRequest request) {
-    if (!std::ranges::is_sorted(request.open_inode_ids)) {
-      co_return make_error(ErrorCode::kInvalidArgument, "open_inode_ids is not sorted");
+  Task<Result<KeepAliveReply>> handle_keep_alive(const Identity& identity, KeepAliveRequest request) {
+    if (request.reports.size() > kMaxShardCount) {
+      co_return make_error(ErrorCode::kTooLarge, "a keep-alive has {} reports; the limit is {}",
+                           request.reports.size(), kMaxShardCount);
     }
     const Caller caller = make_caller(identity, {});
-    for (const auto& [shard_id, leader] : leaders_) {
-      const auto inode_ids =
-          std::ranges::equal_range(request.open_inode_ids, shard_id, {}, get_shard_id<InodeId>);
-      leader->get_lifetime().handle_keep_alive(caller, request.session_id,
-                                               {inode_ids.begin(), inode_ids.end()});
+    KeepAliveReply reply;
+    for (const SessionReport& report : request.reports) {
+      LeaderTimestamp& timestamp = reply.timestamps.emplace_back();
+      if (const auto leader = leaders_.find(report.shard_id); leader != leaders_.end())
+        timestamp = leader->second->get_lifetime().handle_report(caller, request.session_id, report);
     }
-    co_return EmptyReply{};
+    co_return reply;
   }
 
   RpcServer& server_;

@@ -59,13 +59,13 @@ struct PollRecallsRequest {
   uint64_t acknowledged_sequence = 0;
 };
 
-// A read that extends the validity period. An unknown holder is kNotFound.
+// A read that makes the session a holder if it is none, and extends the validity period.
 struct RenewLeasesRequest {
   static constexpr MethodId kMethod = 406;
   static constexpr Role kMinimumRole = Role::kUser;
   using Reply = LeaseGrant;
 
-  uint64_t holder_id = 0;
+  SessionId session_id{};
 };
 
 struct LeaseNameSetReply {

@@ -17,6 +17,8 @@ namespace ridge {
 inline constexpr Duration kKeepAliveInterval = 3s;
 // A request's sequence number is less than this far above its acknowledged_sequence.
 inline constexpr uint64_t kSequenceWindow = 16384;
+// Of one session on one shard, including those closed since its last reports. Further opens are kBusy.
+inline constexpr size_t kMaxOpenFileCount = 1 << 20;
 // Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
 inline constexpr Route kSessionRoute{UINT32_MAX - 2};
 
@@ -73,14 +75,34 @@ constexpr bool is_transient_error(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kGrantClosed || code == ErrorCode::kWrongShard;
 }
 
-// Renews the session on the shards that the receiving thread leads. Safe to retry.
+// A moment in one term of a shard's leader. It orders a client's reports of open files against its opens.
+struct LeaderTimestamp {
+  uint64_t term = 0;
+  Duration time{};  // Of the leader's monotonic clock.
+};
+
+// The state of a session on one shard.
+struct SessionReport {
+  ShardId shard_id{};
+  uint64_t acknowledged_sequence = 0;  // As in RequestHeader.
+  // From an earlier KeepAliveReply. Each open that the client had sent when that reply arrived has ended, so
+  // `open_inode_ids` has every file that was opened before this moment and is still open.
+  LeaderTimestamp complete_until;
+  std::vector<InodeId> open_inode_ids;
+};
+
+struct KeepAliveReply {
+  std::vector<LeaderTimestamp> timestamps;  // For each report. The term is zero if the thread does not lead.
+};
+
+// Renews the session on the shards that the receiving thread leads. Safe to retry, delay and reorder.
 struct KeepAliveRequest {
   static constexpr MethodId kMethod = 400;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = EmptyReply;
+  using Reply = KeepAliveReply;
 
   SessionId session_id{};
-  std::vector<InodeId> open_inode_ids;  // All that the client has open on this thread's shards. Sorted.
+  std::vector<SessionReport> reports;
 };
 
 // Releases the session's locks, open files and stored results on one shard. Safe to retry.

@@ -58,9 +58,8 @@ bool LeaseCache::use_lease(ShardLeases& shard, TimePoint end_time) {
   if (RIDGE_IS_BUG_PLANTED("lease-used-after-expiry")) return end_time != TimePoint::min();
   const TimePoint now = get_time();
   if (now >= end_time) return false;
-  if (now + shard.validity_period / 4 >= shard.valid_until && shard.renewal.size() == 0) {
-    shard.renewal.spawn(renew_leases(shard));
-  }
+  if (now + shard.validity_period / 4 >= shard.valid_until && shard.renewal_requested.has_waiters())
+    request_renewal(shard);
   const bool is_valid = shard.is_valid_for({});
   if (is_valid) RIDGE_RECORD_BRANCH("read answered from a lease");
   return is_valid;
@@ -105,8 +104,12 @@ bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId director
   return true;
 }
 
-LeaseCache::Ticket LeaseCache::take_ticket(ShardId shard_id) {
+LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
   ShardLeases& shard = get_shard(shard_id);
+  if (is_enabled_ && shard.renewal.size() == 0) {
+    caller_.join_shard(shard_id);
+    shard.renewal.spawn(renew_leases(shard));
+  }
   // The request may renew the holder, and the shard then waits for its recalls, so polling must continue.
   shard.last_end_time =
       std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * shard.validity_period);
@@ -115,35 +118,37 @@ LeaseCache::Ticket LeaseCache::take_ticket(ShardId shard_id) {
           shard.is_valid_for(shard.validity_period / 3) ? shard.holder_id : 0};
 }
 
-std::optional<TimePoint> LeaseCache::accept_grant(const Ticket& ticket, const LeaseGrant& grant) {
+std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, const LeaseGrant& grant) {
   if (!is_enabled_) return std::nullopt;
-  ShardLeases& shard = get_shard(ticket.shard_id);
+  ShardLeases& shard = get_shard(stamp.shard_id);
   if (grant.holder_id != shard.holder_id) {
     // The client may have had this holder since the request was sent, and acknowledged a recall of the grant.
-    if (ticket.holder_change_count != shard.holder_change_count) return std::nullopt;
+    if (stamp.holder_change_count != shard.holder_change_count) {
+      request_renewal(shard);
+      return std::nullopt;
+    }
     shard.polling.cancel_all();
     set_holder(shard, grant.holder_id);
     shard.recall_sequence = grant.recall_sequence;
     shard.validity_period = grant.validity_period;
-    caller_.join_shard(shard.shard_id);
   }
-  if (ticket.valid_holder_id == 0 && grant.recall_sequence <= shard.recall_sequence &&
-      ticket.send_time + grant.validity_period > shard.valid_until) {
-    shard.valid_until = ticket.send_time + grant.validity_period;
-    shard.valid_until_wall_time = ticket.send_wall_time + grant.validity_period;
+  if (stamp.valid_holder_id == 0 && grant.recall_sequence <= shard.recall_sequence &&
+      stamp.send_time + grant.validity_period > shard.valid_until) {
+    shard.valid_until = stamp.send_time + grant.validity_period;
+    shard.valid_until_wall_time = stamp.send_wall_time + grant.validity_period;
   }
-  const TimePoint end_time = ticket.send_time + kLeaseLifetimePeriodCount * grant.validity_period;
+  const TimePoint end_time = stamp.send_time + kLeaseLifetimePeriodCount * grant.validity_period;
   shard.last_end_time = std::max(shard.last_end_time, end_time);
   if (shard.polling.size() == 0) shard.polling.spawn(poll_recalls(shard));
   if (grant.recall_sequence < shard.recall_sequence) return std::nullopt;
   return end_time;
 }
 
-void LeaseCache::insert_reply(const Ticket& ticket, const Credentials& credentials, const InodeReply& reply,
-                              const Link* link) {
-  const std::optional<TimePoint> end_time = reply.lease ? accept_grant(ticket, *reply.lease) : std::nullopt;
+void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& credentials,
+                              const InodeReply& reply, const Link* link) {
+  const std::optional<TimePoint> end_time = reply.lease ? accept_grant(stamp, *reply.lease) : std::nullopt;
   if (!end_time) return;
-  ShardLeases& shard = get_shard(ticket.shard_id);
+  ShardLeases& shard = get_shard(stamp.shard_id);
   if (reply.lease->covers_inode) {
     reserve_memory(shard, estimate_memory(reply));
     shard.inodes[reply.attributes.inode_id] = {*end_time, reply.layout ? reply.layout->layout_version : 0,
@@ -158,11 +163,11 @@ void LeaseCache::insert_reply(const Ticket& ticket, const Credentials& credentia
   names.entries[link->name] = {reply.attributes.inode_id, reply.attributes.type};
 }
 
-void LeaseCache::insert_attributes(const Ticket& ticket, const LeaseGrant& grant,
+void LeaseCache::insert_attributes(const RequestStamp& stamp, const LeaseGrant& grant,
                                    const Attributes& attributes, uint64_t layout_version) {
-  const std::optional<TimePoint> end_time = accept_grant(ticket, grant);
+  const std::optional<TimePoint> end_time = accept_grant(stamp, grant);
   if (!end_time) return;
-  ShardLeases& shard = get_shard(ticket.shard_id);
+  ShardLeases& shard = get_shard(stamp.shard_id);
   reserve_memory(shard, kInodeBytes);
   CachedInode& inode = shard.inodes[attributes.inode_id];
   if (get_time() >= inode.end_time) inode = {*end_time, layout_version, std::nullopt, {attributes}};
@@ -195,12 +200,11 @@ void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool 
 
 Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   ShardLeases& shard = get_shard(get_shard_id(request.directory_id));
-  const Ticket ticket = take_ticket(shard.shard_id);
-  request.header.valid_holder_id = ticket.valid_holder_id;
-  const Result<LeaseNameSetReply> reply = co_await caller_.call_read(shard.shard_id, request);
+  RequestStamp stamp;
+  const Result<LeaseNameSetReply> reply = co_await call_read(shard.shard_id, request, stamp);
   std::optional<TimePoint> end_time;
   if (reply && reply->lease) {
-    end_time = accept_grant(ticket, *reply->lease);
+    end_time = accept_grant(stamp, *reply->lease);
     reserve_memory(shard, reply->name_hashes.size() * kHashBytes);
   }
   const auto entry = shard.name_sets.find(request.directory_id);
@@ -212,7 +216,7 @@ Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   }
   name_set.hashes.insert(reply->name_hashes.begin(), reply->name_hashes.end());
   name_set.end_time = *end_time;
-  name_set.next_request_time = ticket.send_time + (*end_time - ticket.send_time) / 2;
+  name_set.next_request_time = stamp.send_time + (*end_time - stamp.send_time) / 2;
 }
 
 // Entries end within seconds anyway, so the cache does not track which are used most.
@@ -259,13 +263,22 @@ Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
   set_holder(shard, 0);
 }
 
+void LeaseCache::request_renewal(ShardLeases& shard) {
+  shard.is_renewal_requested = true;
+  shard.renewal_requested.notify_all();
+}
+
 // After a failure the next request that misses the cache gets a grant.
 Task<> LeaseCache::renew_leases(ShardLeases& shard) {
-  Ticket ticket = take_ticket(shard.shard_id);
-  ticket.valid_holder_id = 0;
-  const Result<LeaseGrant> grant =
-      co_await caller_.get_connection().call_shard(shard.shard_id, RenewLeasesRequest{shard.holder_id});
-  if (grant) accept_grant(ticket, *grant);
+  while (true) {
+    while (!std::exchange(shard.is_renewal_requested, false)) co_await shard.renewal_requested.wait();
+    if (shard.holder_id == 0 && RIDGE_IS_BUG_PLANTED("lost-grant-never-polled")) continue;
+    RequestStamp stamp = stamp_request(shard.shard_id);
+    stamp.valid_holder_id = 0;
+    const Result<LeaseGrant> grant = co_await caller_.get_connection().call_shard(
+        shard.shard_id, RenewLeasesRequest{caller_.get_session_id()});
+    if (grant) accept_grant(stamp, *grant);
+  }
 }
 
 }  // namespace ridge

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -18,7 +19,7 @@ namespace ridge {
 class LeaseCache {
  public:
   // Taken before a request that may return a LeaseGrant is sent.
-  struct Ticket {
+  struct RequestStamp {
     ShardId shard_id{};
     uint64_t holder_change_count = 0;
     TimePoint send_time;
@@ -45,11 +46,22 @@ class LeaseCache {
                                   const std::string& name);
   bool is_name_absent(const Credentials& credentials, InodeId directory_id, std::string_view name);
 
-  Ticket take_ticket(ShardId shard_id);
+  // Sends a read that may return a LeaseGrant. It sets `stamp`, which the insert functions need.
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request& request, RequestStamp& stamp) {
+    stamp = stamp_request(shard_id);
+    request.header.session_id = caller_.get_session_id();
+    request.header.valid_holder_id = stamp.valid_holder_id;
+    // The request may make this client a holder, which must answer recalls even if it never gets the reply.
+    absl::Cleanup learn_holder = [&] { request_renewal(get_shard(shard_id)); };
+    auto reply = co_await caller_.get_connection().call_shard(shard_id, request);
+    if (!reply.has_error_code(ErrorCode::kTimeout)) std::move(learn_holder).Cancel();
+    co_return reply;
+  }
   // `link` is the name of a lookup, or null.
-  void insert_reply(const Ticket& ticket, const Credentials& credentials, const InodeReply& reply,
+  void insert_reply(const RequestStamp& stamp, const Credentials& credentials, const InodeReply& reply,
                     const Link* link = nullptr);
-  void insert_attributes(const Ticket& ticket, const LeaseGrant& grant, const Attributes& attributes,
+  void insert_attributes(const RequestStamp& stamp, const LeaseGrant& grant, const Attributes& attributes,
                          uint64_t layout_version);
   // A lookup in the directory was kNotFound. After a few of these its name set is leased.
   void record_missing_name(const Credentials& credentials, InodeId directory_id);
@@ -91,14 +103,18 @@ class LeaseCache {
     absl::flat_hash_map<InodeId, PresentNames> present_names;
     absl::flat_hash_map<InodeId, NameSet> name_sets;
     uint64_t inserted_bytes = 0;  // An estimate, since the maps were last empty.
+    bool is_renewal_requested = false;
+    Condition renewal_requested;
     TaskGroup renewal;
     TaskGroup polling;
   };
 
   ShardLeases& get_shard(ShardId shard_id);
+  RequestStamp stamp_request(ShardId shard_id);
+  static void request_renewal(ShardLeases& shard);
   bool use_lease(ShardLeases& shard, TimePoint end_time);
   // Returns when the granted leases end, or nullopt if they may have been recalled already.
-  std::optional<TimePoint> accept_grant(const Ticket& ticket, const LeaseGrant& grant);
+  std::optional<TimePoint> accept_grant(const RequestStamp& stamp, const LeaseGrant& grant);
   void reserve_memory(ShardLeases& shard, uint64_t size_bytes);
   void drop_entries(ShardLeases& shard);
   void set_holder(ShardLeases& shard, uint64_t holder_id);

@@ -21,9 +21,12 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
   return *reply;
 }
 
-void NamespaceClient::prepare_open(ShardId shard_id, OpenOptions& open) {
-  open.should_lease = leases_.is_enabled() && is_read_only(open);
-  if (open.should_keep_open) caller_.join_shard(shard_id);
+bool NamespaceClient::should_lease(const OpenOptions& open) const {
+  return leases_.is_enabled() && is_read_only(open);
+}
+
+ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const OpenOptions& open) {
+  return open.should_keep_open ? caller_.begin_open(shard_id) : nullptr;
 }
 
 void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOptions& open) {
@@ -44,8 +47,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
 Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
                                                        std::string name, OpenOptions open) {
   RIDGE_CO_TRY(validate_name(name));
-  LookupRequest request{
-      {std::move(credentials), caller_.get_session_id()}, directory_id, std::move(name), open};
+  LookupRequest request{{std::move(credentials)}, directory_id, std::move(name), open};
   while (true) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
     const Credentials& user = request.header.credentials;
@@ -57,14 +59,14 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     } else if (leases_.is_name_absent(user, directory_id, request.name)) {
       co_return make_not_found_error(request.name);
     }
-    prepare_open(shard_id, request.open);
-    const LeaseCache::Ticket ticket = leases_.take_ticket(shard_id);
-    request.header.valid_holder_id = ticket.valid_holder_id;
-    Result<InodeReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
+    request.open.should_lease = should_lease(open);
+    const ShardCaller::PendingOpen pending_open = begin_open(shard_id, open);
+    LeaseCache::RequestStamp stamp;
+    Result<InodeReply> reply = co_await leases_.call_read(shard_id, request, stamp);
     finish_open(reply, open);
     if (reply && reply->lease) {
       const Link link{directory_id, request.name};
-      leases_.insert_reply(ticket, user, *reply, &link);
+      leases_.insert_reply(stamp, user, *reply, &link);
     }
     if (reply.has_error_code(ErrorCode::kNotFound)) leases_.record_missing_name(user, directory_id);
     if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
@@ -89,13 +91,12 @@ Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeI
 Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, InodeId inode_id,
                                                     OpenOptions open) {
   if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
-  prepare_open(get_shard_id(inode_id), open);
-  const LeaseCache::Ticket ticket = leases_.take_ticket(get_shard_id(inode_id));
-  Result<InodeReply> reply = co_await caller_.call_read(
-      get_shard_id(inode_id),
-      GetInodeRequest{
-          {.credentials = credentials, .valid_holder_id = ticket.valid_holder_id}, inode_id, open});
-  if (reply) leases_.insert_reply(ticket, credentials, *reply);
+  open.should_lease = should_lease(open);
+  const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
+  GetInodeRequest request{{std::move(credentials)}, inode_id, open};
+  LeaseCache::RequestStamp stamp;
+  Result<InodeReply> reply = co_await leases_.call_read(get_shard_id(inode_id), request, stamp);
+  if (reply) leases_.insert_reply(stamp, request.header.credentials, *reply);
   finish_open(reply, open);
   co_return reply;
 }
@@ -103,6 +104,7 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
 Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials, InodeId inode_id,
                                                          AttributeChange change, OpenOptions open) {
   SetAttributesRequest request{{std::move(credentials)}, inode_id, change, open};
+  const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
   Result<InodeReply> reply = co_await caller_.send_mutation(get_shard_id(inode_id), request);
   finish_open(reply, open);
   co_return reply;
@@ -113,6 +115,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);
+    const ShardCaller::PendingOpen pending_open = begin_open(shard_id, request.open);
     Result<InodeReply> reply = co_await caller_.send_mutation(shard_id, request);
     if (reply.has_error_code(ErrorCode::kWrongShard)) {
       router_.mark_partitioned(request.directory_id);
@@ -120,6 +123,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
       co_return Error{ErrorCode::kGrantClosed, reply.error().message};
     }
     finish_open(reply, request.open);
+    if (reply && reply->is_created) reply->symlink_target = std::move(request.symlink_target);
     if (!reply || !reply->is_remote) co_return reply;
     const InodeId inode_id = reply->attributes.inode_id;
     reply = co_await open_remote_file(request, reply->attributes);

@@ -70,6 +70,17 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   lock_fences_.remove_fence(inode_id);
 }
 
+SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) {
+  if (session.received_timestamp && session.earlier_opens.expired())
+    session.complete_until = *std::exchange(session.received_timestamp, std::nullopt);
+  SessionReport report{shard_id, session.acknowledged_sequence, session.complete_until};
+  for (auto open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
+       open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
+    report.open_inode_ids.push_back(open->first);
+  }
+  return report;
+}
+
 // A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the
 // thread.
 Task<> ShardCaller::send_keep_alives() {
@@ -77,29 +88,31 @@ Task<> ShardCaller::send_keep_alives() {
   while (true) {
     co_await sleep_for(kKeepAliveInterval);
     const ClusterMap& map = *connection_.get_map();
-    absl::btree_map<std::pair<std::string, uint16_t>, std::vector<InodeId>> open_ids_by_address;
+    absl::btree_map<std::pair<std::string, uint16_t>, std::vector<SessionReport>> reports_by_address;
     for (const auto& [shard_id, session] : shard_sessions_) {
       if (to_integer(shard_id) >= map.shards.size()) continue;
-      const auto first_open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
-      for (const Address& address : get_replica_addresses(map, shard_id)) {
-        std::vector<InodeId>& open_ids = open_ids_by_address[{address.host, address.port}];
-        for (auto open = first_open;
-             open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
-          open_ids.push_back(open->first);
-        }
-      }
+      const SessionReport report = make_report(shard_id, *session);
+      for (const Address& address : get_replica_addresses(map, shard_id))
+        reports_by_address[{address.host, address.port}].push_back(report);
     }
-    for (auto& [address, open_ids] : open_ids_by_address) {
-      calls.spawn(send_keep_alive({address.first, address.second}, {session_id_, std::move(open_ids)}));
+    for (auto& [address, reports] : reports_by_address) {
+      calls.spawn(send_keep_alive({address.first, address.second}, {session_id_, std::move(reports)}));
     }
   }
 }
 
 // A failure needs no handling: the session outlasts many intervals.
 Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
-  std::ignore = co_await connection_.call_node(
+  const Result<KeepAliveReply> reply = co_await connection_.call_node(
       address, kSessionRoute, request,
       {.timeout = 3 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
+  if (!reply || reply->timestamps.size() != request.reports.size()) co_return;
+  for (size_t index = 0; index < request.reports.size(); ++index) {
+    ShardSession& session = *shard_sessions_.at(request.reports[index].shard_id);
+    if (reply->timestamps[index].term == 0 || session.received_timestamp) continue;
+    session.received_timestamp = reply->timestamps[index];
+    session.earlier_opens = std::exchange(session.new_opens, std::make_shared<char>());
+  }
 }
 
 Task<> ShardCaller::close() {

@@ -54,6 +54,10 @@ class ShardCaller {
     return connection_.call_shard(shard_id, request);
   }
 
+  // Keep the result from before a request that may open a file is sent, until add_open_reference() or its
+  // failure. The shard keeps the file for that long, however late the reply is.
+  using PendingOpen = std::shared_ptr<const void>;
+  [[nodiscard]] PendingOpen begin_open(ShardId shard_id) { return get_shard_session(shard_id).new_opens; }
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
@@ -71,6 +75,12 @@ class ShardCaller {
     std::deque<bool> is_finished;  // For each later sequence number that was issued.
     uint64_t minimum_issue_time_s = 0;
     Condition window_advanced;
+
+    // `received_timestamp` becomes `complete_until` once the opens that began before its arrival have ended.
+    LeaderTimestamp complete_until;
+    std::optional<LeaderTimestamp> received_timestamp;
+    std::weak_ptr<const void> earlier_opens;
+    PendingOpen new_opens = std::make_shared<char>();
   };
 
   // Holds a sequence number, and acknowledges it when it is destroyed.
@@ -90,6 +100,7 @@ class ShardCaller {
   void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
   Task<> update_minimum_issue_time(ShardId shard_id);
   Task<> close_shard_session(ShardId shard_id);
+  SessionReport make_report(ShardId shard_id, ShardSession& session);
   Task<> send_keep_alives();
   Task<> send_keep_alive(Address address, KeepAliveRequest request);
 

@@ -6,6 +6,8 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxReplyPageBytes = 2 * kMiB;
+// Retaining a snapshot can double a record, and the store takes values of up to 16 MiB.
+constexpr uint64_t kMaxRecordBytes = 7 * kMiB;
 
 bool has_later_chunks(const Inode& inode) {
   return inode.contents.layout.chunk_counts.total > (inode.contents.first_chunk ? 1 : 0);
@@ -15,7 +17,23 @@ bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.ne
 
 }  // namespace
 
+// Returns an upper bound of the encoded size of the chunk's copies.
+uint64_t estimate_record_size(const Chunk& chunk) {
+  constexpr uint64_t kRangeBytes = 12;
+  constexpr uint64_t kBlobBytes = 28;
+  constexpr uint64_t kLayerBytes = 40;
+  uint64_t size_bytes = 0;
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+    for (const ChunkCopy& copy : *copies) size_bytes += kRangeBytes * copy.data_ranges.size();
+  }
+  visit_layers(chunk, [&](const Layer& layer) {
+    size_bytes += kLayerBytes + kRangeBytes * layer.ranges.size() + kBlobBytes * get_stripe_width(layer);
+  });
+  return size_bytes;
+}
+
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) {
+  if (estimate_record_size(chunk) >= kMaxRecordBytes) return kFullRecordLoadPercent;
   uint64_t load_percent = 0;
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
@@ -23,6 +41,9 @@ uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) 
     const auto patches = std::span(copy.layers).subspan(1);
     uint64_t range_count = 0;
     for (const Layer& layer : patches) range_count += layer.ranges.size();
+    // Holes add ranges without a layer, and a fold that a write overtakes does not merge them.
+    const size_t base_count = std::min(copy.data_ranges.size(), copy.layers.front().ranges.size());
+    range_count = std::max(range_count, copy.data_ranges.size() - base_count);
     load_percent = std::max({load_percent, 100 * patches.size() / options.max_layer_count,
                              100 * range_count / options.max_range_count});
   }

@@ -14,6 +14,9 @@
 
 namespace ridge {
 
+// The load of a chunk whose record must not grow any further.
+inline constexpr uint64_t kFullRecordLoadPercent = UINT32_MAX;
+
 // Returns the size of the chunk's patches, in percent of the bounds in `options`.
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options);
 

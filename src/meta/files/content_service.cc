@@ -107,18 +107,19 @@ Status ContentService::check_backpressure(const Inode& inode, const FileWrite& w
     const bool adds_patch = write.assumed_append_offset ? index == inode.contents.layout.size / kChunkSize
                                                         : chunk != write.chunks.end() &&
                                                               count_bytes(chunk->layer.ranges) < kChunkSize;
-    if (!adds_patch) continue;
-    if (!is_parked(inode.contents.queue_entry)) {
-      scheduler_.expedite_file(inode.id);
-      return make_error(ErrorCode::kBusy, "the patches of chunk {} are being folded", index);
-    }
-    if (load_percent >= kMaxParkedLoadPercent) {
-      return make_error(ErrorCode::kDataUnavailable,
-                        "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'",
-                        index);
-    }
+    if (adds_patch) RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
   }
   return {};
+}
+
+Status ContentService::check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent) {
+  if (!is_parked(inode.contents.queue_entry)) {
+    scheduler_.expedite_file(inode.id);
+    return make_error(ErrorCode::kBusy, "the patches of chunk {} are being folded", index);
+  }
+  if (load_percent < kMaxParkedLoadPercent) return {};
+  return make_error(ErrorCode::kDataUnavailable,
+                    "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
 }
 
 Status ContentService::write_file(Transaction& transaction, Inode& inode, SessionId session_id,
@@ -269,7 +270,15 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
   const auto change = [&](LayoutEditor& editor) { return editor.punch_hole(request.range); };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return apply_change(context, request.inode_id, change); });
+      [&](RequestContext& context) -> Result<ChangeContentsReply> {
+        for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(request.inode_id)) {
+          // Only a hole inside one chunk can add a range to it.
+          if (index != request.range.begin / kChunkSize || index != request.range.end / kChunkSize) continue;
+          RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+          RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
+        }
+        return apply_change(context, request.inode_id, change);
+      });
 }
 
 Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& identity,
@@ -277,7 +286,13 @@ Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& i
   const auto change = [&](LayoutEditor& editor) { return editor.mark_unsaved(request.write); };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return apply_change(context, request.inode_id, change); });
+      [&](RequestContext& context) -> Result<ChangeContentsReply> {
+        for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(request.inode_id)) {
+          if (load_percent >= kFullRecordLoadPercent)
+            return make_error(ErrorCode::kTooLarge, "the record of chunk {} is at its size limit", index);
+        }
+        return apply_change(context, request.inode_id, change);
+      });
 }
 
 Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {

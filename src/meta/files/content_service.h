@@ -28,6 +28,7 @@ class ContentService {
 
  private:
   Status check_backpressure(const Inode& inode, const FileWrite& write);
+  Status check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent);
   Status check_targets(std::span<const BlobRef> blobs);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);

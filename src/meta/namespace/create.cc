@@ -69,6 +69,7 @@ Result<InodeReply> store_new_inode(Namespace& space, RequestContext& context, Cr
                                       context.session_id, request.contents ? &*request.contents : nullptr));
   }
   InodeReply reply = open_inode(space, context, inode, request.open);
+  reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();
   if (inode.links.empty()) {

@@ -1,5 +1,6 @@
 #include "meta/namespace/inode_lifetime.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -8,8 +9,6 @@
 namespace ridge {
 namespace {
 
-// A keep-alive may have been composed before the reply to an open arrived. The next one is an interval later.
-constexpr uint32_t kRequiredReportCount = 2;
 constexpr size_t kReclaimBatchSize = 256;
 
 std::string make_orphan_key(InodeId inode_id) { return make_key(KeyPrefix::kOrphan, inode_id); }
@@ -25,13 +24,15 @@ InodeLifetime::InodeLifetime(Namespace& space) : space_(space) {
   }
   candidate_ids_ = orphan_ids_;
   for (const SessionId session_id : space_.shard.get_sessions().list_sessions_keeping_files_open()) {
-    missing_report_counts_[session_id] = kRequiredReportCount;
+    unreported_session_ids_.insert(session_id);
   }
-  space_.shard.add_session_end_hook([this](Transaction&, SessionId session_id) { end_session(session_id); });
-  space_.shard.get_leases().set_inode_release_hook([this](SessionId session_id, InodeId inode_id) {
-    const SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
-    if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id);
-  });
+  space_.shard.add_session_end_hook(
+      [this](Transaction&, SessionId session_id) { release_opens_before(session_id, TimePoint::max()); });
+  space_.shard.get_leases().set_inode_release_hook(
+      [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
+        const SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
+        if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id, last_use_time);
+      });
   tasks_.spawn(reclaim_orphans());
 }
 
@@ -40,62 +41,64 @@ Status InodeLifetime::register_session(RequestContext& context) {
   RIDGE_ASSIGN(SessionTable::Session * session,
                sessions.activate(context.transaction, context.caller, context.session_id));
   sessions.mark_as_keeping_files_open(context.transaction, *session);
-  return {};
+  const size_t open_count = open_times_[context.session_id].size();
+  if (open_count < kMaxOpenFileCount) return {};
+  return make_error(ErrorCode::kBusy, "the session has {} open files on shard {}; the limit is {}",
+                    open_count, space_.shard.get_id(), kMaxOpenFileCount);
 }
 
-void InodeLifetime::record_open(SessionId session_id, InodeId inode_id) {
-  std::vector<InodeId>& recent_ids = session_opens_[session_id].recent_ids;
-  if (!recent_ids.empty() && recent_ids.back() == inode_id) return;
-  recent_ids.push_back(inode_id);
-  space_.shard.get_opens().add_reference(inode_id, session_id);
+void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoint open_time) {
+  const auto [entry, is_new] = open_times_[session_id].try_emplace(inode_id, open_time);
+  entry->second = std::max(entry->second, open_time);
+  if (is_new) space_.shard.get_opens().insert_open(inode_id, session_id);
 }
 
-void InodeLifetime::handle_keep_alive(const Caller& caller, SessionId session_id,
-                                      std::span<const InodeId> open_inode_ids) {
-  if (!open_inode_ids.empty()) {
-    const BackgroundTransaction transaction(space_.shard.get_leadership());
+LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId session_id,
+                                             const SessionReport& report) {
+  Leadership& leadership = space_.shard.get_leadership();
+  const LeaderTimestamp now{leadership.get_term(), get_time().time_since_epoch()};
+  if (!report.open_inode_ids.empty()) {
+    const BackgroundTransaction transaction(leadership);
     RequestContext context{*transaction, caller, session_id, WallTime{}};
-    if (!register_session(context)) return;
+    // The key is checked below, and a session at its limit must be able to release files.
+    std::ignore = register_session(context);
   }
   SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
-  if (session == nullptr || session->key_id != caller.key_id) return;
+  if (session == nullptr || session->key_id != caller.key_id) return now;
   session->last_contact_time = get_time();
-  if (!session->keeps_files_open) return;
+  SessionTable::acknowledge_results(*session, report.acknowledged_sequence);
+  if (!session->keeps_files_open) return now;
 
-  SessionOpens& opens = session_opens_[session_id];
-  for (const InodeId inode_id : open_inode_ids) record_open(session_id, inode_id);
-  release_opens(session_id, std::exchange(opens.older_ids, std::exchange(opens.recent_ids, {})));
-  mark_reported(session_id, 1);
+  const LeaderTimestamp complete_until =
+      RIDGE_IS_BUG_PLANTED("report-overtakes-open") ? now : report.complete_until;
+  const bool is_of_this_term = complete_until.term == now.term;
+  const TimePoint end_time =
+      is_of_this_term ? TimePoint(std::min(complete_until.time, now.time)) : TimePoint::min();
+  for (const InodeId inode_id : report.open_inode_ids) {
+    // Opens under leases are not refused, so a correct client can be somewhat above the limit.
+    if (open_times_[session_id].size() < 2 * kMaxOpenFileCount) record_open(session_id, inode_id, end_time);
+  }
+  if (is_of_this_term) release_opens_before(session_id, end_time);
+  return now;
 }
 
-void InodeLifetime::release_opens(SessionId session_id, const std::vector<InodeId>& inode_ids) {
+void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_time) {
   OpenTable& opens = space_.shard.get_opens();
-  for (const InodeId inode_id : inode_ids) {
-    opens.remove_reference(inode_id, session_id);
+  auto& open_times = open_times_[session_id];
+  absl::erase_if(open_times, [&](const auto& entry) {
+    const auto& [inode_id, open_time] = entry;
+    if (open_time >= end_time) return false;
+    opens.erase_open(inode_id, session_id);
     if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
-  }
+    return true;
+  });
+  if (open_times.empty()) open_times_.erase(session_id);
+  unreported_session_ids_.erase(session_id);
   if (!candidate_ids_.empty()) candidates_changed_.notify_all();
 }
 
-void InodeLifetime::mark_reported(SessionId session_id, uint32_t report_count) {
-  const auto missing = missing_report_counts_.find(session_id);
-  if (missing == missing_report_counts_.end()) return;
-  missing->second -= std::min(missing->second, report_count);
-  if (missing->second > 0) return;
-  missing_report_counts_.erase(missing);
-  candidates_changed_.notify_all();
-}
-
-void InodeLifetime::end_session(SessionId session_id) {
-  if (const auto opens = session_opens_.extract(session_id)) {
-    release_opens(session_id, opens.mapped().recent_ids);
-    release_opens(session_id, opens.mapped().older_ids);
-  }
-  mark_reported(session_id, kRequiredReportCount);
-}
-
 bool InodeLifetime::may_be_open(InodeId inode_id) const {
-  return !missing_report_counts_.empty() || space_.shard.get_opens().is_open(inode_id);
+  return !unreported_session_ids_.empty() || space_.shard.get_opens().is_open(inode_id);
 }
 
 void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
@@ -129,7 +132,7 @@ Task<> InodeLifetime::reclaim_orphans() {
   for (std::vector<InodeId> locked_ids;; locked_ids.clear()) {
     // It starts by yielding, because the constructor runs before the other parts of the namespace exist.
     co_await yield_now();
-    while (candidate_ids_.empty() || !missing_report_counts_.empty()) co_await candidates_changed_.wait();
+    while (candidate_ids_.empty() || !unreported_session_ids_.empty()) co_await candidates_changed_.wait();
     co_await space_.shard.get_leadership().wait_for_capacity();
     for (size_t count = 0; count < kReclaimBatchSize && !candidate_ids_.empty(); ++count) {
       const InodeId inode_id = candidate_ids_.extract(candidate_ids_.begin()).value();

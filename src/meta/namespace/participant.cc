@@ -9,6 +9,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kQueryInterval = 500ms;
+// The store takes values of just under 16 MiB. Only the entries of a directory partition come near this.
+constexpr size_t kMaxRecordBytes = 15 * kMiB;
 
 std::string make_prepared_key(const TransactionId& id) {
   return make_key(KeyPrefix::kPreparedTransaction, id.coordinator_id, id.term, id.sequence);
@@ -43,10 +45,15 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
     }
     RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
     RIDGE_TRY(check_changes(space_, context, request.changes));
-    recall_leases(space_.shard, request.changes);
     const uint64_t token = get_runtime().get_random()() | 1;
     PreparedRecord record{request.transaction_id, token, std::move(request.changes)};
-    context.transaction.put(make_prepared_key(request.transaction_id), encode(record));
+    std::string value = encode(record);
+    if (value.size() > kMaxRecordBytes) {
+      return make_error(ErrorCode::kTooLarge, "the changes for shard {} have {} bytes; the limit is {}",
+                        space_.shard.get_id(), value.size(), kMaxRecordBytes);
+    }
+    recall_leases(space_.shard, record.changes);
+    context.transaction.put(make_prepared_key(request.transaction_id), std::move(value));
     insert_prepared(std::move(record), get_time() + kQueryInterval);
     return PrepareReply{token};
   };

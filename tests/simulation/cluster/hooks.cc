@@ -23,6 +23,8 @@ void record_branch(std::string_view name) {
   spdlog::debug("branch: {}", name);
   increment_counter(fmt::format("branch: {}", name));
   SimulationHooks& hooks = get_hooks();
+  EXPECT_TRUE(hooks.has_injected_fault || !name.starts_with("silent "))
+      << "timeout without a fault: " << name;
   if (!hooks.branch_reached.has_waiters()) return;
   hooks.last_branch_name = name;
   hooks.last_branch_host_name = dynamic_cast<SimulatedProcess&>(get_runtime()).get_host().get_name();

@@ -49,12 +49,10 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
     CO_ASSERT_OK(co_await call_all_shards(client->get_connection(), StartChangeLogRequest{}));
 
   FileWorkload files(scenario);
-  const std::array others = {make_mirror_workload(scenario, files),
-                             make_append_workload(scenario),
-                             make_rename_workload(),
-                             make_lock_workload(scenario),
-                             make_lease_workload(scenario),
-                             make_unsynced_workload(scenario)};
+  const std::array others = {
+      make_mirror_workload(scenario, files), make_append_workload(scenario), make_rename_workload(),
+      make_lock_workload(scenario),          make_lease_workload(scenario),  make_unsynced_workload(scenario),
+      make_page_cache_workload(scenario),    make_open_file_workload()};
   std::vector<Workload*> workloads = {&files};
   std::vector<Workload*> weighted_workloads(4, &files);
   for (const std::unique_ptr<Workload>& workload : others) {

@@ -32,6 +32,10 @@ std::unique_ptr<Workload> make_rename_workload();
 std::unique_ptr<Workload> make_lease_workload(const Scenario& scenario);
 // Writes without a sync or close, so that no call can report a failed save.
 std::unique_ptr<Workload> make_unsynced_workload(const Scenario& scenario);
+// Changes files whose generation the other clients cache, as a mount's kernel caches pages.
+std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario);
+// Unlinks files that the clients keep open.
+std::unique_ptr<Workload> make_open_file_workload();
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

@@ -139,6 +139,22 @@ SIMULATION_TEST_F(Leases, ClosedClientDelaysNoWrite) {
   EXPECT_LT(get_time() - start_time, kValidityPeriod / 2);
 }
 
+SIMULATION_TEST_F(Leases, CancelledFirstRequestDelaysNoWrite) {
+  CO_ASSERT_OK(co_await start_with_file());
+  for (const bool should_close : {false, true}) {
+    CO_ASSERT_ASSIGN(client, co_await connect_client({.uses_leases = true}));
+    // This connects to the leader, and takes no lease.
+    CO_ASSERT_OK(co_await get_names().get_inode(root_user, kRootInode));
+    EXPECT_FALSE(co_await with_timeout(1us, get_names().get_inode(root_user, file_id)));
+    co_await sleep_for(10ms);
+    if (should_close) CO_ASSERT_OK(co_await client->close());
+    const TimePoint start_time = get_time();
+    co_await overwrite_file();
+    EXPECT_LT(get_time() - start_time, kValidityPeriod / 2);
+    co_await sleep_for(kLeaseLifetimePeriodCount * kValidityPeriod);
+  }
+}
+
 SIMULATION_TEST_F(Leases, AreWaitedOutByANewLeader) {
   // Longer than an election.
   constexpr Duration kLongPeriod = 15s;

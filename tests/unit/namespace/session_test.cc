@@ -1,3 +1,4 @@
+#include "cluster/map_changes.h"
 #include "unit/namespace/fixture.h"
 
 namespace ridge {
@@ -109,6 +110,59 @@ SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {
   reader->names.release_file(open_id);
   co_await sleep_for(3 * kKeepAliveInterval);
   EXPECT_FALSE(co_await has_inode(open_id));
+}
+
+SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {
+  CO_ASSERT_OK(co_await start());
+  const CreateRequest request{
+      .directory_id = kRootInode, .name = "file", .create_mode = CreateMode::kUnnamed, .open = kKeepOpen};
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_disk().set_conditions(
+        {.latency = {4 * kKeepAliveInterval, 4 * kKeepAliveInterval}});
+  std::optional<Result<InodeReply>> reply;
+  TaskGroup creation;
+  creation.spawn(task_internal::store_result(names->create(request), reply));
+  co_await sleep_for(3 * kKeepAliveInterval);
+  CO_ASSERT_FALSE(reply);
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_disk().set_conditions({});
+  co_await creation.join();
+  CO_ASSERT_OK(*reply);
+  co_await sleep_for(kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode((*reply)->attributes.inode_id));
+}
+
+SIMULATION_TEST_F(Sessions, OpenOutlastsKeepAlivesThatArriveLate) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  KeepAliveRequest keep_alive{client->caller.get_session_id(), {{kShard}}};
+  const std::vector<Address> addresses = get_replica_addresses(*client->connection->get_map(), kShard);
+  for (const Address& address : addresses) {
+    CO_ASSERT_ASSIGN(const KeepAliveReply reply,
+                     co_await client->connection->call_node(address, kSessionRoute, keep_alive));
+    if (reply.timestamps[0].term != 0) keep_alive.reports[0].complete_until = reply.timestamps[0];
+  }
+  CO_ASSERT_OK(co_await names->get_inode(kRoot, inode_id, kKeepOpen));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  for (int index = 0; index < 3; ++index) {
+    for (const Address& address : addresses)
+      CO_ASSERT_OK(co_await client->connection->call_node(address, kSessionRoute, keep_alive));
+  }
+  co_await sleep_for(1s);
+  EXPECT_TRUE(co_await has_inode(inode_id));
+}
+
+SIMULATION_TEST_F(Sessions, PauseOfAllMetadataNodesExpiresNoSession) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  CO_ASSERT_OK(co_await names->get_inode(kRoot, inode_id, kKeepOpen));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).pause();
+  simulator.get_network().reset_connections("test");
+  co_await sleep_for(2 * kSessionTimeout);
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).resume();
+  co_await sleep_for(kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(inode_id));
 }
 
 SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsSession) {

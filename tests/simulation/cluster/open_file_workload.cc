@@ -1,0 +1,64 @@
+// Clients open or create a file that is being unlinked and replaced, and keep it open through several
+// keep-alives. It must exist until it is closed, unless a session has expired meanwhile.
+
+#include <fcntl.h>
+
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
+#include "simulation/cluster/workload.h"
+
+namespace ridge {
+namespace {
+
+constexpr const char* kFileName = "file";
+
+uint64_t count_expired_sessions() {
+  const auto& counters = get_hooks().counters;
+  const auto counter = counters.find("branch: session expired");
+  return counter == counters.end() ? 0 : counter->second;
+}
+
+class OpenFileWorkload final : public Workload {
+ public:
+  Task<Status> create_files(Client& client) override {
+    RIDGE_CO_ASSIGN(directory_id_, co_await create_directory(client, "open-files"));
+    co_return {};
+  }
+
+  Task<> run_operation(Client& client) override {
+    record_outcome("unlink open file", co_await client.get_namespace().unlink({}, directory_id_, kFileName));
+  }
+
+  Task<> run_background_task(Client& client) override {
+    for (TaskGroup holders;; co_await sleep_for(get_random_duration(0s, 500ms)))
+      holders.spawn(hold_file(client));
+  }
+
+  Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) override { co_return; }
+
+ private:
+  Task<> hold_file(Client& client) { record_outcome("hold open file", co_await open_and_check_file(client)); }
+
+  Task<Status> open_and_check_file(Client& client) {
+    const uint64_t expired_count = count_expired_sessions();
+    const Link link{directory_id_, kFileName};
+    auto open = draw_boolean(0.3) ? client.create_unnamed_file({}, link)
+                                  : client.open_file({}, link, draw_value({O_RDONLY, O_RDONLY | O_CREAT}));
+    RIDGE_CO_ASSIGN(const OpenFile file, co_await open);
+    for (int index = 0; index < 4; ++index, co_await sleep_for(kKeepAliveInterval)) {
+      const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, file.get_inode_id());
+      EXPECT_FALSE(reply.has_error_code(ErrorCode::kStaleHandle) && count_expired_sessions() == expired_count)
+          << "open file erased: inode " << to_integer(file.get_inode_id());
+      RIDGE_CO_TRY(reply);
+    }
+    co_return {};
+  }
+
+  InodeId directory_id_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_open_file_workload() { return std::make_unique<OpenFileWorkload>(); }
+
+}  // namespace ridge

@@ -1,0 +1,138 @@
+// Each client keeps files open and caches their generation, as a mount's kernel caches pages: it uses the
+// cached value without asking, until the client invalidates it. When any kind of save has returned, no other
+// client may still have an older generation cached.
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <list>
+
+#include "client/namespace/file_watcher.h"
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
+#include "simulation/cluster/workload.h"
+
+namespace ridge {
+namespace {
+
+struct CachedFile {
+  std::optional<Generation> generation;
+  uint64_t invalidation_count = 0;
+};
+
+struct PageCache {
+  const Client* client = nullptr;
+  std::map<InodeId, CachedFile> files;
+};
+
+Task<> invalidate_file(PageCache* cache, InodeId inode_id) {
+  co_await sleep_for(get_random_duration(0ms, 10ms));
+  CachedFile& file = cache->files[inode_id];
+  file = {std::nullopt, file.invalidation_count + 1};
+}
+
+class PageCacheWorkload final : public Workload {
+ public:
+  explicit PageCacheWorkload(const Scenario& scenario) : duration_(scenario.duration) {}
+
+  Task<Status> create_files(Client& client) override {
+    RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, "page-cache"));
+    // The name of the second file may be on another shard than its inode.
+    for (const InodeId first_directory_id : {directory_id, kRootInode}) {
+      const Link first_link{first_directory_id, "page-cache-file"};
+      const Link link{directory_id, std::to_string(files_.size())};
+      RIDGE_CO_ASSIGN(const Attributes file, co_await client.put_file({}, first_link, ByteChain()));
+      RIDGE_CO_TRY(co_await client.get_namespace().rename({}, first_link, link));
+      files_.push_back({link, file.inode_id});
+    }
+    co_return {};
+  }
+
+  Task<> run_operation(Client& client) override {
+    record_outcome("save cached file", co_await save_and_check(client, draw_element(files_)));
+  }
+
+  Task<> run_background_task(Client& client) override {
+    const auto cache = caches_.emplace(caches_.end(), &client);
+    const absl::Cleanup erase_cache = [&] { caches_.erase(cache); };
+    FileWatcher watcher(client.get_namespace(), client.get_shard_caller(),
+                        std::bind_front(invalidate_file, &*cache));
+    TaskGroup readers;
+    for (const File& file : files_)
+      readers.spawn(read_file_repeatedly(client, watcher, file, cache->files[file.inode_id]));
+    co_await readers.join();
+  }
+
+  Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) override { co_return; }
+
+ private:
+  struct File {
+    Link link;
+    InodeId inode_id{};
+  };
+
+  Task<Result<Attributes>> save_change(Client& client, const File& file) {
+    const ByteChain data = Bytes::take_string(std::string(draw_integer(1, 100), 'x'));
+    const uint32_t kind = draw_integer(0, 4);
+    if (kind == 0) co_return co_await client.put_file({}, file.link, data);
+    if (kind == 1)
+      co_return co_await client.set_attributes({}, file.inode_id, {.size = last_set_size_ += kMiB});
+    RIDGE_CO_ASSIGN(OpenFile handle,
+                    co_await client.open_file({}, file.link, O_WRONLY | (kind == 2 ? O_TRUNC : 0)));
+    auto write = kind == 3 ? handle.append(data) : handle.write(0, data);
+    RIDGE_CO_TRY(co_await write);
+    RIDGE_CO_TRY(co_await handle.close());
+    co_return handle.get_cached_attributes();
+  }
+
+  Task<Status> save_and_check(Client& writer, const File& file) {
+    RIDGE_CO_ASSIGN(const InodeReply before, co_await writer.get_namespace().get_inode({}, file.inode_id));
+    RIDGE_CO_TRY(co_await save_change(writer, file));
+    if (get_hooks().has_injected_fault) co_return {};
+    for (PageCache& cache : caches_) {
+      if (cache.client == &writer) continue;
+      increment_counter("check: page cache after a save");
+      EXPECT_GT(cache.files[file.inode_id].generation.value_or(UINT64_MAX), before.attributes.data_generation)
+          << "stale page: inode " << to_integer(file.inode_id);
+    }
+    co_return {};
+  }
+
+  Task<> read_file_repeatedly(Client& client, FileWatcher& watcher, const File& file, CachedFile& cached) {
+    for (;; co_await sleep_for(get_random_duration(0s, duration_ / 8)))
+      record_outcome("map cached file", co_await map_file(client, watcher, file, cached));
+  }
+
+  Task<Status> map_file(Client& client, FileWatcher& watcher, const File& file, CachedFile& cached) {
+    const uint64_t event_count = watcher.get_event_count();
+    RIDGE_CO_ASSIGN(const OpenFile handle, co_await client.open_file({}, file.link, O_RDONLY));
+    RIDGE_CO_TRY(co_await watcher.add_file(file.inode_id, event_count));
+    const absl::Cleanup unmap_file = [&] {
+      watcher.remove_file(file.inode_id);
+      cached.generation.reset();
+    };
+    for (const TimePoint end_time = get_time() + get_random_duration(0s, duration_); get_time() < end_time;
+         co_await sleep_for(get_random_duration(1ms, duration_ / 100))) {
+      if (cached.generation) continue;
+      // The kernel's invalidation waits for a page that is being read, and then drops it.
+      const uint64_t invalidation_count = cached.invalidation_count;
+      RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, file.inode_id));
+      if (cached.invalidation_count == invalidation_count)
+        cached.generation = reply.attributes.data_generation;
+    }
+    co_return {};
+  }
+
+  Duration duration_;
+  std::vector<File> files_;
+  uint64_t last_set_size_ = 0;  // It rises, so that each truncation is a change.
+  std::list<PageCache> caches_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario) {
+  return std::make_unique<PageCacheWorkload>(scenario);
+}
+
+}  // namespace ridge
