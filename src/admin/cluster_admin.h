@@ -8,6 +8,7 @@
 
 #include "admin/cluster_view.h"
 #include "client/namespace/namespace_client.h"
+#include "cluster/rebalancing.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/shard_admin_messages.h"
 
@@ -82,20 +83,6 @@ struct LostFile {
 // may be more.
 Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
                              std::function<void(const LostFile&)> visitor);
-
-struct RebalanceOptions {
-  // Blobs leave the targets whose fill is above the mean by more than this fraction of the mean.
-  double tolerance = 0.1;
-  bool is_dry_run = false;
-};
-
-struct RebalanceResult {
-  uint64_t overfull_target_count = 0;
-  uint64_t excess_bytes = 0;
-  uint64_t moved_bytes = 0;
-};
-
-Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
 
 struct CheckReport {
   uint64_t file_count = 0;

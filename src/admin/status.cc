@@ -36,6 +36,7 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
   total.statistics.written_bytes += shard.statistics.written_bytes;
   total.statistics.repaired_bytes += shard.statistics.repaired_bytes;
   total.statistics.throttled_write_count += shard.statistics.throttled_write_count;
+  total.statistics.scanned_record_count += shard.statistics.scanned_record_count;
   add_elements(total.statistics.exposure.counts, shard.statistics.exposure.counts);
   total.running_task_count += shard.running_task_count;
   total.open_grant_count += shard.open_grant_count;

@@ -66,15 +66,15 @@ Task<Result<ExitCode>> run_rebalance(std::shared_ptr<RebalanceOptions> options, 
 
 void add_rebalance_command(CommandLine& command_line) {
   const auto options = std::make_shared<RebalanceOptions>();
-  CLI::App& command = add_cluster_command(command_line, "rebalance",
-                                          "Move blobs off the targets that are fuller than the mean",
-                                          std::bind_front(run_rebalance, options));
+  CLI::App& command =
+      add_cluster_command(command_line, "rebalance", "Move blobs until the targets are evenly filled",
+                          std::bind_front(run_rebalance, options));
   const auto parse_percentage = [](std::string_view text) -> Result<double> {
     RIDGE_ASSIGN(const uint32_t percentage, parse_count(text, 1, 100));
     return percentage / 100.0;
   };
   add_parsed_option(command, "--tolerance", options->tolerance, parse_percentage,
-                    "How far above the mean fill a target may be (default: 10)")
+                    "How far from the mean fill a target may be (default: 10)")
       ->type_name("PERCENT");
   command.add_flag("--dry-run", options->is_dry_run, "Report, but move nothing");
 }

@@ -63,7 +63,8 @@ struct ResyncStatistics {
   uint64_t written_bytes = 0;
   uint64_t repaired_bytes = 0;  // The part of `written_bytes` that replaced or moved blobs.
   uint64_t throttled_write_count = 0;
-  DurationHistogram exposure;  // From a commit until its file is synchronized.
+  DurationHistogram exposure;         // From a commit until its file is synchronized.
+  uint64_t scanned_record_count = 0;  // Read to find the files of particular targets.
 };
 
 // What the targets that are down add to FileCounts.

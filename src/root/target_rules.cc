@@ -24,7 +24,8 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   const bool has_restarted = incarnation != target.incarnation;
   if (target.is_held_failed && !has_restarted) return;
   TargetInfo& info = target.info;
-  if (has_restarted || info.state != TargetState::kUp || status.damage_sequence != target.damage_sequence)
+  // A target that was only unreachable has lost nothing, and the shards have kept its deletions.
+  if (has_restarted || info.state == TargetState::kFailed || status.damage_sequence != target.damage_sequence)
     ++info.reconcile_sequence;
   info.state = TargetState::kUp;
   target.incarnation = incarnation;

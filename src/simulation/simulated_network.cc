@@ -250,6 +250,7 @@ std::shared_ptr<SimulatedNetwork::Pipe> SimulatedNetwork::make_pipe(const std::s
 }
 
 void SimulatedNetwork::send_segment(const std::shared_ptr<Pipe>& pipe, ByteChain segment) {
+  sent_bytes_ += segment.size();
   if (pipe->is_reset) return;
   scheduler_.record_in_trace(segment.size());
   pipe->unread_bytes += segment.size();

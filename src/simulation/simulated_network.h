@@ -36,6 +36,7 @@ class SimulatedNetwork {
   void reset_connections(const std::string& host_name);
   // A host without power does not close or refuse connections: its peers only hear silence.
   void set_power(const std::string& host_name, bool has_power);
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
   struct Pipe;
@@ -53,6 +54,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   LatencyRange latency_{20us, 200us};
+  uint64_t sent_bytes_ = 0;
   double duplication_probability_ = 0;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> hosts_without_power_;

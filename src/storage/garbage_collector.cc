@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "protocol/change_log.h"
 
 namespace ridge::storage {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kQueryTimeout = 5s;
 constexpr size_t kScanStepSize = 4096;
 // The value in `pending_grants_` of a grant that has had no put since its last query was sent.
 constexpr TimePoint kQueried = TimePoint::min();
+constexpr BlobId kLastBlobId{UINT64_MAX};
 
 BlobId get_last_blob_id(GrantId grant_id) { return make_blob_id(grant_id, kBlobsPerGrant - 1); }
 
@@ -24,12 +26,17 @@ GrantId get_last_grant_id(ShardId shard_id) {
   return make_grant_id(shard_id, (uint64_t{1} << kShardShift) / kBlobsPerGrant - 1);
 }
 
+TimePoint draw_audit_time() {
+  return get_time() +
+         get_random_duration(GarbageCollector::kAuditInterval / 2, GarbageCollector::kAuditInterval);
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(BlobStore& store, GrantQuery query)
     : store_(store),
       query_(std::move(query)),
-      next_full_pass_time_(get_time()),
+      next_audit_time_(draw_audit_time()),
       query_slots_(kMaxConcurrentQueryCount) {
   tasks_.spawn(run_rounds());
 }
@@ -43,32 +50,45 @@ void GarbageCollector::record_put(BlobId blob_id) {
 }
 
 void GarbageCollector::request_full_pass() {
-  next_full_pass_time_ = get_time();
+  needs_full_pass_ = true;
   work_added_.notify_all();
 }
 
 Task<> GarbageCollector::run_rounds() {
   while (true) {
-    if (pending_grants_.empty() && get_time() < next_full_pass_time_)
-      co_await work_added_.wait_until(next_full_pass_time_);
+    if (pending_grants_.empty() && !needs_full_pass_) co_await work_added_.wait_until(next_audit_time_);
     // The jitter spreads the queries of the targets.
     co_await sleep_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
-    if (get_time() >= next_full_pass_time_) {
-      next_full_pass_time_ = get_time() + get_random_duration(kFullPassInterval / 2, kFullPassInterval);
-      co_await add_all_grants();
+    if (std::exchange(needs_full_pass_, false)) co_await add_grants({}, kLastBlobId);
+    if (get_time() >= next_audit_time_) {
+      next_audit_time_ = draw_audit_time();
+      co_await add_audited_grants();
     }
     start_shard_tasks();
   }
 }
 
-Task<> GarbageCollector::add_all_grants() {
+Task<BlobId> GarbageCollector::add_grants(BlobId first_id, BlobId last_id, size_t max_count) {
   const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
   size_t grant_count = 0;
-  for (auto entry = blobs.begin(); entry != blobs.end();) {
+  for (auto entry = blobs.lower_bound(first_id); entry != blobs.end() && entry->first <= last_id;) {
+    if (grant_count == max_count) co_return entry->first;
     const GrantId grant_id = get_grant_id(entry->first);
     pending_grants_[grant_id] = get_time();
     if (++grant_count % kScanStepSize == 0) co_await yield_now();
     entry = blobs.upper_bound(get_last_blob_id(grant_id));
+  }
+  co_return BlobId{};
+}
+
+Task<> GarbageCollector::add_audited_grants() {
+  audit_cursor_ = co_await add_grants(audit_cursor_, kLastBlobId, kMaxAuditedGrantCount);
+  const BlobIndex::BlobMap& blobs = store_.get_index().get_blobs();
+  for (auto entry = blobs.begin(); entry != blobs.end();) {
+    const ShardId shard_id = get_shard_id(entry->first);
+    const BlobId last_id = get_last_blob_id(get_last_grant_id(shard_id));
+    co_await add_grants(make_blob_id(get_change_log_grant_id(shard_id, {}), 0), last_id);
+    entry = blobs.upper_bound(last_id);
   }
 }
 

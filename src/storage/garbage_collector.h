@@ -11,7 +11,8 @@
 namespace ridge::storage {
 
 // Deletes the blobs that no layout references or can come to reference. It asks the shards about each grant
-// with a new blob until the grant is closed, and otherwise sends nothing between its periodic full passes.
+// with a new blob until the grant is closed, and otherwise sends nothing between its periodic audits.
+// An audit covers the change log, which expires by date, and a bounded share of the other grants.
 class GarbageCollector {
  public:
   // Sends a request to a shard.
@@ -19,7 +20,8 @@ class GarbageCollector {
 
   // The mean time between two requests about an open grant.
   static constexpr Duration kRoundInterval = 10s;
-  static constexpr Duration kFullPassInterval = 6h;
+  static constexpr Duration kAuditInterval = 6h;
+  static constexpr size_t kMaxAuditedGrantCount = 1024;
 
   // Starts with a full pass, because deletions are not durable.
   GarbageCollector(BlobStore& store, GrantQuery query);
@@ -31,7 +33,10 @@ class GarbageCollector {
 
  private:
   Task<> run_rounds();
-  Task<> add_all_grants();
+  // Adds up to `max_count` of the grants with a blob in [first_id, last_id]. Returns where to continue, or
+  // zero.
+  Task<BlobId> add_grants(BlobId first_id, BlobId last_id, size_t max_count = SIZE_MAX);
+  Task<> add_audited_grants();
   void start_shard_tasks();
   Task<> reconcile_shard(ShardId shard_id);
   void apply_grant_state(const GrantState& state);
@@ -41,7 +46,9 @@ class GarbageCollector {
   // The grants that have not been seen closed since their last put, with the earliest time to ask.
   absl::btree_map<GrantId, TimePoint> pending_grants_;
   absl::flat_hash_set<ShardId> active_shard_ids_;
-  TimePoint next_full_pass_time_;
+  bool needs_full_pass_ = true;
+  TimePoint next_audit_time_;
+  BlobId audit_cursor_{};
   Condition work_added_;
   // Bounds the memory of the replies.
   Semaphore query_slots_;

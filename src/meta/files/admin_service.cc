@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kHealthScanWaitTime = 5s;
 constexpr Duration kOutageCountTime = 3s;
-constexpr Duration kEvacuationTime = 5s;
-constexpr size_t kMaxEvacuationTaskCount = 8;
 constexpr size_t kMaxDamagedPageRangeCount = 16384;
 
 DamagedFile assess_damage(const FileChunks& file, const ClusterMap& map) {
@@ -39,7 +37,7 @@ void AdminService::add_handlers(RpcService& service) {
   service.add_handler(this, &AdminService::get_status);
   service.add_handler(this, &AdminService::apply_map);
   service.add_handler(this, &AdminService::list_damaged_files);
-  service.add_handler(this, &AdminService::evacuate_target);
+  service.add_handler(&evacuator_, &TargetEvacuator::evacuate_target);
   service.add_handler(this, &AdminService::check_shard);
 }
 
@@ -120,45 +118,6 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
       if (count > 0) reply.files.push_back(std::move(damage));
     }
   } while (!reply.next_cursor.empty() && range_count < kMaxDamagedPageRangeCount && get_time() < deadline);
-  co_await wait_for_earlier_commits(state_.leadership);
-  co_return reply;
-}
-
-Task<> AdminService::move_chunk(ChunkAssignment task, uint64_t& moved_bytes) {
-  const ChunkOutcome outcome = co_await resyncer_.resync_chunk(std::move(task));
-  moved_bytes += outcome.moved_bytes;
-}
-
-Task<Result<EvacuateTargetReply>> AdminService::evacuate_target(const Identity& identity,
-                                                                EvacuateTargetRequest request) {
-  if (request.cursor.empty()) {
-    co_await state_.shard.get_audit_log().commit_record(
-        make_audit_record(identity, 0, "rebalance",
-                          fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
-  }
-  const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
-  EvacuateTargetReply reply{.next_cursor = request.cursor};
-  const std::vector<FileChunks> files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
-                                                                  {request.target_id}, reply.next_cursor);
-  const TimePoint deadline = get_time() + kEvacuationTime;
-  uint64_t planned_bytes = 0;
-  TaskGroup tasks;
-  for (const FileChunks& file : files) {
-    for (const Chunk& chunk : file.chunks) {
-      co_await tasks.join(kMaxEvacuationTaskCount - 1);
-      if (planned_bytes >= request.max_bytes || get_time() >= deadline) break;
-      for (const SizedBlob& sized : list_blobs(chunk)) {
-        if (sized.blob.target_id == request.target_id) planned_bytes += sized.size;
-      }
-      tasks.spawn(move_chunk({file.inode.id, chunk.index, scope, false, request.excluded_target_ids},
-                             reply.moved_bytes));
-    }
-  }
-  co_await tasks.join();
-  // The page is visited again if it was cut short after some progress. A zero byte sorts before every key.
-  if (get_time() >= deadline && reply.moved_bytes > 0) {
-    reply.next_cursor = request.cursor.empty() ? std::string(1, '\0') : request.cursor;
-  }
   co_await wait_for_earlier_commits(state_.leadership);
   co_return reply;
 }

@@ -3,6 +3,7 @@
 #include "meta/files/chunk_resyncer.h"
 #include "meta/files/outage_counter.h"
 #include "meta/files/shard_checker.h"
+#include "meta/files/target_evacuator.h"
 #include "rpc/server.h"
 
 namespace ridge {
@@ -11,24 +12,23 @@ namespace ridge {
 class AdminService {
  public:
   AdminService(FileState& state, ChunkResyncer& resyncer)
-      : state_(state), resyncer_(resyncer), checker_(state) {}
+      : state_(state), resyncer_(resyncer), checker_(state), evacuator_(state, resyncer) {}
 
   void add_handlers(RpcService& service);
 
  private:
   Duration get_oldest_queue_age(Transaction& transaction);
-  Task<> move_chunk(ChunkAssignment task, uint64_t& moved_bytes);
 
   Task<Result<ShardStatus>> get_status(const Identity& identity, GetShardStatusRequest request);
   Task<Result<EmptyReply>> apply_map(const Identity& identity, ApplyMapRequest request);
   Task<Result<ListDamagedFilesReply>> list_damaged_files(const Identity& identity,
                                                          ListDamagedFilesRequest request);
-  Task<Result<EvacuateTargetReply>> evacuate_target(const Identity& identity, EvacuateTargetRequest request);
   Task<Result<CheckShardReply>> check_shard(const Identity& identity, CheckShardRequest request);
 
   FileState& state_;
   ChunkResyncer& resyncer_;
   ShardChecker checker_;
+  TargetEvacuator evacuator_;
   OutageCounter outage_counter_{state_};
   // No entry of a section is before this position.
   std::array<uint64_t, kQueueSectionCount> head_positions_{};

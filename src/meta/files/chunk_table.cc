@@ -125,7 +125,7 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
     if (target_counts == nullptr) {
       target_counts = &target_index_.modify_group(transaction, get_chunk_group(inode_id, index));
     }
-    target_counts->add_blob(sized.blob, sign);
+    target_counts->add_blob(sized.blob, get_slice_mask(inode_id, index), sign);
     counts.blob_count += static_cast<uint64_t>(sign);
     counts.stored_bytes += static_cast<uint64_t>(sign) * sized.size;
     reference_changes_.push_back({sized.blob.blob_id, sized.blob.target_id, sign});
@@ -150,7 +150,7 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
                              int{old_chunk != nullptr && has_unsaved_layer(*old_chunk)};
   if (unsaved_change == 0) return;
   target_index_.modify_group(transaction, get_chunk_group(inode_id, index))
-      .add_blobs(kMissingBlobTarget, unsaved_change);
+      .add_blob({.target_id = kMissingBlobTarget}, get_slice_mask(inode_id, index), unsaved_change);
 }
 
 void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,

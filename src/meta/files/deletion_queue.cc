@@ -42,6 +42,53 @@ void DeletionQueue::erase_page(Transaction& transaction, const Page& page) {
   totals.counts.pending_deletion_count -= page.blobs.size();
 }
 
+void DeletionQueue::park_blobs(Transaction& transaction, const Page& page, TargetId target_id,
+                               std::vector<DroppedBlob> blobs) {
+  totals_.modify().counts.pending_deletion_count += blobs.size();
+  transaction.put(make_key(FileKey::kParkedDeletions, target_id, page.end_sequence),
+                  encode(DeletionBatch{std::move(blobs)}));
+}
+
+std::optional<TargetId> DeletionQueue::find_parked_target(Transaction& transaction,
+                                                          TargetId first_target_id) {
+  std::optional<TargetId> target_id;
+  scan_key_suffixes(transaction, make_key(FileKey::kParkedDeletions), make_key(first_target_id),
+                    [&](std::string_view key, std::string_view /*value*/) {
+                      target_id = take_key_component<TargetId>(key);
+                      return false;
+                    });
+  return target_id;
+}
+
+void DeletionQueue::unpark_blobs(Transaction& transaction, TargetId target_id, std::string& cursor) {
+  const std::string prefix = make_key(FileKey::kParkedDeletions, target_id);
+  std::vector<std::string> keys;
+  size_t blob_count = 0;
+  scan_key_suffixes(transaction, prefix, std::exchange(cursor, {}),
+                    [&](std::string_view key, std::string_view value) {
+                      if (blob_count >= kMaxBatchSize) {
+                        cursor = key;
+                        return false;
+                      }
+                      const auto batch = decode_record<DeletionBatch>(value);
+                      blob_count += batch.blobs.size();
+                      unflushed_blobs_.insert(unflushed_blobs_.end(), batch.blobs.begin(), batch.blobs.end());
+                      keys.push_back(make_key(prefix, key));
+                      return true;
+                    });
+  for (std::string& key : keys) transaction.erase(std::move(key));
+}
+
+uint64_t DeletionQueue::count_parked_blobs(Transaction& transaction) {
+  uint64_t blob_count = 0;
+  scan_key_suffixes(transaction, make_key(FileKey::kParkedDeletions), {},
+                    [&](std::string_view /*key*/, std::string_view value) {
+                      blob_count += decode_record<DeletionBatch>(value).blobs.size();
+                      return true;
+                    });
+  return blob_count;
+}
+
 void DeletionQueue::flush(Transaction& transaction) {
   const std::span<const DroppedBlob> blobs = unflushed_blobs_;
   for (size_t offset = 0; offset < blobs.size(); offset += kMaxBatchSize) {

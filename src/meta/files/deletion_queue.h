@@ -33,6 +33,17 @@ class DeletionQueue {
   // `page` begins at get_first_sequence().
   void erase_page(Transaction& transaction, const Page& page);
 
+  // Sets the blobs of an erased `page` aside for a target that is down, so that later rounds do not rewrite
+  // them.
+  void park_blobs(Transaction& transaction, const Page& page, TargetId target_id,
+                  std::vector<DroppedBlob> blobs);
+  // Returns the lowest target from `first_target_id` on that has parked blobs.
+  static std::optional<TargetId> find_parked_target(Transaction& transaction, TargetId first_target_id);
+  // Moves a bounded number of the target's parked blobs back to the queue. `cursor` is empty at the start and
+  // at the end.
+  void unpark_blobs(Transaction& transaction, TargetId target_id, std::string& cursor);
+  static uint64_t count_parked_blobs(Transaction& transaction);
+
   void flush(Transaction& transaction);
 
  private:

@@ -15,13 +15,16 @@ enum class FileKey : uint8_t {
   kDeletedFile = 'D',
   kGrant = 'G',
   kScanCursor = 'H',
+  kIndexBuildCursor = 'I',
   kTotals = 'K',
   kTargetMarks = 'M',
   kOpenGrant = 'O',
   kQueueEntry = 'Q',
   kTruncatedFile = 'S',
+  kGroupOfTarget = 'T',
   kChunkWork = 'W',
   kDeletionBatch = 'X',
+  kParkedDeletions = 'Y',
 };
 
 // Calls visitor(key, value), until it returns false, for the keys with `prefix` from prefix + `first_suffix`

@@ -12,6 +12,9 @@ struct FileOptions {
   Duration grant_lifetime = 20s;
   // A blob is deleted this long after its last reference was dropped, so that reads in progress finish.
   Duration deletion_grace_period = 4s;
+  // How often the first shard checks whether the targets are evenly filled. Zero turns background rebalancing
+  // off.
+  Duration rebalance_interval = 10s;
 
   // The files that are being resynced or wait for their next pass. The rest of the backlog is only on disk.
   uint32_t max_job_count = 2048;

@@ -1,11 +1,10 @@
 #include "meta/files/file_state.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace ridge {
 namespace {
-
-constexpr size_t kScanStepMatchCount = 4;
 
 bool has_blob_on(const Chunk& chunk, const TargetSet& target_ids) {
   return has_blob(chunk, [&](const BlobRef& blob) {
@@ -24,6 +23,7 @@ FileState::FileState(Shard& owner, Transaction& transaction, const FileOptions& 
       totals(transaction),
       grants(transaction, owner.get_id(), totals, options.grant_lifetime),
       deletions(totals),
+      target_index(transaction),
       chunks(totals, target_index, deletions, options),
       map_tracker(transaction, connection, grants),
       queue(totals) {
@@ -44,29 +44,37 @@ std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inod
 
 std::vector<FileChunks> FileState::scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
                                                       std::string& cursor) {
-  std::vector<ChunkGroup> groups;
-  cursor = target_index.scan_groups(transaction, cursor, [&](ChunkGroup group, const TargetCounts& counts) {
-    if (std::ranges::any_of(counts.target_ids, [&](TargetId id) { return target_ids.contains(id); })) {
-      groups.push_back(group);
-    }
-    return groups.size() < kScanStepMatchCount;
-  });
   std::vector<FileChunks> files;
-  for (const ChunkGroup group : groups) {
-    const bool has_first_chunks = group.first_chunk_index == 0;
-    const uint64_t inode_count = has_first_chunks ? ChunkGroup::kInodeCount : 1;
-    const uint64_t chunk_count = has_first_chunks ? 1 : ChunkGroup::kChunkCount;
-    const InodeId end_inode_id{to_integer(group.first_inode_id) + inode_count};
-    for (Inode& inode :
-         shard.get_inodes().scan(transaction, group.first_inode_id, end_inode_id, inode_count)) {
+  uint64_t& read_count = statistics.scanned_record_count;
+  const auto add_chunks = [&](uint64_t first_inode, uint64_t inode_count, ChunkIndex first_index,
+                              uint64_t chunk_count) {
+    for (Inode& inode : shard.get_inodes().scan(transaction, InodeId{first_inode},
+                                                InodeId{first_inode + inode_count}, inode_count)) {
       std::vector<Chunk> selected_chunks =
-          chunks
-              .scan_chunks(transaction, inode, group.first_chunk_index, group.first_chunk_index + chunk_count,
-                           chunk_count)
-              .chunks;
+          chunks.scan_chunks(transaction, inode, first_index, first_index + chunk_count, chunk_count).chunks;
+      read_count += 1 + (first_index == 0 ? 0 : selected_chunks.size());
       std::erase_if(selected_chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
       for (Chunk& chunk : selected_chunks) normalize_chunk(inode.contents.layout, chunk);
       if (!selected_chunks.empty()) files.push_back({std::move(inode), std::move(selected_chunks)});
+    }
+  };
+  for (const auto [group, slice_mask] :
+       target_index.find_groups(transaction, target_ids, cursor, read_count)) {
+    const bool has_first_chunks = group.first_chunk_index == 0;
+    const uint64_t slice_size =
+        (has_first_chunks ? ChunkGroup::kInodeCount : ChunkGroup::kChunkCount) / ChunkGroup::kSliceCount;
+    // Each run of consecutive slices is one scan.
+    for (uint64_t mask = slice_mask; mask != 0;) {
+      const int first_slice = std::countr_zero(mask);
+      const int slice_count = std::countr_one(mask >> first_slice);
+      mask &= UINT64_MAX << (first_slice + slice_count);
+      const uint64_t offset = first_slice * slice_size;
+      if (has_first_chunks) {
+        add_chunks(to_integer(group.first_inode_id) + offset, slice_count * slice_size, 0, 1);
+      } else {
+        add_chunks(to_integer(group.first_inode_id), 1, group.first_chunk_index + offset,
+                   slice_count * slice_size);
+      }
     }
   }
   return files;

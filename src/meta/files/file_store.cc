@@ -1,5 +1,6 @@
 #include "meta/files/file_store.h"
 
+#include "cluster/rebalancing.h"
 #include "meta/files/admin_service.h"
 #include "meta/files/content_service.h"
 #include "meta/files/file_edit.h"
@@ -13,7 +14,10 @@ namespace ridge {
 // A member uses only those before it, so its tasks are cancelled before anything that they use is destroyed.
 class FileStore::Implementation {
  public:
-  Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {}
+  Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {
+    if (shard.get_id() == ShardId{1} && options.rebalance_interval > 0s)
+      tasks.spawn(rebalance_in_background(shard.get_connection(), options.rebalance_interval));
+  }
 
   std::unique_ptr<FileState> state;
   ChunkResyncer resyncer{*state};
@@ -25,6 +29,7 @@ class FileStore::Implementation {
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
+  TaskGroup tasks;
 
  private:
   static std::unique_ptr<FileState> load_state(Shard& shard, const FileOptions& options) {

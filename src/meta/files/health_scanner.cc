@@ -19,8 +19,17 @@ struct HealthScanner::ChunkCheck {
 };
 
 HealthScanner::HealthScanner(FileState& state) : state_(state) {
+  tasks_.spawn(complete_target_index());
   tasks_.spawn(run_passes());
   tasks_.spawn(schedule_late_passes());
+}
+
+Task<> HealthScanner::complete_target_index() {
+  while (!state_.target_index.is_complete()) {
+    co_await yield_now();
+    co_await state_.leadership.wait_for_capacity();
+    state_.target_index.continue_build(*BackgroundTransaction(state_.leadership));
+  }
 }
 
 Task<> HealthScanner::schedule_late_passes() {

@@ -14,6 +14,7 @@ class HealthScanner {
  private:
   struct ChunkCheck;
 
+  Task<> complete_target_index();
   Task<> run_passes();
   Task<> schedule_late_passes();
   // Returns false if a target could not be asked.

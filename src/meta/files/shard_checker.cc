@@ -63,9 +63,11 @@ void ShardChecker::count_chunk(Transaction& transaction, InodeId inode_id, const
   step.chunk_key_count += chunk.index != 0;
   if (chunk.index != 0 && chunk.flags.needs_work()) step.chunks_with_work.emplace(inode_id, chunk.index);
   if (has_unsaved_layer(chunk))
-    step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blobs(kMissingBlobTarget, 1);
+    step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blob(
+        {.target_id = kMissingBlobTarget}, get_slice_mask(inode_id, chunk.index), 1);
   for (const SizedBlob& sized : list_blobs(chunk)) {
-    step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blob(sized.blob, 1);
+    step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blob(
+        sized.blob, get_slice_mask(inode_id, chunk.index), 1);
     ++step.counts.blob_count;
     step.counts.stored_bytes += sized.size;
     if (!state_.grants.is_blob_live(transaction, sized.blob.blob_id)) {
@@ -149,7 +151,14 @@ void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode
   };
   compare(chunk_key_count == step.chunk_key_count, "chunk keys");
   compare(chunks_with_work == step.chunks_with_work, "work index entries");
-  compare(target_counts == step.target_counts, "target index entries");
+  const auto is_indexed = [&](const auto& stored, const auto& recount) {
+    const auto has_key = [&](TargetId target_id) {
+      return transaction.get(TargetIndex::make_target_key(target_id, stored.first)).has_value();
+    };
+    return stored.first == recount.first && stored.second.covers(recount.second) &&
+           (!state_.target_index.is_complete() || std::ranges::all_of(stored.second.target_ids, has_key));
+  };
+  compare(std::ranges::equal(target_counts, step.target_counts, is_indexed), "target index entries");
 }
 
 ShardChecker::Step ShardChecker::check_inode_range(InodeId first_inode_id) {
@@ -242,6 +251,7 @@ Task<> ShardChecker::check_totals() {
     counts.pending_deletion_count += page.blobs.size();
     sequence = page.end_sequence;
   }
+  counts.pending_deletion_count += DeletionQueue::count_parked_blobs(*transaction);
   boost::pfr::for_each_field(state_.totals.get().counts, [&](uint64_t stored_count, auto index) {
     if (stored_count == boost::pfr::get<index>(counts)) return;
     report_violation("field {} of the file counters is {}, and the recount is {}", index + 1, stored_count,

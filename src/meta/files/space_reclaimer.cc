@@ -20,6 +20,7 @@ SpaceReclaimer::SpaceReclaimer(FileState& state) : state_(state) {
   tasks_.spawn(reclaim_deleted_files());
   tasks_.spawn(release_truncated_files());
   tasks_.spawn(delete_dropped_blobs());
+  tasks_.spawn(unpark_deletions());
 }
 
 Task<> SpaceReclaimer::close_expired_grants() {
@@ -124,6 +125,28 @@ Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, std::vector<BlobI
   failed_target_ids.insert(target_id);
 }
 
+bool SpaceReclaimer::is_target_down(TargetId target_id) const {
+  const TargetInfo* target = state_.shard.get_map().find_target(target_id);
+  return target != nullptr && target->state == TargetState::kDown;
+}
+
+Task<> SpaceReclaimer::unpark_deletions() {
+  for (uint64_t map_epoch = 0;; co_await state_.connection.wait_for_map_change(map_epoch)) {
+    co_await yield_now();
+    map_epoch = state_.shard.get_map().epoch;
+    TargetId next_target_id{};
+    while (const auto target_id =
+               DeletionQueue::find_parked_target(*BackgroundTransaction(state_.leadership), next_target_id)) {
+      next_target_id = TargetId{to_integer(*target_id) + 1};
+      for (std::string cursor; !is_target_down(*target_id); co_await yield_now()) {
+        co_await state_.leadership.wait_for_capacity();
+        state_.deletions.unpark_blobs(*BackgroundTransaction(state_.leadership), *target_id, cursor);
+        if (cursor.empty()) break;
+      }
+    }
+  }
+}
+
 Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   const DeletionQueue::Page page = DeletionQueue::read_page(
       state_.leadership.begin_transaction(), state_.deletions.get_first_sequence(), end_sequence);
@@ -145,12 +168,19 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   state_.deletions.erase_page(*transaction, page);
   state_.deleting_grant_ids.clear();
   std::vector<BlobId> deleted_blob_ids;
+  absl::btree_map<TargetId, std::vector<DroppedBlob>> parked_blobs;
   for (const DroppedBlob& blob : page.blobs) {
-    if (failed_target_ids.contains(blob.target_id)) {
-      state_.deletions.push(blob);
-    } else {
+    if (!failed_target_ids.contains(blob.target_id)) {
       deleted_blob_ids.push_back(blob.blob_id);
+    } else if (is_target_down(blob.target_id)) {
+      parked_blobs[blob.target_id].push_back(blob);
+    } else {
+      state_.deletions.push(blob);
     }
+  }
+  for (auto& [target_id, blobs] : parked_blobs) {
+    RIDGE_RECORD_BRANCH("deletions parked");
+    state_.deletions.park_blobs(*transaction, page, target_id, std::move(blobs));
   }
   std::ranges::sort(deleted_blob_ids);
   state_.grants.mark_deleted(*transaction, deleted_blob_ids);

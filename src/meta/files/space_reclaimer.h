@@ -27,6 +27,8 @@ class SpaceReclaimer {
   void release_next_truncated_files(std::string& cursor);
 
   Task<> delete_dropped_blobs();
+  Task<> unpark_deletions();
+  bool is_target_down(TargetId target_id) const;
   Task<> delete_page(uint64_t end_sequence);
   Task<> delete_target_blobs(TargetId target_id, std::vector<BlobId> blob_ids, TargetSet& failed_target_ids);
 

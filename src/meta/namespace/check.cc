@@ -1,6 +1,7 @@
 // The namespace checks of `ridge fsck`. A page's cursor is the first key that it visits: entries come first,
 // then inodes.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -33,6 +34,7 @@ class PageChecker {
           read_page(context, cursor);
           return EmptyReply{};
         }));
+    RIDGE_CO_TRY(co_await find_rooted_directories());
     TaskGroup checks;
     for (const LinkPair& pair : unconfirmed_pairs_) checks.spawn(record_error(check_pair(pair)));
     for (const Inode& directory : directories_) checks.spawn(record_error(check_directory(directory)));
@@ -195,9 +197,37 @@ class PageChecker {
     co_return fmt::format("differs from its partition on shard {}", shard_id);
   }
 
+  // Reads each ancestor of the page's directories once, and fills `rooted_ids_`.
+  Task<Status> find_rooted_directories() {
+    absl::flat_hash_map<InodeId, std::vector<InodeId>> child_ids;
+    absl::flat_hash_set<InodeId> known_ids{kRootInode, InodeId{}};
+    std::vector<InodeId> inode_ids;
+    for (const Inode& directory : directories_) {
+      if (known_ids.insert(directory.id).second) inode_ids.push_back(directory.id);
+    }
+    while (!inode_ids.empty()) {
+      std::vector<Task<Result<std::optional<Attributes>>>> reads;
+      for (const InodeId inode_id : std::exchange(inode_ids, {}))
+        reads.push_back(get_copy(inode_id, get_shard_id(inode_id)));
+      for (auto& result : co_await when_all(std::move(reads))) {
+        RIDGE_CO_ASSIGN(const std::optional<Attributes> directory, std::move(result));
+        if (!directory) continue;
+        child_ids[directory->parent_id].push_back(directory->inode_id);
+        if (known_ids.insert(directory->parent_id).second) inode_ids.push_back(directory->parent_id);
+      }
+    }
+    for (inode_ids = {kRootInode}; !inode_ids.empty();) {
+      const InodeId inode_id = inode_ids.back();
+      inode_ids.pop_back();
+      rooted_ids_.insert(inode_id);
+      std::ranges::copy(child_ids[inode_id], std::back_inserter(inode_ids));
+    }
+    co_return {};
+  }
+
   Task<Result<std::string>> find_cycle(InodeId directory_id) {
     absl::flat_hash_set<InodeId> visited_ids;
-    for (InodeId ancestor_id = directory_id; ancestor_id != kRootInode;) {
+    for (InodeId ancestor_id = directory_id; !rooted_ids_.contains(ancestor_id);) {
       if (!visited_ids.insert(ancestor_id).second) co_return "is not below the root directory";
       RIDGE_CO_ASSIGN(const auto ancestor, co_await get_copy(ancestor_id, get_shard_id(ancestor_id)));
       if (!ancestor || ancestor->parent_id == InodeId{}) break;  // The other checks report these.
@@ -233,6 +263,7 @@ class PageChecker {
   CheckNamespaceReply reply_;
   std::vector<LinkPair> unconfirmed_pairs_;  // The other side is on another shard, or does not match.
   std::vector<Inode> directories_;
+  absl::flat_hash_set<InodeId> rooted_ids_;  // The root, and directories that were seen to be below it.
   Status status_;
 };
 

@@ -60,3 +60,4 @@ ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read
 ridge_add_planted_bug_test(unordered-operator-commands "late command" --fault duplicate-messages)
 ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)
 ridge_add_planted_bug_test(wait-ignores-down-servers "unsafe answer")
+ridge_add_planted_bug_test(target-index-omits-group "hidden loss|no convergence|target index")

@@ -64,6 +64,7 @@ class Checker : public FileCluster {
     state.claim_blobs(store, blobs);
     edit.finish_and_store();
     state.grants.close_grant(store, session_id, grant_id);
+    state.target_index.continue_build(store);
     state.flush(store);
   }
 
@@ -77,6 +78,26 @@ class Checker : public FileCluster {
 
   MemoryLeadership store;
 };
+
+SIMULATION_TEST_F(Checker, AnIndexOfFormatVersion1FindsItsChunksBeforeAndAfterItsConversion) {
+  co_await start_cluster();
+  co_await store_file();
+  store.values.erase(make_key(FileKey::kIndexBuildCursor));
+  for (const ChunkGroup group : {get_chunk_group(kFileId, 0), get_chunk_group(kFileId, 1)}) {
+    store.values.erase(TargetIndex::make_target_key(TargetId{1}, group));
+    store.values.at(make_key(FileKey::kTargetGroup, group.first_inode_id, group.first_chunk_index)) =
+        encode(TargetCounts{{TargetId{1}}, {1}});
+  }
+  for (const bool is_converted : {false, true}) {
+    EXPECT_THAT(co_await find_violations(), testing::IsEmpty());
+    Shard shard(store, get_connection(), {}, {});
+    FileState state(shard, store, {});
+    EXPECT_EQ(state.target_index.is_complete(), is_converted);
+    std::string cursor;
+    EXPECT_EQ(state.scan_target_chunks(store, {TargetId{1}}, cursor).size(), 2);
+    if (!is_converted) state.target_index.continue_build(store);
+  }
+}
 
 SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
   co_await start_cluster();
@@ -92,6 +113,7 @@ SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
                                      {kChunkWork, "work index"},
                                      {kQueueEntry, "resync queue"},
                                      {kTargetGroup, "target index"},
+                                     {kGroupOfTarget, "target index"},
                                      {kGrant, "grant does not keep"},
                                      {kTotals, "file counters"}}) {
     store.values = intact_values;

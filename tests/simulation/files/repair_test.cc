@@ -267,5 +267,42 @@ SIMULATION_TEST_F(Repair, RebalancingFillsNewServers) {
   co_await expect_clean_check();
 }
 
+class Rebalancing : public FileCluster {
+ protected:
+  Task<> grow_full_cluster(Duration rebalance_interval) {
+    co_await start_cluster({.storage_count = 12,
+                            .meta = {.files = {.rebalance_interval = rebalance_interval}},
+                            .target = {.capacity_bytes = 64 * kMiB}});
+    files_ = co_await put_files(200, 64 * kKiB, {.geometry = {8, 2}});
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    for (int index = 12; index < 16; ++index) cluster->start_node(fmt::format("storage-{}", index));
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  }
+
+  Task<> expect_even_targets() {
+    co_await sleep_for(1min);
+    CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
+    for (const TargetReport& target : view.targets) EXPECT_NEAR(target.status.blob_count, 125, 6);
+    // 500 blobs belong on the new servers.
+    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, 550 * 8 * kKiB);
+    co_await expect_contents(files_);
+    co_await expect_clean_check();
+  }
+
+ private:
+  std::vector<TestFile> files_;
+};
+
+SIMULATION_TEST_F(Rebalancing, OneCommandConvergesOnWideStripes) {
+  co_await grow_full_cluster(0s);
+  EXPECT_OK(co_await rebalance_targets(get_connection()));
+  co_await expect_even_targets();
+}
+
+SIMULATION_TEST_F(Rebalancing, NewServersFillByThemselves) {
+  co_await grow_full_cluster(FileOptions().rebalance_interval);
+  co_await expect_even_targets();
+}
+
 }  // namespace
 }  // namespace ridge

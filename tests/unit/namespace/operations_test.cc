@@ -25,6 +25,20 @@ SIMULATION_TEST_F(Operations, NamesAreAnyBytes) {
   EXPECT_ERROR(co_await names->lookup(kRoot, kRootInode, std::string(256, 'a')), ErrorCode::kNameTooLong);
 }
 
+SIMULATION_TEST_F(Operations, ACheckOfADeepTreeCostsInProportionToItsDepth) {
+  CO_ASSERT_OK(co_await start());
+  InodeId directory_id = kRootInode;
+  std::vector<uint64_t> sent_byte_counts;
+  for (const int added_depth : {50, 450}) {
+    for (int depth = 0; depth < added_depth; ++depth)
+      directory_id = co_await create_directory(directory_id, "d");
+    const uint64_t previous_bytes = simulator.get_network().get_sent_bytes();
+    co_await expect_consistent_namespace();
+    sent_byte_counts.push_back(simulator.get_network().get_sent_bytes() - previous_bytes);
+  }
+  EXPECT_LT(sent_byte_counts[1], 15 * sent_byte_counts[0]);
+}
+
 SIMULATION_TEST_F(Operations, CreateModesTreatAnExistingNameDifferently) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");

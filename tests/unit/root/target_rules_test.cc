@@ -5,7 +5,7 @@
 namespace ridge {
 namespace {
 
-TEST(TargetRules, ReconcilesAfterRestartDamageOrAbsenceOnly) {
+TEST(TargetRules, ReconcilesAfterRestartDamageOrFailureOnly) {
   TargetRecord target;
   apply_probe_answer(target, 1, {});
   apply_probe_answer(target, 1, {});
@@ -15,6 +15,9 @@ TEST(TargetRules, ReconcilesAfterRestartDamageOrAbsenceOnly) {
   apply_probe_answer(target, 2, {.damage_sequence = 1});
   EXPECT_EQ(target.info.reconcile_sequence, 3);
   mark_target_down(target);
+  apply_probe_answer(target, 2, {.damage_sequence = 1});
+  EXPECT_EQ(target.info.reconcile_sequence, 3);
+  mark_target_failed(target);
   apply_probe_answer(target, 2, {.damage_sequence = 1});
   EXPECT_EQ(target.info.reconcile_sequence, 4);
 }

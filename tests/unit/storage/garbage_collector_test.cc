@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/change_log.h"
 #include "unit/storage/store_fixture.h"
 
 namespace ridge::storage {
@@ -18,6 +19,7 @@ struct Collection : StoreFixture {
 
   Task<Result<GetGrantStatesReply>> answer_query(ShardId shard_id, GetGrantStatesRequest request) {
     ++query_count;
+    queried_grant_count += request.grant_ids.size();
     EXPECT_LE(request.grant_ids.size(), 4096);
     co_await sleep_for(unavailable_shard_ids.contains(shard_id) ? 60s : 1ms);
     if (unavailable_shard_ids.contains(shard_id)) co_return Error{ErrorCode::kTimeout, "no leader"};
@@ -45,6 +47,7 @@ struct Collection : StoreFixture {
   std::map<GrantId, std::string> closed_grants;
   std::set<ShardId> unavailable_shard_ids;
   uint64_t query_count = 0;
+  uint64_t queried_grant_count = 0;
   std::optional<GarbageCollector> collector;
 };
 
@@ -85,6 +88,24 @@ SIMULATION_TEST_F(Collection, FullPassFindsMissedDeletions) {
   closed_grants[first_grant_id] = "\x03";
   collector->request_full_pass();
   EXPECT_TRUE(co_await wait_for_blob_count(2));
+}
+
+SIMULATION_TEST_F(Collection, EachAuditIsBoundedAndTogetherTheyCoverAllGrants) {
+  CO_ASSERT_OK(co_await start_target());
+  std::vector<TestBlob> blobs;
+  for (uint64_t index = 0; index < 10'000; ++index) blobs.push_back({index * kBlobsPerGrant, 10});
+  blobs.push_back({to_integer(get_change_log_grant_id(ShardId{1}, {})) - to_integer(first_grant_id), 10});
+  for (const TestBlob& blob : blobs) closed_grants[get_grant_id(blob.get_id())] = "\x01";
+  co_await put_and_record(blobs);
+  co_await sleep_for(5min);
+  queried_grant_count = 0;
+  closed_grants[get_grant_id(blobs.back().get_id())] = "";
+  co_await sleep_for(GarbageCollector::kAuditInterval);
+  EXPECT_LE(queried_grant_count, 2 * GarbageCollector::kMaxAuditedGrantCount + 1);
+  EXPECT_EQ(store->get_status().blob_count, blobs.size() - 1);
+  for (auto& [grant_id, bitmap] : closed_grants) bitmap = "";
+  co_await sleep_for(11 * GarbageCollector::kAuditInterval);
+  EXPECT_EQ(store->get_status().blob_count, 0);
 }
 
 SIMULATION_TEST_F(Collection, UnavailableShardDelaysOnlyItsOwnGrants) {

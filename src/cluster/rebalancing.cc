@@ -1,0 +1,207 @@
+#include "cluster/rebalancing.h"
+
+#include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+
+#include "cluster/target_states.h"
+#include "protocol/shard_admin_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxSourceCount = 32;
+constexpr size_t kMaxBackgroundSourceCount = 4;
+// The share of a destination's capacity that one pass may fill before it measures again.
+constexpr double kMaxPassFraction = 0.1;
+// In the background, a deviation below this share of the capacity is not worth a move.
+constexpr double kMinBackgroundDeviation = 0.01;
+// A source counts a moved blob until its deletion.
+constexpr Duration kMaxDeletionDelay = 10s;
+// A longer resync queue means a burst or a repair. Background moves then start only this often.
+constexpr uint64_t kMaxIdleQueueLength = 32;
+constexpr Duration kMaxYieldTime = 1min;
+constexpr Duration kYieldPollInterval = 1s;
+
+struct TargetFill {
+  TargetId id{};
+  double capacity_bytes = 0;
+  double live_bytes = 0;
+  double share_bytes = 0;
+
+  double get_excess_bytes() const { return live_bytes - share_bytes; }
+};
+
+class Rebalancer {
+ public:
+  Rebalancer(ClusterConnection& connection, bool is_background)
+      : connection_(connection), is_background_(is_background) {}
+
+  Task<Result<RebalanceResult>> run(RebalanceOptions options) {
+    RIDGE_CO_ASSIGN(std::vector<TargetFill> fills, co_await measure_targets());
+    if (!is_uneven(fills, options.tolerance, is_background_ ? kMinBackgroundDeviation : 0)) co_return result_;
+    for (const TargetFill& fill : fills) {
+      result_.overfull_target_count += fill.get_excess_bytes() > 0;
+      result_.excess_bytes += static_cast<uint64_t>(std::max(fill.get_excess_bytes(), 0.0));
+    }
+    while (!options.is_dry_run && is_uneven(fills, options.tolerance / 2, 0)) {
+      const uint64_t previous_bytes = result_.moved_bytes;
+      co_await run_pass(fills);
+      RIDGE_CO_TRY(status_);
+      if (result_.moved_bytes == previous_bytes) break;
+      RIDGE_CO_ASSIGN(fills, co_await measure_targets());
+    }
+    co_return result_;
+  }
+
+ private:
+  struct Source {
+    double live_bytes = 0;  // After the deletion of its moved blobs.
+    TimePoint last_move_time;
+  };
+
+  static bool is_uneven(std::span<const TargetFill> fills, double share_fraction, double capacity_fraction) {
+    return std::ranges::any_of(fills, [&](const TargetFill& fill) {
+      return std::abs(fill.get_excess_bytes()) >
+             std::max(share_fraction * fill.share_bytes, capacity_fraction * fill.capacity_bytes);
+    });
+  }
+
+  // Returns the writable targets, the one with the most excess first.
+  Task<Result<std::vector<TargetFill>>> measure_targets() {
+    RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster,
+                    co_await connection_.call_shard(
+                        kRootShard, GetClusterStatusRequest{!is_background_ || !sources_.empty()}));
+    RIDGE_CO_TRY(co_await connection_.require_map_epoch(cluster.map.epoch));
+    absl::erase_if(sources_, [](const auto& entry) {
+      return get_time() - entry.second.last_move_time > kMaxDeletionDelay;
+    });
+    std::vector<TargetFill> fills;
+    TargetFill total;
+    for (const TargetReport& report : cluster.targets) {
+      const TargetInfo* target = cluster.map.find_target(report.id);
+      if (target == nullptr || !is_target_writable(*target) || !report.is_reachable) continue;
+      TargetFill& fill =
+          fills.emplace_back(report.id, report.status.capacity_bytes, report.status.live_bytes);
+      if (const auto source = sources_.find(report.id); source != sources_.end())
+        fill.live_bytes = std::min(fill.live_bytes, source->second.live_bytes);
+      total.capacity_bytes += fill.capacity_bytes;
+      total.live_bytes += fill.live_bytes;
+    }
+    for (TargetFill& fill : fills)
+      fill.share_bytes = total.live_bytes * fill.capacity_bytes / std::max(total.capacity_bytes, 1.0);
+    std::ranges::stable_sort(fills, std::greater(), &TargetFill::get_excess_bytes);
+    co_return fills;
+  }
+
+  // Workers spread blobs about evenly over the destinations, so only targets with a similar deficit take
+  // part.
+  Task<> run_pass(std::span<const TargetFill> fills) {
+    const double max_deficit_bytes = -fills.back().get_excess_bytes();
+    std::vector<TargetId> excluded_target_ids;
+    double budget_bytes = 0;
+    for (const TargetFill& fill : fills) {
+      const double deficit_bytes = -fill.get_excess_bytes();
+      if (deficit_bytes < max_deficit_bytes / 2 || sources_.contains(fill.id)) {
+        excluded_target_ids.push_back(fill.id);
+      } else {
+        budget_bytes += std::min(deficit_bytes, kMaxPassFraction * fill.capacity_bytes + kChunkSize);
+      }
+    }
+    TaskGroup tasks;
+    for (const TargetFill& fill : fills) {
+      const double byte_count = std::min(fill.get_excess_bytes(), budget_bytes);
+      if (byte_count < 1 || !status_) break;
+      budget_bytes -= byte_count;
+      tasks.spawn(evacuate_target(fill, {fill.id, static_cast<uint64_t>(byte_count), {}, excluded_target_ids},
+                                  budget_bytes));
+      // A source returns what it could not move to the budget.
+      co_await tasks.join(
+          budget_bytes < 1 ? 0 : (is_background_ ? kMaxBackgroundSourceCount : kMaxSourceCount) - 1);
+    }
+    co_await tasks.join();
+  }
+
+  // The shards take turns, one page each, so that the moved files are spread over them.
+  Task<> evacuate_target(TargetFill fill, EvacuateTargetRequest request, double& budget_bytes) {
+    std::deque<std::pair<ShardId, std::string>> cursors;
+    const uint32_t shard_count = connection_.get_map()->get_shard_count();
+    for (uint32_t index = 0; index < shard_count; ++index)
+      cursors.emplace_back(ShardId{(to_integer(fill.id) + index) % shard_count + 1}, "");
+    for (; request.max_bytes > 0 && !cursors.empty() && status_; cursors.pop_front()) {
+      if (is_background_) co_await yield_to_resync();
+      const ShardId shard_id = cursors.front().first;
+      request.cursor = std::move(cursors.front().second);
+      Result<EvacuateTargetReply> reply = co_await connection_.call_shard(shard_id, request);
+      if (!reply) {
+        status_ = reply.error();
+        break;
+      }
+      if (!reply->next_cursor.empty()) cursors.emplace_back(shard_id, std::move(reply->next_cursor));
+      if (reply->moved_bytes == 0) continue;
+      result_.moved_bytes += reply->moved_bytes;
+      request.max_bytes -= std::min(request.max_bytes, reply->moved_bytes);
+      fill.live_bytes -= static_cast<double>(reply->moved_bytes);
+      sources_[fill.id] = {fill.live_bytes, get_time()};
+    }
+    budget_bytes += static_cast<double>(request.max_bytes);
+  }
+
+  Task<bool> is_resync_busy() {
+    uint64_t queue_length = 0;
+    for (uint32_t id = 1; id <= connection_.get_map()->get_shard_count(); ++id) {
+      const Result<ShardStatus> shard = co_await connection_.call_shard(ShardId{id}, GetShardStatusRequest{});
+      if (!shard) co_return true;
+      queue_length += shard->counts.exposed_queue_length + shard->counts.redundant_queue_length;
+    }
+    co_return queue_length > kMaxIdleQueueLength;
+  }
+
+  Task<> yield_to_resync() {
+    const Semaphore::Permit permit = co_await yield_mutex_.acquire();
+    if (get_time() < next_poll_time_) co_return;
+    const TimePoint deadline = get_time() + kMaxYieldTime;
+    while (connection_.get_settings().is_resync_paused || has_down_target(*connection_.get_map()) ||
+           (get_time() < deadline && co_await is_resync_busy())) {
+      co_await sleep_for(kYieldPollInterval);
+    }
+    next_poll_time_ = get_time() + kYieldPollInterval;
+  }
+
+  ClusterConnection& connection_;
+  bool is_background_;
+  absl::btree_map<TargetId, Source> sources_;  // Of the moves whose old blobs may still exist.
+  Semaphore yield_mutex_{1};
+  TimePoint next_poll_time_ = TimePoint::min();
+  RebalanceResult result_;
+  Status status_;
+};
+
+}  // namespace
+
+Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options) {
+  if (!(options.tolerance >= 0)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "tolerance {} is not a fraction of at least 0",
+                         options.tolerance);
+  }
+  co_return co_await Rebalancer(connection, false).run(options);
+}
+
+Task<> rebalance_in_background(ClusterConnection& connection, Duration interval) {
+  // The first check that finds the targets uneven only measures, because deletions may be about to end that.
+  for (bool was_uneven = false;;) {
+    co_await sleep_for(interval);
+    const Result<RebalanceResult> result =
+        co_await Rebalancer(connection, true).run({.is_dry_run = !was_uneven});
+    was_uneven = !was_uneven && result && result->excess_bytes > 0;
+    if (!result) spdlog::warn("background rebalancing is postponed: {}", result.error().message);
+    if (result && result->moved_bytes > 0)
+      spdlog::info("background rebalancing moved {} bytes", result->moved_bytes);
+  }
+}
+
+}  // namespace ridge
