@@ -116,6 +116,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs, but one of its threads does not serve. Read its log."
+      - alert: RidgeTargetsAreNotServed
+        expr: ridge_node_unserved_targets > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs without {{ $value }} of its disks. Its log names them."
       - alert: RidgeTargetWriteFailed
         expr: ridge_target_write_failed > 0
         for: 0m

@@ -69,9 +69,10 @@ BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& 
   Address address = get_default_http_address(node.address);
   if (!config.http_address.host.empty()) address.host = config.http_address.host;
   if (config.http_address.port != 0) address.port = config.http_address.port;
-  return [=] {
-    return storage_thread_count == 0 ? monitor_meta_node(node, address)
-                                     : monitor_storage_server(node, storage_thread_count, address);
+  return [=, target_count = config.target_directories.size()] {
+    return storage_thread_count == 0
+               ? monitor_meta_node(node, address)
+               : monitor_storage_server(node, storage_thread_count, target_count, address);
   };
 }
 

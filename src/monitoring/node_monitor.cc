@@ -14,9 +14,10 @@ constexpr Duration kListenRetryInterval = 1s;
 class NodeMonitor {
  public:
   // A metadata node reports its own thread count, so its `storage_thread_count` is zero.
-  NodeMonitor(NodeOptions node, uint32_t storage_thread_count)
+  NodeMonitor(NodeOptions node, uint32_t storage_thread_count, size_t target_count)
       : node_(std::move(node)),
         storage_thread_count_(storage_thread_count),
+        target_count_(target_count),
         client_(derive_server_key(node_), node_.transport) {}
 
   Task<> run(Address address) {
@@ -56,11 +57,15 @@ class NodeMonitor {
   Task<bool> collect_target_metrics(MetricSet& metrics) {
     Address address = node_.address;
     bool is_serving = true;
+    size_t unserved_count = target_count_;
     for (uint32_t index = 0; index < storage_thread_count_; ++index, ++address.port) {
       const auto reply = co_await client_.call(address, kNodeRoute, GetTargetStatusRequest{});
       if (reply) add_target_metrics(metrics, *reply);
+      if (reply) unserved_count -= reply->targets.size();
       is_serving &= reply.has_value();
     }
+    metrics.add_sample("ridge_node_unserved_targets", "Configured targets that the server does not serve.",
+                       unserved_count);
     co_return is_serving;
   }
 
@@ -91,6 +96,7 @@ class NodeMonitor {
 
   NodeOptions node_;
   uint32_t storage_thread_count_;
+  size_t target_count_;
   RpcClient client_;
   std::optional<ClusterMonitor> cluster_monitor_;
 };
@@ -98,12 +104,12 @@ class NodeMonitor {
 }  // namespace
 
 Task<> monitor_meta_node(NodeOptions node, Address address) {
-  NodeMonitor monitor(std::move(node), 0);
+  NodeMonitor monitor(std::move(node), 0, 0);
   co_await monitor.run(std::move(address));
 }
 
-Task<> monitor_storage_server(NodeOptions node, uint32_t thread_count, Address address) {
-  NodeMonitor monitor(std::move(node), thread_count);
+Task<> monitor_storage_server(NodeOptions node, uint32_t thread_count, size_t target_count, Address address) {
+  NodeMonitor monitor(std::move(node), thread_count, target_count);
   co_await monitor.run(std::move(address));
 }
 

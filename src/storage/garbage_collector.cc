@@ -26,17 +26,17 @@ GrantId get_last_grant_id(ShardId shard_id) {
   return make_grant_id(shard_id, (uint64_t{1} << kShardShift) / kBlobsPerGrant - 1);
 }
 
-TimePoint draw_audit_time() {
-  return get_time() +
-         get_random_duration(GarbageCollector::kAuditInterval / 2, GarbageCollector::kAuditInterval);
+TimePoint draw_audit_time(Duration max_interval) {
+  return get_time() + get_random_duration(max_interval / 2, max_interval);
 }
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(BlobStore& store, GrantQuery query)
+GarbageCollector::GarbageCollector(BlobStore& store, GrantQuery query, Duration max_audit_interval)
     : store_(store),
       query_(std::move(query)),
-      next_audit_time_(draw_audit_time()),
+      max_audit_interval_(max_audit_interval),
+      next_audit_time_(draw_audit_time(max_audit_interval)),
       query_slots_(kMaxConcurrentQueryCount) {
   tasks_.spawn(run_rounds());
 }
@@ -61,7 +61,7 @@ Task<> GarbageCollector::run_rounds() {
     co_await sleep_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
     if (std::exchange(needs_full_pass_, false)) co_await add_grants({}, kLastBlobId);
     if (get_time() >= next_audit_time_) {
-      next_audit_time_ = draw_audit_time();
+      next_audit_time_ = draw_audit_time(max_audit_interval_);
       co_await add_audited_grants();
     }
     start_shard_tasks();

@@ -20,11 +20,10 @@ class GarbageCollector {
 
   // The mean time between two requests about an open grant.
   static constexpr Duration kRoundInterval = 10s;
-  static constexpr Duration kAuditInterval = 6h;
   static constexpr size_t kMaxAuditedGrantCount = 1024;
 
   // Starts with a full pass, because deletions are not durable.
-  GarbageCollector(BlobStore& store, GrantQuery query);
+  GarbageCollector(BlobStore& store, GrantQuery query, Duration max_audit_interval = 6h);
 
   // Call it after the blob is in the index.
   void record_put(BlobId blob_id);
@@ -47,6 +46,7 @@ class GarbageCollector {
   absl::btree_map<GrantId, TimePoint> pending_grants_;
   absl::flat_hash_set<ShardId> active_shard_ids_;
   bool needs_full_pass_ = true;
+  Duration max_audit_interval_;
   TimePoint next_audit_time_;
   BlobId audit_cursor_{};
   Condition work_added_;

@@ -69,6 +69,7 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
     expected_metrics = {
         "ridge_replica_is_leader": 9,
         "ridge_node_serving": 1,
+        "ridge_node_unserved_targets": 0,
         "ridge_target_live_bytes": MIB,
         "ridge_cluster_unprotected_bytes": MIB,
         "ridge_cluster_resync_paused": 1,

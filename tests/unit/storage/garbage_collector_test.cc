@@ -92,19 +92,21 @@ SIMULATION_TEST_F(Collection, FullPassFindsMissedDeletions) {
 
 SIMULATION_TEST_F(Collection, EachAuditIsBoundedAndTogetherTheyCoverAllGrants) {
   CO_ASSERT_OK(co_await start_target());
+  constexpr Duration kAuditInterval = 8min;
+  collector.emplace(*store, std::bind_front(&Collection::answer_query, this), kAuditInterval);
   std::vector<TestBlob> blobs;
   for (uint64_t index = 0; index < 10'000; ++index) blobs.push_back({index * kBlobsPerGrant, 10});
   blobs.push_back({to_integer(get_change_log_grant_id(ShardId{1}, {})) - to_integer(first_grant_id), 10});
   for (const TestBlob& blob : blobs) closed_grants[get_grant_id(blob.get_id())] = "\x01";
   co_await put_and_record(blobs);
-  co_await sleep_for(5min);
+  co_await sleep_for(1min);
   queried_grant_count = 0;
   closed_grants[get_grant_id(blobs.back().get_id())] = "";
-  co_await sleep_for(GarbageCollector::kAuditInterval);
+  co_await sleep_for(kAuditInterval);
   EXPECT_LE(queried_grant_count, 2 * GarbageCollector::kMaxAuditedGrantCount + 1);
   EXPECT_EQ(store->get_status().blob_count, blobs.size() - 1);
   for (auto& [grant_id, bitmap] : closed_grants) bitmap = "";
-  co_await sleep_for(11 * GarbageCollector::kAuditInterval);
+  co_await sleep_for(11 * kAuditInterval);
   EXPECT_EQ(store->get_status().blob_count, 0);
 }
 
