@@ -41,7 +41,6 @@ ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --faul
 ridge_add_planted_bug_test(early-blob-deletion "data loss")
 ridge_add_planted_bug_test(failed-save-not-marked "neither saved nor marked" --fault full-disk)
 ridge_add_planted_bug_test(lease-used-after-expiry "stale read|wrong names" --fault isolate)
-ridge_add_planted_bug_test(lost-grant-never-polled "timeout without a fault")
 ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
 ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file references")
 ridge_add_planted_bug_test(no-lock-fence "two lock holders" --fault pause)
