@@ -46,6 +46,7 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   Task<Result<Bytes>> read(uint64_t offset, size_t length) override {
     if (options_.is_direct && (offset | length) % kDiskBlockSize != 0) co_return make_alignment_error();
     co_await disk_.wait_for_half_latency(path_);
+    co_await disk_.wait_for_transfer(path_, length, disk_.reads_end_time_);
     Bytes data = inode_->get_contents().read(offset, length);
     co_await disk_.wait_for_half_latency(path_);
     RIDGE_CO_TRY(disk_.draw_error(path_, &DiskConditions::read_error_probability));
@@ -58,6 +59,7 @@ class SimulatedDisk::OpenFile final : public DiskFile {
       co_return make_alignment_error();
     }
     co_await disk_.wait_for_half_latency(path_);
+    co_await disk_.wait_for_transfer(path_, data.size(), disk_.writes_end_time_);
     RIDGE_CO_TRY(check_space(offset + data.size()));
     const Status status = disk_.draw_error(path_, &DiskConditions::write_error_probability);
     if (status || disk_.scheduler_.draw_boolean(0.5))
@@ -282,6 +284,14 @@ const std::pair<const std::string, DiskConditions>& SimulatedDisk::find_conditio
   // A directory sorts after its ancestors, and "/" always matches.
   return *std::find_if(conditions_.rbegin(), conditions_.rend(),
                        [&](const auto& entry) { return is_below(path, entry.first); });
+}
+
+Task<> SimulatedDisk::wait_for_transfer(const std::string& path, uint64_t byte_count, TimePoint& busy_until) {
+  const auto bytes_per_second = static_cast<int64_t>(find_conditions(path).second.bytes_per_second);
+  if (bytes_per_second == 0) co_return;
+  busy_until =
+      std::max(busy_until, get_time()) + Duration(1s) * static_cast<int64_t>(byte_count) / bytes_per_second;
+  co_await sleep_until(busy_until);
 }
 
 Task<> SimulatedDisk::wait_for_half_latency(const std::string& path) {

@@ -18,6 +18,8 @@ struct DiskConditions {
   double sync_error_probability = 0;
   // A bound on the sum of the file sizes.
   uint64_t capacity_bytes = 64 * kGiB;
+  // A cap on the reads, and another on the writes. Zero means none.
+  uint64_t bytes_per_second = 0;
 };
 
 // A copy of the files below one directory.
@@ -73,6 +75,8 @@ class SimulatedDisk final : public FileSystem {
   const std::pair<const std::string, DiskConditions>& find_conditions(const std::string& path) const;
   // Waits for half of an operation's latency, so that a crash can come before or after its effect.
   Task<> wait_for_half_latency(const std::string& path);
+  // Waits for `byte_count` bytes to pass the cap, behind the transfers that end at `busy_until`.
+  Task<> wait_for_transfer(const std::string& path, uint64_t byte_count, TimePoint& busy_until);
   Status draw_error(const std::string& path, double DiskConditions::* probability);
 
   Scheduler& scheduler_;
@@ -82,6 +86,8 @@ class SimulatedDisk final : public FileSystem {
   InodeMap visible_files_;
   InodeMap durable_files_;
   std::vector<DirectoryChange> unsynced_changes_;
+  TimePoint reads_end_time_;
+  TimePoint writes_end_time_;
   uint64_t change_count_ = 0;
   Condition write_condition_;
 };

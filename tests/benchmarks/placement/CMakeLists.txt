@@ -1,0 +1,3 @@
+add_executable(placement_simulation main.cc)
+target_link_libraries(placement_simulation PRIVATE CLI11::CLI11 ridge_admin ridge_test_cluster)
+set_target_properties(placement_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
