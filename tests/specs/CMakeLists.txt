@@ -21,6 +21,13 @@ foreach(bug ACCEPT_RECALLED_GRANT KEEP_CACHE_OF_OLD_HOLDER NO_FAILOVER_WAIT RENE
   add_model_test(bug_${name} lease fails BUG_${bug})
 endforeach()
 
+add_model_test(one_mount contents holds)
+foreach(bug ACKNOWLEDGE_BEFORE_DROP FILL_WITHOUT_LEASE KEEP_PAGES_AFTER_EXPIRY NO_FAILOVER_WAIT
+            NO_RECALL_AT_SESSION_EXPIRY RENEW_BEFORE_RECALLS RENEW_BEFORE_REOPEN)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} contents fails BUG_${bug})
+endforeach()
+
 add_model_test(two_writers layout holds WORKER_COUNT=1)
 add_model_test(two_workers layout holds WRITER_COUNT=1)
 foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES NO_REPAIR_CHECKSUM
