@@ -120,7 +120,8 @@ int ridge_write(ridge_file* file, const void* data, size_t size, uint64_t offset
     for (size_t position = 0; position < size;) {
       const Bytes piece =
           Bytes::copy_from(bytes.substr(position, kChunkSize - (offset + position) % kChunkSize));
-      const Status status = call_method(*file, &OpenFile::write, offset + position, piece);
+      const Status status =
+          call_method(*file, &OpenFile::write, offset + position, piece, WriteSource::kCall);
       if (!status) return report_status(status);
       position += piece.size();
     }

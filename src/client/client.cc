@@ -4,7 +4,6 @@
 #include "client/client_context.h"
 #include "client/file_putter.h"
 #include "client/link_resolver.h"
-#include "client/namespace/file_watcher.h"
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
 
@@ -276,7 +275,6 @@ Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId
   } else {
     RIDGE_CO_ASSIGN(const InodeReply reply,
                     co_await get_namespace().set_attributes(std::move(credentials), inode_id, change));
-    if (reply.is_watched && change.size) RIDGE_CO_TRY(co_await notify_watchers(get_shard_caller(), inode_id));
     attributes = reply.attributes;
   }
   apply_buffered_writes(attributes);

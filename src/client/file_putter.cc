@@ -1,6 +1,5 @@
 #include "client/file_putter.h"
 
-#include "client/namespace/file_watcher.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -107,9 +106,6 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
                   co_await store_and_commit(credentials, link, source, options, *layout));
   if (!reply.layout) co_return Error{ErrorCode::kProtocol, "the reply to a put has no layout"};
   if (reply.is_created && !has_same_shape(*reply.layout, *layout)) hints_.erase(link.directory_id);
-  if (reply.is_watched && !reply.is_created) {
-    RIDGE_CO_TRY(co_await notify_watchers(context_.caller, reply.attributes.inode_id));
-  }
   if (reply.layout->sync_mode == SyncMode::kImmediate && !is_file_synchronized(*reply.layout)) {
     RIDGE_CO_TRY(co_await context_.resync_file(credentials, reply.attributes.inode_id));
   }
@@ -188,10 +184,7 @@ Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credenti
                              .modification_time = options.modification_time};
   RIDGE_CO_ASSIGN(ChangeContentsReply reply,
                   co_await context_.caller.call_mutation(get_shard_id(inode_id), std::move(request)));
-  co_return InodeReply{.attributes = reply.attributes,
-                       .layout = std::move(reply.layout),
-                       .is_written = true,
-                       .is_watched = reply.is_watched};
+  co_return InodeReply{.attributes = reply.attributes, .layout = std::move(reply.layout), .is_written = true};
 }
 
 }  // namespace ridge

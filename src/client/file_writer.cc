@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/file_writer_change.h"
-#include "client/namespace/file_watcher.h"
 
 namespace ridge {
 namespace {
@@ -17,11 +16,12 @@ constexpr uint64_t kMinStreamingGrowthBytes = kChunkSize / 8;
 // So does one of this size whose writer waits for buffer space.
 constexpr uint64_t kMinThrottledStreamBytes = 128 * kKiB;
 
-Task<Result<ChangeContentsReply>> send_attribute_change(NamespaceClient& names, Credentials credentials,
-                                                        InodeId inode_id, AttributeChange change) {
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.set_attributes(credentials, inode_id, change));
-  co_return ChangeContentsReply{.attributes = reply.attributes,
-                                .is_watched = reply.is_watched && change.size};
+Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, SetAttributesRequest request) {
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await caller.send_mutation(get_shard_id(request.inode_id), request));
+  co_return ChangeContentsReply{
+      .attributes = reply.attributes,
+      .is_invalidation_pending = reply.is_invalidation_pending && request.change.size};
 }
 
 template <typename Request>
@@ -182,30 +182,33 @@ std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Opera
 Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
   const auto result = enqueue_operation(std::move(operation));
   co_await result->wait();
-  if (result->get_value()) RIDGE_CO_TRY(co_await announce_commits());
+  if (result->get_value()) RIDGE_CO_TRY(co_await wait_for_invalidation());
   co_return result->get_value();
 }
 
 Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
   if (change.size) mark_unsaved_bytes();
-  return run_in_order(std::bind_front(send_attribute_change, std::ref(context_.names), std::move(credentials),
-                                      inode_id_, change));
+  return run_in_order(
+      std::bind_front(send_attribute_change, std::ref(context_.caller),
+                      SetAttributesRequest{make_header(std::move(credentials)), inode_id_, change}));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
   mark_unsaved_bytes();
   return run_in_order(bind_mutation(
       context_.caller,
-      PunchHoleRequest{.header = {std::move(credentials)}, .inode_id = inode_id_, .range = range}));
+      PunchHoleRequest{
+          .header = make_header(std::move(credentials)), .inode_id = inode_id_, .range = range}));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
   mark_unsaved_bytes();
   ++truncating_handle_count_;
-  return run_in_order(bind_mutation(context_.caller, CommitWriteRequest{.header = {std::move(credentials)},
-                                                                        .inode_id = inode_id_,
-                                                                        .write = {.should_truncate = true},
-                                                                        .should_keep_snapshot = true}));
+  return run_in_order(
+      bind_mutation(context_.caller, CommitWriteRequest{.header = make_header(std::move(credentials)),
+                                                        .inode_id = inode_id_,
+                                                        .write = {.should_truncate = true},
+                                                        .should_keep_snapshot = true}));
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {
@@ -216,9 +219,9 @@ void FileWriter::end_truncation(const Credentials& credentials) {
     return;
   }
   // If this fails, the snapshot is only kept longer: until the session ends.
-  enqueue_operation(
-      bind_mutation(context_.caller,
-                    CommitWriteRequest{.header = {credentials}, .inode_id = inode_id_, .is_closing = true}));
+  enqueue_operation(bind_mutation(
+      context_.caller,
+      CommitWriteRequest{.header = make_header(credentials), .inode_id = inode_id_, .is_closing = true}));
 }
 
 Task<> FileWriter::wait_for_sequence(uint64_t sequence) {
@@ -233,19 +236,22 @@ Task<> FileWriter::flush() {
   co_await wait_for_sequence(flushed_sequence_);
 }
 
-Task<Status> FileWriter::announce_commits() {
-  const Generation generation = watched_generation_;
-  if (generation <= announced_generation_) co_return {};
-  RIDGE_CO_TRY(co_await notify_watchers(context_.caller, inode_id_));
-  announced_generation_ = std::max(announced_generation_, generation);
+Task<Status> FileWriter::wait_for_invalidation() {
+  const Generation generation = recalling_generation_;
+  if (generation <= invalidated_generation_) co_return {};
+  const Result<EmptyReply> reply = co_await context_.caller.call_read(
+      get_shard_id(inode_id_), WaitForInvalidationRequest{.inode_id = inode_id_});
+  if (!reply)
+    co_return add_context(reply.error(), "the change is saved, but other mounts may not see it yet");
+  invalidated_generation_ = std::max(invalidated_generation_, generation);
   co_return {};
 }
 
 Task<Status> FileWriter::sync(const Caller& caller) {
   co_await flush();
-  const Status announcement = co_await announce_commits();
+  const Status invalidation = co_await wait_for_invalidation();
   RIDGE_CO_TRY(report_failure(caller));
-  RIDGE_CO_TRY(announcement);
+  RIDGE_CO_TRY(invalidation);
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
   RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));

@@ -69,9 +69,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_buffers();
   // Waits until every earlier change is committed or has failed.
   Task<> flush();
-  // Waits until the other mounts that have the file open know of the finished commits. The background task
-  // does not, because their refresh may wait for a page whose read waits for their own commits.
-  Task<Status> announce_commits();
   Task<Status> sync(const Caller& caller);
 
   Task<Overlay> get_overlay(ByteRange range);
@@ -111,7 +108,13 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Status> commit_batch(size_t change_count);
   Task<Status> prepare_retry(size_t change_count, Error error);
   void record_reply(ChangeContentsReply reply);
-  Task<> announce_in_background(std::shared_ptr<FileWriter> self);
+  // The queue's requests must not wait for other mounts to drop their pages: that may wait for those mounts'
+  // queues, which may be waiting for this mount.
+  static RequestHeader make_header(Credentials credentials) {
+    return {.credentials = std::move(credentials), .defers_invalidation_wait = true};
+  }
+  // Waits until no other mount caches contents from before the finished commits.
+  Task<Status> wait_for_invalidation();
 
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
@@ -139,8 +142,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
-  Generation watched_generation_ = 0;       // Of the last commit that another mount watched.
-  Generation announced_generation_ = 0;
+  Generation recalling_generation_ = 0;     // Of the last commit whose reply had `is_invalidation_pending`.
+  Generation invalidated_generation_ = 0;
   uint32_t truncating_handle_count_ = 0;
   uint32_t throttled_write_count_ = 0;  // The calls that wait for buffer space.
   bool has_throttled_write_ = false;    // One has waited since the last write-back check.
@@ -154,7 +157,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   UnsavedWrite unsaved_write_;
   Credentials unsaved_credentials_;
 
-  bool is_announcing_ = false;
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;
   Condition work_available_;

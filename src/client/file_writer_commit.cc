@@ -58,7 +58,7 @@ void FileWriter::wake_committer() {
 }
 
 // `self` keeps the writer alive after its last handle is destroyed.
-Task<> FileWriter::run_committer(std::shared_ptr<FileWriter> self) {
+Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> self) {
   // Lets the caller of wake_committer() finish its changes to the queue.
   co_await yield_now();
   while (!queue_.empty() || write_back_deadline_ != TimePoint::max()) {
@@ -67,26 +67,14 @@ Task<> FileWriter::run_committer(std::shared_ptr<FileWriter> self) {
       co_await work_available_.wait_until(write_back_deadline_);
       continue;
     }
-    const bool is_awaited =
-        queue_.front()->sequence <= flushed_sequence_ || queue_.front()->operation_result.use_count() > 1;
     if (queue_.front()->operation) {
       co_await run_first_operation();
     } else if (const Status status = co_await commit_batch(co_await wait_for_batch()); !status) {
       co_await discard_buffers(status.error());
     }
     changes_finished_.notify_all();
-    if (!is_awaited && watched_generation_ > announced_generation_ && !std::exchange(is_announcing_, true)) {
-      context_.tasks.spawn(announce_in_background(self));
-    }
   }
   is_committer_running_ = false;
-}
-
-// After a failure the next sync tries again, and reports it.
-Task<> FileWriter::announce_in_background([[maybe_unused]] std::shared_ptr<FileWriter> self) {
-  Status status;
-  while (status && watched_generation_ > announced_generation_) status = co_await announce_commits();
-  is_announcing_ = false;
 }
 
 Task<> FileWriter::run_first_operation() {
@@ -150,7 +138,7 @@ Task<size_t> FileWriter::wait_for_batch() {
 // Succeeds if the changes are committed, or are being stored again for another attempt.
 Task<Status> FileWriter::commit_batch(size_t change_count) {
   const Change& first_change = *queue_.front();
-  CommitWriteRequest request{.header = {first_change.credentials}, .inode_id = inode_id_};
+  CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
   for (size_t index = 0; index < change_count; ++index) {
     Change& change = *queue_[index];
@@ -202,7 +190,7 @@ void FileWriter::record_reply(ChangeContentsReply reply) {
   if (reply.attributes.data_generation != attributes_.data_generation) {
     written_generation_ = reply.attributes.data_generation;
   }
-  if (reply.is_watched) watched_generation_ = reply.attributes.data_generation;
+  if (reply.is_invalidation_pending) recalling_generation_ = reply.attributes.data_generation;
   attributes_ = reply.attributes;
   // A change of attributes returns no layout.
   if (reply.layout.mirrors.empty()) return;

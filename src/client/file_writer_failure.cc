@@ -5,7 +5,6 @@
 #include "base/simulation_hooks.h"
 #include "client/file_writer.h"
 #include "client/file_writer_change.h"
-#include "client/namespace/file_watcher.h"
 
 namespace ridge {
 namespace {
@@ -132,7 +131,6 @@ Task<> FileWriter::resend_unsaved_write([[maybe_unused]] std::shared_ptr<FileWri
     const auto reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
     if (!reply && (is_outage(reply.error().code) || reply.has_error_code(ErrorCode::kSessionExpired)))
       continue;
-    if (reply && reply->is_watched) std::ignore = co_await notify_watchers(context_.caller, inode_id_);
     co_return;
   }
 }

@@ -27,13 +27,19 @@ Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id, b
   if (!refresher.is_refresh_thread(request.get_thread_id()))
     co_await refresher.wait_for_repeated_refresh(inode_id);
   request.get_client().apply_buffered_writes(reply.attributes);
+  co_await request.get_context().page_cache.prepare_size_reply(inode_id, reply.attributes.size);
   reply_with_attributes(request, reply.attributes);
   co_return {};
 }
 
 Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
   request.mark_as_repeatable();
-  return reply_with_current_attributes(request, inode_id, is_inode_locked);
+  MountContext& context = request.get_context();
+  if (!context.refresher.is_drop_thread(request.get_thread_id()))
+    co_return co_await reply_with_current_attributes(request, inode_id, is_inode_locked);
+  const struct stat status = to_stat(context.page_cache.prepare_placeholder_reply(inode_id));
+  request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
+  co_return {};
 }
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
@@ -44,6 +50,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
   if (scope.has_deferred_refresh() && co_await reply_with_current_attributes(request, inode_id, true))
     co_return {};
+  co_await request.get_context().page_cache.prepare_size_reply(inode_id, attributes.size);
   reply_with_attributes(request, attributes);
   co_return {};
 }

@@ -64,6 +64,15 @@ void DirectoryNodes::mark_as_working_directory(NodeId node_id) {
   }
 }
 
+std::optional<InodeId> DirectoryNodes::find_working_directory(const NodeLink& link) const {
+  for (auto entry = ids_by_link_.lower_bound({link, 0}); entry != ids_by_link_.end() && entry->first == link;
+       ++entry) {
+    const Node& node = nodes_.at(entry->second);
+    if (node.contains_working_directory) return node.inode_id;
+  }
+  return std::nullopt;
+}
+
 std::optional<NodeId> DirectoryNodes::find_movable_node(NodeId parent_id, InodeId inode_id) const {
   if (ids_by_inode_and_parent_.contains({inode_id, parent_id})) return std::nullopt;
   for (auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});

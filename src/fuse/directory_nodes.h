@@ -53,6 +53,8 @@ class DirectoryNodes {
 
   // Marks the node and its ancestors as parts of a working directory's path.
   void mark_as_working_directory(NodeId node_id);
+  // Returns the directory of a marked node that has this name.
+  std::optional<InodeId> find_working_directory(const NodeLink& link) const;
   // Returns a marked node that the kernel has below another directory and may move below `parent_id`.
   std::optional<NodeId> find_movable_node(NodeId parent_id, InodeId inode_id) const;
   // Adds one reference. The node's parent is unknown, and no other reply names the node, until finish_move().

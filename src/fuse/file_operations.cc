@@ -24,26 +24,28 @@ bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) !
 
 void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
-  handle->is_watched = is_readable(info);
+  handle->is_leased = is_readable(info);
   info.fh = context.files.add(handle);
+  info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
 }
 
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
-  if (handle->is_watched) {
-    context.watcher.remove_file(handle->file.get_inode_id());
+  if (handle->is_leased) {
+    context.page_cache.remove_file(handle->file.get_inode_id());
   } else {
     context.refresher.forget_reported_size(handle->file.get_inode_id());
   }
   return handle;
 }
 
-// Returns true if another client may have changed the file since the open, without a notification.
-Task<Result<bool>> watch_file(MountContext& context, const OpenFile& file, const fuse_file_info& info,
-                              uint64_t event_count_before_open) {
+// Returns true if another client has changed the file since the open, without a recall.
+Task<Result<bool>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
+                                  uint64_t recall_count_before_open) {
   if (!is_readable(info)) co_return false;
-  co_return co_await context.watcher.add_file(file.get_inode_id(), event_count_before_open);
+  co_return co_await request.get_context().page_cache.add_file(file, recall_count_before_open,
+                                                               request.get_thread_id());
 }
 
 // A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
@@ -59,6 +61,8 @@ void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delive
 Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
   if (request.get_context().refresher.is_refresh_thread(request.get_thread_id())) {
     info.fh = kNoHandleId;
+    // A flush takes the inode's lock, which a resize holds while it waits for other mounts.
+    info.noflush = 1;
     info.direct_io = 1;
     request.reply(fuse_reply_open, &info);
     co_return {};
@@ -73,46 +77,45 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     credentials.is_prechecked = true;
   }
   MountContext& context = request.get_context();
-  const uint64_t event_count = context.watcher.get_event_count();
+  const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  RIDGE_CO_ASSIGN(const bool may_have_changed, co_await watch_file(context, file, info, event_count));
+  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
   const bool is_truncating = (info.flags & O_TRUNC) != 0;
   // The kernel has the size of a lookup before the open.
   if (is_readable(info) && !is_truncating &&
-      (may_have_changed ||
-       context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
+      (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);
   }
   register_file(context, std::move(file), info);
-  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), may_have_changed && is_truncating);
+  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), has_changed && is_truncating);
   co_return {};
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
   MountContext& context = request.get_context();
-  const uint64_t event_count = context.watcher.get_event_count();
+  const uint64_t recall_count = context.page_cache.get_recall_count();
   Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
                                                                   info.flags | O_CREAT, mode & ALLPERMS);
   // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kSymlinkLoop))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
   RIDGE_CO_TRY(file);
-  RIDGE_CO_ASSIGN(const bool may_have_changed, co_await watch_file(context, *file, info, event_count));
+  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, recall_count));
   const fuse_entry_param entry = to_entry(file->get_cached_attributes());
+  co_await context.page_cache.prepare_size_reply(file->get_inode_id(), entry.attr.st_size);
   register_file(context, std::move(*file), info);
-  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), may_have_changed);
+  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);
   co_return {};
 }
 
 Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t size) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, info.fh);
-  // Only direct reads have a lock owner. sendfile(2) and splice(2) use cached pages without a request, so no
-  // page may be cached except for a mapping (journal/160-kernel-copies.md).
-  if (info.lock_owner == 0 && co_await is_filling_cache_without_mapping(request.get_thread_id())) {
-    co_return Error{ErrorCode::kInvalidArgument, "sendfile and splice need O_DIRECT"};
-  }
-  RIDGE_CO_ASSIGN(ByteChain data, co_await handle->file.read(offset, size));
+  // Only direct reads have a lock owner.
+  auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
+                                   : request.get_context().page_cache.read_pages(
+                                         handle->file, {offset, offset + size}, request.get_thread_id());
+  RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   // libfuse adds one vector for the header.
   if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
   absl::InlinedVector<iovec, 16> vectors;
@@ -151,9 +154,12 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
   if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
   InodeRefresher& refresher = request.get_context().refresher;
-  if (!handle->is_watched) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
+  if (!handle->is_leased) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
   // A refresh itself waits for the write-back of mapped pages.
-  if (info.writepage == 0) co_await refresher.wait_for_repeated_refresh(handle->file.get_inode_id());
+  if (info.writepage == 0) {
+    co_await request.get_context().page_cache.prepare_size_reply(handle->file.get_inode_id(), offset + size);
+    co_await refresher.wait_for_repeated_refresh(handle->file.get_inode_id());
+  }
   request.reply(fuse_reply_write, size);
   co_return {};
 }
@@ -180,6 +186,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   }
   if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
   if (destination_handle->is_synchronous) RIDGE_CO_TRY(co_await destination_handle->file.sync());
+  co_await request.get_context().page_cache.prepare_size_reply(destination_handle->file.get_inode_id(),
+                                                               destination_offset + data.size());
   request.reply(fuse_reply_write, data.size());
   co_return {};
 }

@@ -7,7 +7,7 @@
 
 #include <future>
 
-#include "protocol/watch_messages.h"
+#include "client/shared_result.h"
 #include "runtime/secret_id.h"
 
 namespace ridge {
@@ -16,24 +16,29 @@ namespace {
 constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink.
 constexpr Duration kMaxWriteDelay = 100ms;
-constexpr Duration kRefreshTimeout = kWatchAcknowledgementTimeout - 500ms;
+constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
+
+enum class Access : uint8_t { kLookUp, kOpen, kSeek };
+
+std::string generate_secret_name() { return fmt::format(".ridge-refresh-{:016x}", generate_secret_id()); }
 
 // Looks up `path`, and returns the modification time that the kernel has cached afterwards.
 //
 // A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
 // descriptor table. The thread of a pool does need that table, so this starts another.
-Result<WallTime> look_up_cached_time(const std::string& path, bool should_open, bool should_seek) {
+Result<WallTime> look_up_cached_time(const std::string& path, Access access) {
   const auto look_up = [&]() -> Result<WallTime> {
     if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
     // An open drops the cached pages.
-    if (should_open) {
+    if (access != Access::kLookUp) {
       const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
       if (descriptor < 0) return make_system_error(errno, "open");
       // It takes the inode's lock, which excludes a resize, and then asks for the size.
-      if (should_seek) ::lseek(descriptor, 0, SEEK_END);
+      if (access == Access::kSeek) ::lseek(descriptor, 0, SEEK_END);
       ::close(descriptor);
+      if (access == Access::kOpen) return WallTime();
     }
     struct statx status{};
     if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME, &status) != 0) {
@@ -66,7 +71,7 @@ Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
 
 // Returns true, because with_timeout() needs a value.
 Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
-  const std::string name = fmt::format(".ridge-refresh-{:016x}", generate_secret_id());
+  const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
   const absl::Cleanup finish_attempt = [&] {
     attempts_.erase(name);
@@ -81,7 +86,8 @@ Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_re
       mark_size_as_uncertain(inode_id);
     }
     const Result<WallTime> cached_time = co_await threads_.run(
-        std::bind_front(look_up_cached_time, mount_point_ + "/" + name, is_deferred, should_wait_for_resize));
+        std::bind_front(look_up_cached_time, mount_point_ + "/" + name,
+                        is_deferred && should_wait_for_resize ? Access::kSeek : Access::kLookUp));
     if (!cached_time && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
                    cached_time.error().message);
@@ -99,18 +105,28 @@ Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_re
   co_return true;
 }
 
-Task<> InodeRefresher::refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished) {
-  co_await refresh_inode(inode_id);
-  finished->set();
+Task<bool> InodeRefresher::drop_pages(InodeId inode_id) {
+  // The thread's requests must be recognized even if the caller stops waiting.
+  const auto is_opened = SharedResult<bool>::start_task(tasks_, open_file(inode_id));
+  co_await is_opened->wait();
+  co_return is_opened->get_value();
 }
 
-Task<> InodeRefresher::refresh_changed_inode(InodeId inode_id) {
-  const auto finished = std::make_shared<Event>();
-  tasks_.spawn(refresh_and_signal(inode_id, finished));
-  if (!co_await finished->wait_until(get_time() + kRefreshTimeout)) {
-    spdlog::warn("the kernel's cache of inode {} was not refreshed within {} s", inode_id,
-                 to_seconds(kRefreshTimeout));
-  }
+Task<bool> InodeRefresher::open_file(InodeId inode_id) {
+  const std::string name = generate_secret_name();
+  attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true);
+  const Result<WallTime> result =
+      co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name, Access::kOpen));
+  attempts_.erase(name);
+  co_return result.has_value();
+}
+
+Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
+  const Result<std::string> path = co_await client_.get_namespace().get_path(directory_id);
+  if (!path) co_return;
+  // The thread's last lookup may wait for the reply to the caller's, and continues after the timeout.
+  co_await with_timeout(kReattachTimeout, threads_.run(std::bind_front(
+                                              look_up_cached_time, mount_point_ + *path, Access::kLookUp)));
 }
 
 InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
@@ -130,6 +146,12 @@ bool InodeRefresher::is_refresh_thread(pid_t thread_id) const {
                              [&](const auto& entry) { return entry.second->thread_id == thread_id; });
 }
 
+bool InodeRefresher::is_drop_thread(pid_t thread_id) const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    return entry.second->thread_id == thread_id && entry.second->is_drop;
+  });
+}
+
 bool InodeRefresher::is_refresh_lookup(const Link& link) const {
   return link.directory_id == kRootInode && attempts_.contains(link.name);
 }
@@ -137,6 +159,7 @@ bool InodeRefresher::is_refresh_lookup(const Link& link) const {
 Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name, pid_t thread_id) {
   const std::shared_ptr<Attempt> attempt = attempts_.at(name);
   attempt->thread_id = thread_id;
+  if (attempt->is_drop) co_return Attributes{attempt->inode_id};
   Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, attempt->inode_id);
   if (!reply) co_return attempt->reply.emplace(reply.error());
   client_.apply_buffered_writes(reply->attributes);

@@ -17,8 +17,8 @@ namespace ridge {
 class InodeRefresher {
  public:
   // Spans a setattr, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
-  // and the request may be waiting for a mount that is in the same state. So a refresh only drops the pages,
-  // and is repeated when the scope ends.
+  // and the request may be waiting for a mount that is in the same state. So a refresh returns early, and is
+  // repeated when the scope ends.
   class ResizeScope {
    public:
     ResizeScope(InodeRefresher& refresher, InodeId inode_id);
@@ -37,8 +37,13 @@ class InodeRefresher {
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
   Task<> refresh_inode(InodeId inode_id);
-  // The same, but it returns before the shard would end the watch of all other files. The refresh continues.
-  Task<> refresh_changed_inode(InodeId inode_id);
+  // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
+  // point does not lead to this mount.
+  Task<bool> drop_pages(InodeId inode_id);
+
+  // Linux 6.1 and 6.12 detach a name when any user's lookup of it fails, after which getcwd(2) fails below
+  // it. Call this before denying the lookup of a directory. It looks up the directory again.
+  Task<> reattach_directory(InodeId directory_id);
 
   // During a resize, stat(2) returns the kernel's cached size instead of the reply's. Call this before
   // replying with `size`, unless the caller holds the inode's lock. It waits until the cached size is current
@@ -51,10 +56,13 @@ class InodeRefresher {
   Task<Result<Attributes>> handle_refresh_lookup(std::string name, pid_t thread_id);
   // Such a thread opens the file only to drop its pages, so the open must succeed and needs no handle.
   bool is_refresh_thread(pid_t thread_id) const;
+  // True for the thread of drop_pages(). It gets placeholder attributes, which the kernel must discard.
+  bool is_drop_thread(pid_t thread_id) const;
 
   // Call it for the attributes in each reply to another lookup or to a getattr.
   void record_reported_size(const Attributes& attributes);
-  // For a handle that is not watched: its writes may make the kernel discard replies, until it is released.
+  // For a handle without a content lease: its writes may make the kernel discard replies, until it is
+  // released.
   void mark_size_as_uncertain(InodeId inode_id) { reported_sizes_.insert(inode_id, std::nullopt); }
   void forget_reported_size(InodeId inode_id) { reported_sizes_.erase(inode_id); }
   // Returns the size in the replies since the last refresh, if they are known and all had the same.
@@ -67,6 +75,7 @@ class InodeRefresher {
  private:
   struct Attempt {
     InodeId inode_id{};
+    bool is_drop = false;
     bool is_repeated = false;
     std::optional<pid_t> thread_id;           // Of the last lookup.
     std::optional<Result<Attributes>> reply;  // The last one.
@@ -78,7 +87,7 @@ class InodeRefresher {
   };
 
   Task<bool> run_refresh(InodeId inode_id, bool should_wait_for_resize);
-  Task<> refresh_and_signal(InodeId inode_id, std::shared_ptr<Event> finished);
+  Task<bool> open_file(InodeId inode_id);
 
   Client& client_;
   ThreadPool& threads_;

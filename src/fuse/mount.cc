@@ -24,6 +24,7 @@ constexpr auto kFuseOptions =
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
+constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
 
 fuse_lowlevel_ops make_operations() {
@@ -56,10 +57,14 @@ Task<bool> wait_for_requests(MountContext& context) {
 Task<Status> serve_mount(Client& client, const MountOptions& options,
                          const std::function<void()>& report_ready) {
   ThreadPool refresh_threads(kMaxRefreshThreadCount);
+  ThreadPool notification_threads(kMaxNotificationThreadCount);
   InodeRefresher refresher(client, refresh_threads, options.mount_point);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
-  MountContext context{.client = client, .session = session, .refresher = refresher};
+  MountContext context{.client = client,
+                       .session = session,
+                       .refresher = refresher,
+                       .notification_threads = notification_threads};
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;

@@ -7,11 +7,11 @@
 #include <memory>
 
 #include "client/client.h"
-#include "client/namespace/file_watcher.h"
 #include "client/namespace/lookup_prefetcher.h"
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/inode_refresher.h"
+#include "fuse/page_cache.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -40,7 +40,7 @@ struct FileHandle {
   bool is_synchronous = false;
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
-  bool is_watched = false;
+  bool is_leased = false;
   TaskGroup initial_refresh;
 };
 
@@ -63,9 +63,9 @@ struct MountContext {
   Client& client;
   FuseSession& session;
   InodeRefresher& refresher;
+  ThreadPool& notification_threads;
 
-  FileWatcher watcher{client.get_namespace(), client.get_shard_caller(),
-                      std::bind_front(&InodeRefresher::refresh_changed_inode, &refresher)};
+  PageCache page_cache{client, session, refresher, notification_threads};
   DirectoryNodes directory_nodes;
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;

@@ -36,24 +36,25 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   co_return true;
 }
 
-Status reply_with_entry(Request& request, const std::string& name, Result<InodeReply> reply) {
-  RIDGE_TRY(reply);
+Task<Status> reply_with_entry(Request& request, const std::string& name, Result<InodeReply> reply) {
+  RIDGE_CO_TRY(reply);
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
     reply_with_directory(
         request, attributes,
         context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));
-    return {};
+    co_return {};
   }
   context.directory_nodes.remove_link({request.get_node_id(), name});
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
   context.client.apply_buffered_writes(attributes);
+  co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
   context.refresher.record_reported_size(attributes);
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
-  return {};
+  co_return {};
 }
 
 bool is_special_file(FileType type) {
@@ -82,12 +83,18 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
-  co_return reply_with_entry(request, link.name, std::move(reply));
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
-  RIDGE_CO_ASSIGN(const Attributes attributes, co_await request.get_context().refresher.handle_refresh_lookup(
-                                                   std::move(name), request.get_thread_id()));
+  MountContext& context = request.get_context();
+  RIDGE_CO_ASSIGN(Attributes attributes,
+                  co_await context.refresher.handle_refresh_lookup(std::move(name), request.get_thread_id()));
+  if (context.refresher.is_drop_thread(request.get_thread_id())) {
+    attributes = context.page_cache.prepare_placeholder_reply(attributes.inode_id);
+  } else {
+    co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
+  }
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
   co_return {};
@@ -105,6 +112,11 @@ Task<Status> handle_lookup(Request& request, Link link) {
   co_await request.get_context().prefetcher.prefetch_files(credentials, link);
   Result<InodeReply> reply =
       co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
+  if (reply.has_error_code(ErrorCode::kPermissionDenied) && credentials.user_id != ::geteuid()) {
+    if (const auto directory_id =
+            context.directory_nodes.find_working_directory({request.get_node_id(), link.name}))
+      co_await context.refresher.reattach_directory(*directory_id);
+  }
   if (reply && reply->is_remote) {
     const InodeId inode_id = reply->attributes.inode_id;
     if (const Attributes* directory = context.directory_attributes.find(inode_id)) {
@@ -121,7 +133,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
     co_return {};
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
-  co_return reply_with_entry(request, link.name, std::move(reply));
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
@@ -139,31 +151,34 @@ Task<Status> handle_readlink(Request& request, InodeId inode_id) {
 Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
   const std::optional<FileType> type = get_file_type(mode);
   if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
-  co_return reply_with_entry(request, link.name,
-                             co_await request.get_namespace().create({.header = {request.get_credentials()},
-                                                                      .directory_id = link.directory_id,
-                                                                      .name = link.name,
-                                                                      .type = *type,
-                                                                      .mode = mode & ALLPERMS,
-                                                                      .device_number = device_number}));
+  co_return co_await reply_with_entry(
+      request, link.name,
+      co_await request.get_namespace().create({.header = {request.get_credentials()},
+                                               .directory_id = link.directory_id,
+                                               .name = link.name,
+                                               .type = *type,
+                                               .mode = mode & ALLPERMS,
+                                               .device_number = device_number}));
 }
 
 Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
-  co_return reply_with_entry(request, link.name,
-                             co_await request.get_namespace().make_directory(
-                                 request.get_credentials(), link.directory_id, link.name, mode & ALLPERMS));
+  co_return co_await reply_with_entry(
+      request, link.name,
+      co_await request.get_namespace().make_directory(request.get_credentials(), link.directory_id, link.name,
+                                                      mode & ALLPERMS));
 }
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {
-  co_return reply_with_entry(request, link.name,
-                             co_await request.get_namespace().make_symlink(
-                                 request.get_credentials(), link.directory_id, link.name, std::move(target)));
+  co_return co_await reply_with_entry(
+      request, link.name,
+      co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id, link.name,
+                                                    std::move(target)));
 }
 
 Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
-  co_return reply_with_entry(request, link.name,
-                             co_await request.get_namespace().link(request.get_credentials(), inode_id,
-                                                                   link.directory_id, link.name));
+  co_return co_await reply_with_entry(request, link.name,
+                                      co_await request.get_namespace().link(
+                                          request.get_credentials(), inode_id, link.directory_id, link.name));
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
@@ -126,6 +127,22 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
       if (std::exchange(is_initializing_, false)) report_ready();
     }
   }
+}
+
+std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
+  struct Notification {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out arguments;
+  };
+  const Notification notification{
+      {.len = sizeof(Notification), .error = FUSE_NOTIFY_INVAL_INODE},
+      {to_integer(inode_id), static_cast<int64_t>(range.begin), static_cast<int64_t>(range.size())}};
+  // The function may outlive the session. It fails only if the kernel no longer has the inode.
+  const auto descriptor =
+      std::make_shared<UniqueDescriptor>(::fcntl(fuse_session_fd(session_), F_DUPFD_CLOEXEC, 0));
+  return [descriptor, notification] {
+    std::ignore = ::write(descriptor->get(), &notification, sizeof(notification));
+  };
 }
 
 Bytes FuseSession::keep_request_bytes(std::string_view bytes) {

@@ -28,6 +28,13 @@ class FuseSession {
   // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.
   Bytes keep_request_bytes(std::string_view bytes);
 
+  // Returns false if the kernel does not have the inode.
+  bool invalidate_attributes(InodeId inode_id) {
+    return fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), -1, 0) == 0;
+  }
+  // Returns a function, for any thread, that drops the cached pages of `range`. It waits for locked pages.
+  std::function<void()> prepare_page_invalidation(InodeId inode_id, ByteRange range) const;
+
  private:
   struct Callbacks;
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -9,13 +10,14 @@
 #include <fstream>
 #include <sstream>
 
-#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace ridge {
 namespace {
 
 // A thread that has sent a request is still running until it starts to wait for the reply.
 constexpr Duration kRunningPollInterval = 100us;
+constexpr Duration kMaxPreemptionTime = 1s;
 constexpr int kMaxPollCount = 20'000;
 constexpr int64_t kNoSystemCall = -1;
 
@@ -54,6 +56,18 @@ bool is_exiting(pid_t thread_id) {
   return (flags & kExitingFlag) != 0;
 }
 
+// Returns nullopt if the thread sleeps or has ended. The formats are those of proc_pid_stat(5) and of the
+// kernel's sched-stats.rst.
+std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), line, '\0');
+  const size_t name_end = line.rfind(')');
+  if (name_end == std::string::npos || line.compare(name_end, 3, ") R") != 0) return std::nullopt;
+  uint64_t cpu_time_ns = 0;
+  if (!(std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> cpu_time_ns)) return std::nullopt;
+  return cpu_time_ns;
+}
+
 AccessMask get_open_access(uint64_t flags) {
   // A descriptor with O_PATH can be opened again through /proc, in any mode and without a lookup.
   if ((flags & O_PATH) != 0) return kReadAccess | kWriteAccess;
@@ -63,10 +77,28 @@ AccessMask get_open_access(uint64_t flags) {
 
 }  // namespace
 
-Task<bool> is_filling_cache_without_mapping(pid_t thread_id) {
-  const int64_t number = (co_await read_system_call(thread_id)).number;
-  co_return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range ||
-      number == SYS_fadvise64 || number == SYS_readahead;
+Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (call.number != SYS_sendfile && call.number != SYS_splice && call.number != SYS_copy_file_range)
+    co_return std::nullopt;
+  const auto descriptor = static_cast<int>(call.arguments[call.number == SYS_sendfile ? 1 : 0]);
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+  struct statx status{};
+  // With this flag the kernel sends no request.
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) co_return std::nullopt;
+  co_return status.stx_size;
+}
+
+Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
+  const TimePoint deadline = get_time() + kMaxPreemptionTime;
+  std::vector<std::optional<uint64_t>> cpu_times(thread_ids.size());
+  std::ranges::transform(thread_ids, cpu_times.begin(), find_cpu_time_if_runnable);
+  for (size_t index = 0; index < thread_ids.size(); ++index) {
+    Backoff backoff(kRunningPollInterval, 5ms);
+    while (cpu_times[index] && find_cpu_time_if_runnable(thread_ids[index]) == cpu_times[index] &&
+           get_time() < deadline)
+      co_await backoff.wait();
+  }
 }
 
 Task<bool> is_closing_implicitly(pid_t thread_id) {

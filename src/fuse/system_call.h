@@ -5,14 +5,20 @@
 
 #include <sys/types.h>
 
+#include <optional>
+#include <vector>
+
 #include "protocol/namespace_types.h"
 #include "runtime/task.h"
 
 namespace ridge {
 
-// True if the thread fills the page cache for sendfile(2), splice(2) or read-ahead advice. False for a page
-// fault, and if the mount may not inspect the thread.
-Task<bool> is_filling_cache_without_mapping(pid_t thread_id);
+// Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns
+// nullopt for a page fault or another call, and if the mount may not inspect the thread.
+Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id);
+
+// Waits, for at most a second, until each thread sleeps or has had CPU time. They need not wait for a reply.
+Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 
 // True if the thread closes a descriptor by exiting, or by a call that drops the result, such as dup2(2).
 // Only the first is known if the mount may not inspect the thread.

@@ -19,7 +19,7 @@ enum class KeyPrefix : uint8_t {
   kPreparedTransaction = 'p',
   kLeaseRecord = 'r',
   kSession = 's',
-  kWatch = 'w',
+  kContentLeaseHolder = 'w',
   kXattr = 'x',
   kChangeBatch = 'y',
   kChangeLogState = 'z',

@@ -29,8 +29,9 @@ Error make_unknown_holder_error() {
 
 }  // namespace
 
-LeaseTable::LeaseTable(Leadership& leadership, const ShardOptions& options)
-    : leadership_(leadership), options_(options) {
+LeaseTable::LeaseTable(Leadership& leadership, const ShardOptions& options, const OpenTable& opens)
+    : leadership_(leadership), options_(options), opens_(opens) {
+  load_content_holders(*BackgroundTransaction(leadership_));
   const auto record = load_record<LeaseRecord>(*BackgroundTransaction(leadership_), make_record_key());
   if (record) {
     RIDGE_RECORD_BRANCH("leases of an earlier term waited out");
@@ -53,8 +54,11 @@ bool LeaseTable::can_grant(LeaseKey key) const {
 }
 
 std::shared_ptr<LeaseTable::Holder> LeaseTable::get_or_add_holder(HolderKey key) {
-  if (const auto entry = holders_.find(key); entry != holders_.end() && entry->second->id != 0)
-    return entry->second;
+  if (const auto entry = holders_.find(key); entry != holders_.end()) {
+    if (entry->second->id != 0) return entry->second;
+    // Changes must still wait for the content leases of the removed holder.
+    if (entry->second->is_stored) return nullptr;
+  }
   if (closed_keys_.contains(key) || holders_.size() >= kMaxLeaseCount) return nullptr;
   const auto holder = std::make_shared<Holder>(generate_secret_id(), key.first);
   return holders_[key] = holders_by_id_[holder->id] = holder;
@@ -72,18 +76,22 @@ std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, Lease
   }
   lease->end_time = get_time() + kLeaseLifetimePeriodCount * get_wait_period();
   lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? name_set_id_ : 0;
-  return extend_validity(context.transaction, *holder);
+  extend_validity(context.transaction, *holder);
+  return make_grant(*holder);
 }
 
 // The client extends its period only if the reply follows a confirmation of the leadership, so the next
 // leader starts its wait later than now.
-LeaseGrant LeaseTable::extend_validity(Transaction& transaction, Holder& holder) {
+void LeaseTable::extend_validity(Transaction& transaction, Holder& holder) {
   if (!is_record_committed_) {
     transaction.put(make_record_key(), encode(LeaseRecord{get_wait_period()}));
     has_record_ = true;
     record_written_.notify_all();
   }
   holder.valid_until = last_valid_until_ = get_time() + get_wait_period();
+}
+
+LeaseGrant LeaseTable::make_grant(const Holder& holder) const {
   return {holder.id, holder.get_recall_sequence(), options_.lease_validity_period};
 }
 
@@ -104,7 +112,8 @@ void LeaseTable::release_holder(const RequestContext& context) {
   }
   const auto holder = holders_.find(key);
   if (holder == holders_.end()) return;
-  holder->second->valid_until = TimePoint::min();
+  holder->second->valid_until = holder->second->contents_valid_until = TimePoint::min();
+  erase_content_holder(context.transaction, key, *holder->second);
   remove_holder(*holder->second);
 }
 
@@ -112,6 +121,12 @@ void LeaseTable::release_holder(const RequestContext& context) {
 void LeaseTable::remove_holder(Holder& holder) {
   holders_by_id_.erase(std::exchange(holder.id, 0));
   holder.changed.notify_all();
+}
+
+void LeaseTable::send_recall(Holder& holder, LeaseKey key) {
+  holder.recalled_keys.push_back(key);
+  holder.changed.notify_all();
+  if (holder.recalled_keys.size() > kMaxLeaseCount) remove_holder(holder);
 }
 
 void LeaseTable::end_lease(LeaseKey key, const Lease& lease) {
@@ -141,9 +156,7 @@ void LeaseTable::recall_leases(LeaseKey key) {
     RIDGE_RECORD_BRANCH("lease recalled");
     end_lease(key, lease);
     state->second.next_grant_time = now + kGrantBackoffPeriodCount * options_.lease_validity_period;
-    holder.recalled_keys.push_back(key);
-    holder.changed.notify_all();
-    if (holder.recalled_keys.size() > kMaxLeaseCount) remove_holder(holder);
+    send_recall(holder, key);
     if (now >= holder.valid_until || RIDGE_IS_BUG_PLANTED("reply-before-recall")) continue;
     add_barrier({lease.holder, holder.get_recall_sequence(), holder.valid_until});
     required_barrier_ = inode_barriers_[key.inode_id] = get_last_barrier();
@@ -163,7 +176,7 @@ void LeaseTable::begin_request(const RequestHeader& header) {
   required_barrier_ = 0;
 }
 
-uint64_t LeaseTable::finish_request(bool is_replay) {
+LeaseTable::Dependencies LeaseTable::finish_request(bool is_replay) {
   // A change may depend on what the request read, so it is hidden for as long.
   if (!has_passed(required_barrier_)) {
     for (const InodeId inode_id : changed_inode_ids_) inode_barriers_[inode_id] = required_barrier_;
@@ -171,8 +184,18 @@ uint64_t LeaseTable::finish_request(bool is_replay) {
   changed_inode_ids_.clear();
   is_in_request_ = false;
   name_set_id_ = 0;
+  session_id_ = {};
+  Dependencies dependencies{std::max(required_barrier_, failover_barrier_),
+                            std::exchange(invalidated_inode_ids_, {})};
+  if (!is_replay) return dependencies;
   // A stored result does not say which inodes it changed.
-  return is_replay ? get_last_barrier() : std::max(required_barrier_, failover_barrier_);
+  dependencies.barrier = get_last_barrier();
+  auto& inode_ids = dependencies.invalidated_inode_ids;
+  for (const auto& [key, invalidation] : invalidations_) {
+    if (invalidation.is_pending() && (inode_ids.empty() || inode_ids.back() != key.first))
+      inode_ids.push_back(key.first);
+  }
+  return dependencies;
 }
 
 Task<> LeaseTable::wait_for_barrier(uint64_t barrier) {
@@ -209,15 +232,25 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
   const auto entry = holders_by_id_.find(request.holder_id);
   if (entry == holders_by_id_.end()) co_return make_unknown_holder_error();
   const std::shared_ptr<Holder> holder = entry->second;
+  if (request.unfinished_recalls.size() > kMaxLeaseCount ||
+      !std::ranges::is_sorted(request.unfinished_recalls)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unfinished_recalls is not a sorted list of at most {}",
+                         kMaxLeaseCount);
+  }
   const uint64_t sequence = request.acknowledged_sequence;
   if (sequence > holder->get_recall_sequence()) {
     co_return make_error(ErrorCode::kInvalidArgument, "acknowledged_sequence {} is above the last recall, {}",
                          sequence, holder->get_recall_sequence());
   }
+  if (request.request_number > holder->request_number) {
+    holder->request_number = request.request_number;
+    holder->unfinished_recalls = std::move(request.unfinished_recalls);
+  }
   for (; holder->acknowledged_sequence < sequence; ++holder->acknowledged_sequence) {
     holder->recalled_keys.pop_front();
   }
   holder->changed.notify_all();
+  if (!request.should_wait) co_return PollRecallsReply{};
   const TimePoint deadline = get_time() + kLeaseLifetimePeriodCount * options_.lease_validity_period;
   while (holder->id != 0 && holder->get_recall_sequence() == sequence && get_time() < deadline) {
     co_await holder->changed.wait_until(deadline);
@@ -228,12 +261,19 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
 }
 
 Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, RenewLeasesRequest request) {
-  const std::shared_ptr<Holder> holder = get_or_add_holder({request.session_id, identity.key_id});
+  const HolderKey key{request.session_id, identity.key_id};
+  const std::shared_ptr<Holder> holder = get_or_add_holder(key);
   if (!holder) {
     co_return make_error(ErrorCode::kRefused, "session {} is closed, or the shard has {} lease holders",
                          request.session_id, kMaxLeaseCount);
   }
-  const LeaseGrant grant = extend_validity(leadership_.begin_transaction(), *holder);
+  Transaction& transaction = leadership_.begin_transaction();
+  if (request.is_for_contents) {
+    extend_content_validity(transaction, key, *holder);
+  } else {
+    extend_validity(transaction, *holder);
+  }
+  const LeaseGrant grant = make_grant(*holder);
   co_await leadership_.commit_transaction();
   co_return grant;
 }
@@ -269,9 +309,13 @@ void LeaseTable::expire_leases() {
     if (leases.empty() && now >= current->second.next_grant_time) keys_.erase(current);
   }
   absl::erase_if(inode_barriers_, [this](const auto& entry) { return has_passed(entry.second); });
+  absl::erase_if(invalidations_, [](const auto& entry) { return !entry.second.is_pending(); });
   absl::erase_if(holders_, [&](const auto& entry) {
     Holder& holder = *entry.second;
-    if (now - kLeaseLifetimePeriodCount * get_wait_period() >= holder.valid_until) remove_holder(holder);
+    if (now < holder.contents_valid_until) return false;
+    if (holder.is_stored) erase_content_holder(*BackgroundTransaction(leadership_), entry.first, holder);
+    const TimePoint valid_until = std::max(holder.valid_until, holder.contents_valid_until);
+    if (now - kLeaseLifetimePeriodCount * get_wait_period() >= valid_until) remove_holder(holder);
     return holder.id == 0;
   });
 }

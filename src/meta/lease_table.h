@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "meta/open_table.h"
 #include "meta/shard_options.h"
 #include "protocol/lease_messages.h"
 #include "replica/transaction.h"
@@ -26,10 +27,19 @@ struct RequestContext;
 //
 // Leases are only in the leader's memory. One stored record says that some may exist, and makes all requests
 // to the next leader wait for one validity period.
+//
+// A holder's content leases cover its session's files in the OpenTable. Such a holder is stored, and the next
+// leader treats all files as covered until the holder has opened its files again.
 class LeaseTable {
  public:
-  // Reads the record in a transaction of its own.
-  LeaseTable(Leadership& leadership, const ShardOptions& options);
+  // What the reply to a request waits for.
+  struct Dependencies {
+    uint64_t barrier = 0;
+    absl::InlinedVector<InodeId, 1> invalidated_inode_ids;
+  };
+
+  // Reads the records in a transaction of its own.
+  LeaseTable(Leadership& leadership, const ShardOptions& options, const OpenTable& opens);
 
   // Runs when a session loses a LeaseKind::kInode lease, under which it may open the file until
   // `last_use_time`.
@@ -54,9 +64,16 @@ class LeaseTable {
     recall_leases({directory_id, name_exists ? LeaseKind::kPresentNames : LeaseKind::kAbsentNames});
   }
 
-  // These two enclose the transaction of a request. The second returns the barrier that its reply waits for.
+  void recall_content_leases(InodeId inode_id);
+  // The session's files are about to leave the OpenTable, although it may still have them open.
+  void recall_session_content_leases(SessionId session_id);
+  // These two concern the recalled content leases of the sessions other than `writer_id`.
+  bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const;
+  Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
+
+  // These two enclose the transaction of a request.
   void begin_request(const RequestHeader& header);
-  uint64_t finish_request(bool is_replay);
+  Dependencies finish_request(bool is_replay);
   bool has_passed(uint64_t barrier) const { return barrier <= passed_barrier_; }
   Task<> wait_for_barrier(uint64_t barrier);
   // Call it before another shard may reveal a change that recalled leases here.
@@ -75,6 +92,21 @@ class LeaseTable {
     uint64_t acknowledged_sequence = 0;
     std::deque<LeaseKey> recalled_keys;  // Not acknowledged yet.
     Condition changed;
+
+    bool has_content_leases = false;
+    bool is_stored = false;
+    TimePoint contents_valid_until = TimePoint::min();
+    std::vector<ContentRecall> unfinished_recalls;  // Of the latest PollRecallsRequest.
+    uint64_t request_number = 0;
+  };
+  // A recalled content lease.
+  struct Invalidation {
+    bool is_acknowledged() const;
+    bool is_pending() const;
+
+    std::shared_ptr<Holder> holder;
+    ContentRecall recall;
+    TimePoint deadline;
   };
   struct Lease {
     std::shared_ptr<Holder> holder;
@@ -95,7 +127,9 @@ class LeaseTable {
   Duration get_wait_period() const;
   // Returns null if the session is closed or the table is full.
   std::shared_ptr<Holder> get_or_add_holder(HolderKey key);
-  LeaseGrant extend_validity(Transaction& transaction, Holder& holder);
+  LeaseGrant make_grant(const Holder& holder) const;
+  void extend_validity(Transaction& transaction, Holder& holder);
+  void send_recall(Holder& holder, LeaseKey key);
   void end_lease(LeaseKey key, const Lease& lease);
   void remove_holder(Holder& holder);
   uint64_t get_last_barrier() const { return passed_barrier_ + barriers_.size(); }
@@ -104,8 +138,15 @@ class LeaseTable {
   Task<> maintain_record();
   void expire_leases();
 
+  void load_content_holders(Transaction& transaction);
+  void extend_content_validity(Transaction& transaction, HolderKey key, Holder& holder);
+  static void erase_content_holder(Transaction& transaction, HolderKey key, Holder& holder);
+  void recall_contents(SessionId session_id, InodeId inode_id);
+  std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
+
   Leadership& leadership_;
   const ShardOptions& options_;
+  const OpenTable& opens_;
   InodeReleaseHook inode_release_hook_;
 
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
@@ -127,12 +168,16 @@ class LeaseTable {
   absl::flat_hash_map<InodeId, uint64_t> inode_barriers_;
   Condition barrier_passed_;
 
+  // The last one of each file and holder. Those of kAllFiles apply to every file.
+  absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
+
   // Of the present request.
   bool is_in_request_ = false;
   SessionId session_id_{};
   uint64_t name_set_id_ = 0;
   uint64_t required_barrier_ = 0;
   std::vector<InodeId> changed_inode_ids_;
+  absl::InlinedVector<InodeId, 1> invalidated_inode_ids_;
 
   TaskGroup tasks_;
 };

@@ -6,7 +6,6 @@
 #include "meta/intent_locks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
-#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -25,9 +24,11 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       intent_locks_(std::make_unique<IntentLocks>()),
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
       sessions_(std::make_unique<SessionTable>(leadership, options_)),
-      watches_(std::make_unique<WatchTable>(*this)),
       capabilities_(cluster_secret),
-      audit_log_(leadership) {}
+      audit_log_(leadership) {
+  add_session_end_hook(
+      [this](Transaction&, SessionId session_id) { leases_.recall_session_content_leases(session_id); });
+}
 
 Shard::~Shard() = default;
 
@@ -93,7 +94,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     leases_.begin_request(header);
     Result<std::string> result =
         is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
-    const uint64_t lease_barrier = leases_.finish_request(is_replay);
+    const LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
     const bool should_wait = intent_locks_->take_wait_request();
     if (result.has_error_code(ErrorCode::kBusy)) {
       leadership_.commit_transaction_without_waiting();
@@ -106,7 +107,11 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                          : leadership_.commit_transaction());
     // A successful mutation is a write, so every earlier transaction is committed with it.
     if (is_mutation && result) inodes_.mark_committed(inode_version);
-    if (!leases_.has_passed(lease_barrier)) co_await leases_.wait_for_barrier(lease_barrier);
+    if (!leases_.has_passed(dependencies.barrier)) co_await leases_.wait_for_barrier(dependencies.barrier);
+    for (const InodeId inode_id : dependencies.invalidated_inode_ids) {
+      if (!header.defers_invalidation_wait)
+        co_await leases_.wait_for_invalidation(inode_id, header.session_id);
+    }
     if (is_replay || !result) co_return result;
     co_return std::nullopt;
   }

@@ -25,7 +25,6 @@ class AncestorChecker;
 class AuditScope;
 class IntentLocks;
 class SessionTable;
-class WatchTable;
 
 // Valid inside one transaction.
 struct RequestContext {
@@ -57,7 +56,6 @@ class Shard {
   LeaseTable& get_leases() { return leases_; }
   SessionTable& get_sessions() { return *sessions_; }
   OpenTable& get_opens() { return opens_; }
-  WatchTable& get_watches() { return *watches_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
   AuditLog& get_audit_log() { return audit_log_; }
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
@@ -117,14 +115,13 @@ class Shard {
   Leadership& leadership_;
   ClusterConnection& connection_;
   ShardOptions options_;
-  LeaseTable leases_{leadership_, options_};
+  OpenTable opens_;
+  LeaseTable leases_{leadership_, options_, opens_};
   InodeTable inodes_{leases_};
   std::unique_ptr<IntentLocks> intent_locks_;
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   std::unique_ptr<SessionTable> sessions_;
-  OpenTable opens_;
-  std::unique_ptr<WatchTable> watches_;
   CapabilityAuthority capabilities_;
   AuditLog audit_log_;
   absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;
@@ -145,7 +142,13 @@ Task<Result<Reply>> Shard::run_mutation(const Identity& identity, const RequestH
     return encode(**result);
   };
   const auto stored = co_await run_encoded(identity, header, subject_id, true, encode_reply);
-  co_return stored ? decode_result<Reply>(*stored) : std::move(*result);
+  Result<Reply> reply = stored ? decode_result<Reply>(*stored) : std::move(*result);
+  if constexpr (requires { reply->is_invalidation_pending; }) {
+    if (reply && header.defers_invalidation_wait)
+      reply->is_invalidation_pending =
+          leases_.is_invalidation_pending(reply->attributes.inode_id, header.session_id);
+  }
+  co_return reply;
 }
 
 template <typename Reply>

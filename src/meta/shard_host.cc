@@ -5,7 +5,6 @@
 #include "meta/change_logger.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
-#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -26,13 +25,12 @@ class ShardService final : public LeaderService {
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
-    service_.add_handler(&shard_.get_watches(), &WatchTable::watch_files);
-    service_.add_handler(&shard_.get_watches(), &WatchTable::notify_watchers);
     service_.add_handler(&change_logger_, &ChangeLogger::start_logging);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
+    service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     leaders_[shard_.get_id()] = this;
   }
   ShardService(const ShardService&) = delete;
@@ -50,6 +48,15 @@ class ShardService final : public LeaderService {
       return EmptyReply{};
     };
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
+  }
+
+  Task<Result<EmptyReply>> handle_wait_for_invalidation(const Identity& identity,
+                                                        WaitForInvalidationRequest request) {
+    // A leader of an earlier term than the mutation's would not know its recalls.
+    RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{},
+                                                      [](RequestContext&) { return EmptyReply{}; }));
+    co_await shard_.get_leases().wait_for_invalidation(request.inode_id, request.header.session_id);
+    co_return EmptyReply{};
   }
 
   Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(

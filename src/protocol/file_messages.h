@@ -57,8 +57,8 @@ struct RenewGrantsRequest {
 struct ChangeContentsReply {
   Attributes attributes;
   FileLayout layout;
-  uint64_t append_offset = 0;  // The size of the file before the change.
-  bool is_watched = false;     // The writer must send a NotifyWatchersRequest before it reports a save.
+  uint64_t append_offset = 0;            // The size of the file before the change.
+  bool is_invalidation_pending = false;  // See RequestHeader::defers_invalidation_wait.
 };
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.

@@ -5,6 +5,9 @@
 // A session that has leases on a shard is a holder there. The client uses a lease only while the holder's
 // short validity period runs, which each LeaseGrant extends. The shard reveals a conflicting change only once
 // the holder has acknowledged the recall or that period has ended.
+//
+// A content lease covers what a mount's kernel caches of an open file. It has a longer validity period, and
+// ending it takes time and further reads. So it delays only the reply to the change, and not other readers.
 
 #include <optional>
 #include <vector>
@@ -16,11 +19,18 @@ namespace ridge {
 
 // A lease ends this many validity periods after it was granted, even without a recall.
 inline constexpr int kLeaseLifetimePeriodCount = 25;
+// Content leases are valid for this many validity periods after a renewal. The shard waits for one more, in
+// which a client that is cut off drops its pages.
+inline constexpr int kContentValidityPeriodCount = 5;
+// In a recall of LeaseKind::kContents: the shard does not know the holder's open files, so any of them may
+// have changed. The holder drops its LeaseKind::kInode leases, and opens its files again.
+inline constexpr InodeId kAllFiles{};
 
 enum class LeaseKind : uint8_t {
   kInode = 0,     // The attributes and layout of an inode that is not a directory do not change.
   kPresentNames,  // No name is removed from the directory or replaced, and its permissions do not change.
   kAbsentNames,   // The directory gets no name outside the holder's name set, and keeps its permissions.
+  kContents,      // No other session changes the contents of a file that the session has open.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -48,6 +58,14 @@ struct PollRecallsReply {
   std::vector<LeaseKey> keys;  // The recalls that follow `acknowledged_sequence`, in order.
 };
 
+// A recall of LeaseKind::kContents. Recalls are numbered from 1 for each holder.
+struct ContentRecall {
+  InodeId inode_id{};
+  uint64_t sequence = 0;
+
+  auto operator<=>(const ContentRecall&) const = default;
+};
+
 // Acknowledges recalls, and waits for some seconds for later ones. An unknown holder is kNotFound. Safe to
 // retry.
 struct PollRecallsRequest {
@@ -57,6 +75,10 @@ struct PollRecallsRequest {
 
   uint64_t holder_id = 0;
   uint64_t acknowledged_sequence = 0;
+  // The acknowledged recalls that have not taken effect yet: the first one of each file, sorted.
+  std::vector<ContentRecall> unfinished_recalls;
+  uint64_t request_number = 0;  // Rises with each request of the client.
+  bool should_wait = false;     // Otherwise the reply has no keys.
 };
 
 // A read that makes the session a holder if it is none, and extends the validity period.
@@ -66,6 +88,20 @@ struct RenewLeasesRequest {
   using Reply = LeaseGrant;
 
   SessionId session_id{};
+  // Takes or extends the content leases of the session's open files instead. The first such request of a
+  // holder causes a recall of kAllFiles.
+  bool is_for_contents = false;
+};
+
+// Follows a mutation whose reply has `is_invalidation_pending`. Returns once the other sessions' content
+// leases that were recalled so far have ended. Safe to retry.
+struct WaitForInvalidationRequest {
+  static constexpr MethodId kMethod = 404;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
 };
 
 struct LeaseNameSetReply {

@@ -40,7 +40,7 @@ struct InodeReply {
   // The inode is on another shard than the name: only its id and type are set, and it was not opened.
   // NamespaceClient asks that shard, and never returns such a reply.
   bool is_remote = false;
-  bool is_watched = false;  // A change of the contents must be followed by a NotifyWatchersRequest.
+  bool is_invalidation_pending = false;  // See RequestHeader::defers_invalidation_wait.
   std::optional<LeaseGrant> lease;
 };
 

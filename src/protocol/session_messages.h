@@ -57,6 +57,9 @@ struct RequestHeader {
   // If not zero, this lease holder was valid after the read started. Its leader then needs no ReadIndex
   // round, and a LeaseGrant in the reply does not extend the validity period.
   uint64_t valid_holder_id = 0;
+  // The reply does not wait for the content leases that the mutation recalls, and has
+  // `is_invalidation_pending` instead. For a mutation on which the end of the sender's own leases may wait.
+  bool defers_invalidation_wait = false;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.

@@ -119,7 +119,6 @@ LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
 }
 
 std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, const LeaseGrant& grant) {
-  if (!is_enabled_) return std::nullopt;
   ShardLeases& shard = get_shard(stamp.shard_id);
   if (grant.holder_id != shard.holder_id) {
     // The client may have had this holder since the request was sent, and acknowledged a recall of the grant.
@@ -242,23 +241,84 @@ void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
   shard.holder_id = holder_id;
   ++shard.holder_change_count;
   shard.valid_until = shard.last_end_time = TimePoint::min();
+  shard.recalls_received.notify_all();
+  if (content_handler_ == nullptr) return;
+  if (holder_id == 0) {
+    content_handler_->handle_lost_holder(shard.shard_id);
+  } else {
+    content_handler_->handle_recall(shard.shard_id, {kAllFiles});
+  }
+}
+
+Task<Result<PollRecallsReply>> LeaseCache::acknowledge_recalls(ShardLeases& shard, bool should_wait) {
+  PollRecallsRequest request{.holder_id = shard.holder_id,
+                             .acknowledged_sequence = shard.recall_sequence,
+                             .request_number = ++last_request_number_,
+                             .should_wait = should_wait};
+  if (content_handler_ != nullptr)
+    request.unfinished_recalls = content_handler_->list_unfinished_recalls(shard.shard_id);
+  shard.has_finished_recalls = false;
+  return caller_.get_connection().call_shard(shard.shard_id, request);
+}
+
+void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
+  ++shard.recall_sequence;
+  switch (key.kind) {
+    case LeaseKind::kInode:
+      shard.inodes.erase(key.inode_id);
+      break;
+    case LeaseKind::kPresentNames:
+      shard.present_names.erase(key.inode_id);
+      break;
+    case LeaseKind::kAbsentNames:
+      shard.name_sets.erase(key.inode_id);
+      break;
+    case LeaseKind::kContents:
+      if (key.inode_id == kAllFiles) shard.inodes.clear();
+      if (content_handler_ != nullptr)
+        content_handler_->handle_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
+  }
+}
+
+void LeaseCache::report_finished_recalls(ShardId shard_id) {
+  ShardLeases& shard = get_shard(shard_id);
+  shard.has_finished_recalls = true;
+  if (shard.reporting.size() == 0) shard.reporting.spawn(send_finished_recalls(shard));
+}
+
+// After a failure the next poll reports them.
+Task<> LeaseCache::send_finished_recalls(ShardLeases& shard) {
+  co_await yield_now();
+  while (shard.has_finished_recalls && shard.holder_id != 0)
+    std::ignore = co_await acknowledge_recalls(shard, /*should_wait=*/false);
+}
+
+Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(ShardId shard_id) {
+  ShardLeases& shard = get_shard(shard_id);
+  while (true) {
+    RequestStamp stamp = stamp_request(shard_id);
+    RIDGE_CO_ASSIGN(
+        const LeaseGrant grant,
+        co_await caller_.get_connection().call_shard(
+            shard_id, RenewLeasesRequest{.session_id = caller_.get_session_id(), .is_for_contents = true}));
+    stamp.valid_holder_id = grant.holder_id;  // The grant does not extend the other leases.
+    accept_grant(stamp, grant);
+    while (shard.holder_id == grant.holder_id && shard.recall_sequence < grant.recall_sequence)
+      co_await shard.recalls_received.wait();
+    if (shard.holder_id == grant.holder_id) co_return ContentValidity{stamp.send_time, grant.validity_period};
+  }
 }
 
 Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
   // The caller is inserting, so the entries must not be dropped yet.
   co_await yield_now();
   while (get_time() < shard.last_end_time) {
-    const Result<PollRecallsReply> reply = co_await caller_.get_connection().call_shard(
-        shard.shard_id, PollRecallsRequest{shard.holder_id, shard.recall_sequence});
+    const Result<PollRecallsReply> reply = co_await acknowledge_recalls(shard, /*should_wait=*/true);
     // A poll can outlast `shard_timeout`. The shard still counts the holder as valid, and would wait for it.
     if (reply.has_error_code(ErrorCode::kTimeout)) continue;
     if (!reply) break;
-    for (const auto& [inode_id, kind] : reply->keys) {
-      if (kind == LeaseKind::kInode) shard.inodes.erase(inode_id);
-      if (kind == LeaseKind::kPresentNames) shard.present_names.erase(inode_id);
-      if (kind == LeaseKind::kAbsentNames) shard.name_sets.erase(inode_id);
-    }
-    shard.recall_sequence += reply->keys.size();
+    for (const LeaseKey key : reply->keys) process_recall(shard, key);
+    shard.recalls_received.notify_all();
   }
   set_holder(shard, 0);
 }

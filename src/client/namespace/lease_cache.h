@@ -13,6 +13,17 @@
 
 namespace ridge {
 
+// Receives the recalls of LeaseKind::kContents. Its functions must not call the LeaseCache.
+class ContentRecallHandler {
+ public:
+  virtual ~ContentRecallHandler() = default;
+  // Call LeaseCache::report_finished_recalls() once a recall leaves list_unfinished_recalls().
+  virtual void handle_recall(ShardId shard_id, ContentRecall recall) = 0;
+  virtual std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id) = 0;
+  // The shard no longer knows the holder, and may have a new leader that waits for a renewal.
+  virtual void handle_lost_holder(ShardId shard_id) = 0;
+};
+
 // The names and inodes that a client holds leases on (protocol/lease_messages.h). What a find function
 // returns is current at the time of the call. A returned pointer is valid until the caller suspends or
 // inserts.
@@ -33,7 +44,8 @@ class LeaseCache {
 
   explicit LeaseCache(ShardCaller& caller) : caller_(caller) {}
 
-  // While the cache is disabled, it is empty and requests must not ask for leases.
+  // While the cache is disabled, it is empty and requests must not ask for leases. Content leases do not
+  // depend on it, but disabling the cache ends them.
   void set_enabled(bool is_enabled);
   bool is_enabled() const { return is_enabled_; }
 
@@ -67,6 +79,18 @@ class LeaseCache {
   void record_missing_name(const Credentials& credentials, InodeId directory_id);
   // Call it before creating the name. Returns the value for RequestHeader::name_set_id.
   uint64_t add_to_name_set(InodeId directory_id, std::string_view name);
+
+  // The client's content leases on a shard are valid for kContentValidityPeriodCount periods from
+  // `start_time`.
+  struct ContentValidity {
+    TimePoint start_time;
+    Duration period{};
+  };
+  // `handler` may be null.
+  void set_content_recall_handler(ContentRecallHandler* handler) { content_handler_ = handler; }
+  // Returns once the handler has received the recalls that the shard had sent before the renewal.
+  Task<Result<ContentValidity>> renew_content_leases(ShardId shard_id);
+  void report_finished_recalls(ShardId shard_id);
 
  private:
   struct CachedInode {
@@ -107,6 +131,9 @@ class LeaseCache {
     Condition renewal_requested;
     TaskGroup renewal;
     TaskGroup polling;
+    Condition recalls_received;         // Also when the holder changes.
+    bool has_finished_recalls = false;  // They are not reported yet.
+    TaskGroup reporting;
   };
 
   ShardLeases& get_shard(ShardId shard_id);
@@ -118,13 +145,18 @@ class LeaseCache {
   void reserve_memory(ShardLeases& shard, uint64_t size_bytes);
   void drop_entries(ShardLeases& shard);
   void set_holder(ShardLeases& shard, uint64_t holder_id);
+  Task<Result<PollRecallsReply>> acknowledge_recalls(ShardLeases& shard, bool should_wait);
+  void process_recall(ShardLeases& shard, LeaseKey key);
   Task<> poll_recalls(ShardLeases& shard);
+  Task<> send_finished_recalls(ShardLeases& shard);
   Task<> renew_leases(ShardLeases& shard);
   void request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension);
   Task<> lease_name_set(LeaseNameSetRequest request);
 
   ShardCaller& caller_;
   bool is_enabled_ = false;
+  ContentRecallHandler* content_handler_ = nullptr;
+  uint64_t last_request_number_ = 0;
   uint64_t last_name_set_id_ = 0;
   uint64_t inserted_bytes_ = 0;
   absl::btree_map<ShardId, std::unique_ptr<ShardLeases>> shards_;

@@ -6,7 +6,6 @@
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
-#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -240,8 +239,7 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   }
   state_.shard.get_inodes().store(context.transaction, inode);
   return ChangeContentsReply{get_attributes(inode),
-                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset,
-                             state_.shard.get_watches().is_watched(inode.id, context.session_id)};
+                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset};
 }
 
 Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
@@ -261,8 +259,7 @@ Result<ChangeContentsReply> ContentService::apply_change(RequestContext& context
   record_content_change(context.caller, context.now, inode);
   state_.shard.get_inodes().store(context.transaction, inode);
   return ChangeContentsReply{get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
-                             inode.contents.layout.size,
-                             state_.shard.get_watches().is_watched(inode.id, context.session_id)};
+                             inode.contents.layout.size};
 }
 
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,

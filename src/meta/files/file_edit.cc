@@ -84,6 +84,9 @@ void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId trun
 
 bool FileEdit::finish(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
+  // A new file has no layout before the edit.
+  if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0)
+    state_.shard.get_leases().recall_content_leases(inode_.id);
   const std::optional<QueueEntry> old_entry = contents.queue_entry;
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
   const FileCounts counts = count_file(contents, !inode_.links.empty());

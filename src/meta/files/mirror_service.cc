@@ -7,7 +7,6 @@
 #include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
-#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -294,9 +293,8 @@ Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, R
   const AuditScope audit_scope(state_.shard, identity, request);
   RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
   const auto restore = [&](RequestContext& context) { return restore_snapshot(context, request.inode_id); };
-  RIDGE_CO_TRY(
-      co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id, restore));
-  co_return co_await state_.shard.get_watches().notify_watchers(identity, {request.header, request.inode_id});
+  co_return co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id,
+                                                           restore);
 }
 
 }  // namespace ridge

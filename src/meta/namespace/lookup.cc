@@ -1,7 +1,6 @@
 #include "meta/intent_locks.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
-#include "meta/watch_table.h"
 
 namespace ridge {
 namespace {
@@ -50,7 +49,6 @@ InodeReply open_inode(Namespace& space, RequestContext& context, const Inode& in
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   if (open.should_keep_open) space.lifetime.record_open(context.session_id, inode.id, get_time());
-  reply.is_watched = space.shard.get_watches().is_watched(inode.id, context.session_id);
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
     reply.chunks = space.files.list_chunks(context.transaction, inode, open.chunk_limit);

@@ -50,6 +50,13 @@ def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
         process.send_signal(signal.SIGCONT)
 
 
+def is_blocked(function: Callable[[Path], object], path: Path) -> bool:
+    thread = threading.Thread(target=function, args=(path,))
+    thread.start()
+    thread.join(0.2)
+    return thread.is_alive()
+
+
 def check_each_version(directories: Directories, flags: int, read_function: ReadFunction) -> None:
     (directories[0] / "file").touch()
     with open_descriptor(directories[1] / "file", flags) as reader:
@@ -69,29 +76,90 @@ def test_asynchronous_read_returns_the_saved_bytes(directories: Directories, fla
     check_each_version(directories, flags, read_function)
 
 
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDONLY | os.O_DIRECT], ids=["buffered", "direct"])
 @pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
-def test_splice_with_o_direct_returns_the_saved_bytes(directories: Directories,
-                                                      read_function: ReadFunction) -> None:
-    check_each_version(directories, os.O_RDONLY | os.O_DIRECT, read_function)
+def test_splice_returns_the_saved_bytes(directories: Directories, flags: int,
+                                        read_function: ReadFunction) -> None:
+    check_each_version(directories, flags, read_function)
 
 
-@pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
-def test_splice_bypasses_the_page_cache_or_always_fails(directories: Directories,
-                                                        read_function: ReadFunction) -> None:
-    (directories[0] / "file").write_bytes(b"x")
-    results: list[bytes | int] = []
+def test_splice_after_a_new_open_returns_the_saved_bytes(directories: Directories) -> None:
+    for contents in (b"first", b"later", b"again"):
+        (directories[0] / "file").write_bytes(contents)
+        os.utime(directories[0] / "file", (1, 1))
+        with open_descriptor(directories[1] / "file", os.O_RDONLY) as reader:
+            assert kernel_reads.read_with_sendfile(reader) == contents
+
+
+SPLICE_LOOP = """
+import os, select, sys
+file = os.open(sys.argv[1], os.O_RDONLY)
+read_end, write_end = os.pipe()
+print()
+values = set()
+while not select.select([sys.stdin], [], [], 0)[0]:
+    if sys.argv[2] == "stat":
+        os.fstat(file)
+    values.update(os.read(read_end, os.sendfile(write_end, file, 0, 4096)))
+print(bytes(values))
+"""
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["other-mount", "same-mount"])
+def test_splice_during_appends_returns_only_written_bytes(directories: Directories, writer_index: int) -> None:
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(
+            open_descriptor(directories[writer_index] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC))
+        readers = [stack.enter_context(start_python(SPLICE_LOOP, directories[1] / "file", mode))
+                   for mode in ("stat", "splice", "splice")]
+        for reader in readers:
+            reader.stdout.readline()
+        for _ in range(150):
+            os.write(writer, b"x" * 10)
+        assert [reader.communicate("\n")[0].strip() for reader in readers] == ["b'x'"] * len(readers)
+
+
+def test_opening_an_unchanged_file_keeps_its_mapped_pages(directories: Directories) -> None:
+    (directories[0] / "file").write_bytes(b"contents")
     with (open_descriptor(directories[1] / "file", os.O_RDONLY) as reader,
           mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping):
-        for contents in VERSIONS:
-            (directories[0] / "file").write_bytes(contents)
-            os.posix_fadvise(reader, 0, 0, os.POSIX_FADV_WILLNEED)
-            try:
-                results.append(read_function(reader))
-            except OSError as error:
-                results.append(error.errno)
-            assert not kernel_reads.is_first_page_cached(mapping)
-    refusals = [errno.EINVAL if contents else b"" for contents in VERSIONS]
-    assert results == list(VERSIONS) or (KERNEL_VERSION >= (6, 5) and results == refusals)
+        assert mapping[:] == b"contents"
+        for directory in directories:
+            assert (directory / "file").read_bytes() == b"contents"
+            os.close(os.open(directory / "file", os.O_WRONLY))
+            assert kernel_reads.is_first_page_cached(mapping)
+
+
+@pytest.mark.parametrize("options", ["defaults", "default_permissions,noleases"])
+def test_mount_that_is_cut_off_drops_its_pages(start_cluster: Callable[..., Cluster], options: str) -> None:
+    offset = 16 << 20
+    fault_source = ("import mmap, sys\nfile = open(sys.argv[1])\n"
+                    "mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)\nprint()\ninput()\nprint(mapping[0])")
+    cluster = start_cluster(storage_count=2)
+    mount = cluster.mount("-o", options)
+    paths = [mount / "idle", mount / "faulting"]
+    for path in paths:
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
+            os.pwrite(writer, b"x", offset)
+    with contextlib.ExitStack() as stack:
+        faulting_process = stack.enter_context(start_python(fault_source, paths[1]))
+        faulting_process.stdout.readline()
+        readers = [stack.enter_context(open_descriptor(path, os.O_RDONLY)) for path in paths]
+        mappings = [stack.enter_context(mmap.mmap(reader, 1, mmap.MAP_PRIVATE, offset=offset))
+                    for reader in readers]
+        assert [mapping[:] for mapping in mappings] == [b"x", b"x"]
+        cluster.run_local("pause", "meta-0")
+        try:
+            # Its page stays locked until the metadata node resumes, unless a lease still covers the read.
+            wait_until(lambda: is_blocked(os.stat, paths[1]), "the mount's leases have ended")
+            print(file=faulting_process.stdin, flush=True)
+            wait_until(lambda: not any(map(kernel_reads.is_first_page_cached, mappings)),
+                       "the pages are dropped", timeout_s=20)
+        finally:
+            cluster.run_local("resume", "meta-0")
+        assert faulting_process.stdout.readline() == "0\n"
+        assert [mapping[:] for mapping in mappings] == [b"x", b"x"]
+        assert list(map(get_kernel_size, readers)) == [offset + 1] * 2
 
 
 @pytest.mark.parametrize("read_function", SPLICE_FUNCTIONS)
@@ -168,7 +236,7 @@ def test_kernel_size_follows_saves_during_local_writes(directories: Directories)
 
 def assert_no_refresh_timeout(cluster: Cluster) -> None:
     for path in cluster.directory.glob("logs/*.log"):
-        assert not re.search("ends the watch|was not refreshed", path.read_text()), path
+        assert not re.search("waited until the content lease", path.read_text()), path
 
 
 def mount_with_logs(cluster: Cluster, mount_count: int) -> list[Path]:
@@ -201,7 +269,7 @@ def test_mappings_follow_saves_while_two_mounts_resize_the_file(
     assert_no_refresh_timeout(cluster)
 
 
-@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["watched", "write-only"])
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["leased", "write-only"])
 def test_stat_has_the_saved_size_during_a_local_resize(shared_cluster: Cluster, directories: Directories,
                                                        mount_point: Path, flags: int) -> None:
     observed_path = shared_cluster.mount() / directories[0].name / "file"
@@ -246,7 +314,7 @@ def test_paused_mount_has_the_old_kernel_size_until_it_resumes(
             assert os.copy_file_range(reader, copy, 100, len(b"old")) == 0
         assert kernel_reads.read_with_copy_file_range(reader) == b"the new bytes"
         os.truncate(directories[0] / "file", 100)
-        wait_until(lambda: get_kernel_size(reader) == 100, "the mount watches the file again")
+        wait_until(lambda: get_kernel_size(reader) == 100, "the mount has leased the file again")
 
 
 def test_paused_mount_delays_the_calls_that_ask_it(shared_cluster: Cluster, directories: Directories,
@@ -284,7 +352,7 @@ def test_killed_mount_exits_during_refreshes(shared_cluster: Cluster, directorie
         os.close(reader)
 
 
-def test_programs_fall_back_to_read(directories: Directories, tmp_path: Path) -> None:
+def test_programs_that_use_kernel_copies(directories: Directories, tmp_path: Path) -> None:
     contents = random.randbytes(50_000)
     (directories[0] / "file").write_bytes(contents)
     source = directories[1] / "file"

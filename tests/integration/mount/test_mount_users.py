@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, RIDGE, Cluster
+from harness import COMMAND_TIMEOUT_S, RIDGE, Cluster, wait_until
 from mount_support import PYTHON, check_libc_result, libc, requires_root, run_program, start_python
 
 pytestmark = requires_root
@@ -157,3 +157,18 @@ def test_mount_continues_after_a_network_partition() -> None:
         assert (root_mount / "appended").read_bytes() == b"record"
 
     run_with_user_mount(check_mount)
+
+
+def test_denied_lookup_keeps_the_working_directory_of_the_owner(shared_cluster: Cluster,
+                                                                store_directory: str) -> None:
+    directory = shared_cluster.mount() / store_directory[1:]
+    working_directory = directory / "private/project/run"
+    working_directory.mkdir(parents=True)
+    (directory / "private").chmod(0o700)
+    with contextlib.chdir(working_directory):
+        for command in (["stat"], ["readlink", "-v"]):
+            result = subprocess.run([*command, "private/project"], cwd=directory, capture_output=True,
+                                    timeout=COMMAND_TIMEOUT_S, **USER_OPTIONS)
+            assert b"Permission denied" in result.stderr
+            wait_until(lambda: os.readlink("/proc/self/cwd") == str(working_directory), "getcwd works",
+                       timeout_s=10)

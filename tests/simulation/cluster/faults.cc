@@ -233,7 +233,10 @@ Task<> FaultInjector::skew_clock(std::string host_name, Duration duration) {
   SimulatedClock& clock = cluster_.get_host(host_name).get_clock();
   const auto max_jump = draw_value<Duration>({10s, 1h, 1000h});
   clock.jump_wall_time(get_random_duration(-max_jump, max_jump));
-  clock.set_drift(draw_value({-800'000, -100'000, 100'000, 4'000'000}));
+  const bool has_default_margin =
+      scenario_.cluster.meta.shard.max_clock_rate_percent == ShardOptions().max_clock_rate_percent;
+  clock.set_drift(has_default_margin ? draw_value({-100'000, 100'000})
+                                     : draw_value({-800'000, -100'000, 100'000, 4'000'000}));
   co_await sleep_for(duration);
   clock.set_drift(0);
 }

@@ -7,29 +7,54 @@
 
 #include <list>
 
-#include "client/namespace/file_watcher.h"
+#include "client/namespace/content_leases.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
+#include "support/simulation_test.h"
 
 namespace ridge {
 namespace {
+
+// A shorter pause is within the time that a client has for dropping its pages, unless clocks are skewed too.
+constexpr Duration kMaxTickGap = 100ms;
+
+Duration get_true_time() { return get_simulator().get_scheduler().get_time(); }
 
 struct CachedFile {
   std::optional<Generation> generation;
   uint64_t invalidation_count = 0;
 };
 
-struct PageCache {
-  const Client* client = nullptr;
-  std::map<InodeId, CachedFile> files;
-};
+struct PageCache final : ExternalCache {
+  explicit PageCache(Client& owner) : client(owner) {}
 
-Task<> invalidate_file(PageCache* cache, InodeId inode_id) {
-  co_await sleep_for(get_random_duration(0ms, 10ms));
-  CachedFile& file = cache->files[inode_id];
-  file = {std::nullopt, file.invalidation_count + 1};
-}
+  Task<> drop_pages(InodeId inode_id) override {
+    co_await sleep_for(get_random_duration(0ms, 10ms));
+    CachedFile& file = files[inode_id];
+    file = {std::nullopt, file.invalidation_count + 1};
+  }
+  Task<> refresh_size(InodeId inode_id) override {
+    std::ignore = co_await client.get_namespace().get_inode({}, inode_id);
+  }
+
+  // A paused process cannot drop pages, and needs a moment for that when it resumes.
+  bool has_been_running() const {
+    return get_true_time() - last_tick_time < kMaxTickGap &&
+           last_tick_time - last_pause_end_time > kMaxTickGap;
+  }
+  Task<> detect_pauses() {
+    for (;; co_await sleep_for(kMaxTickGap / 6)) {
+      if (get_true_time() - std::exchange(last_tick_time, get_true_time()) >= kMaxTickGap)
+        last_pause_end_time = last_tick_time;
+    }
+  }
+
+  Client& client;
+  std::map<InodeId, CachedFile> files;
+  Duration last_tick_time{};
+  Duration last_pause_end_time{};
+};
 
 class PageCacheWorkload final : public Workload {
  public:
@@ -53,13 +78,13 @@ class PageCacheWorkload final : public Workload {
   }
 
   Task<> run_background_task(Client& client) override {
-    const auto cache = caches_.emplace(caches_.end(), &client);
+    const auto cache = caches_.emplace(caches_.end(), client);
     const absl::Cleanup erase_cache = [&] { caches_.erase(cache); };
-    FileWatcher watcher(client.get_namespace(), client.get_shard_caller(),
-                        std::bind_front(invalidate_file, &*cache));
+    ContentLeases leases(client.get_shard_caller(), client.get_namespace().get_leases(), *cache);
     TaskGroup readers;
+    readers.spawn(cache->detect_pauses());
     for (const File& file : files_)
-      readers.spawn(read_file_repeatedly(client, watcher, file, cache->files[file.inode_id]));
+      readers.spawn(read_file_repeatedly(client, leases, file, cache->files[file.inode_id]));
     co_await readers.join();
   }
 
@@ -88,9 +113,8 @@ class PageCacheWorkload final : public Workload {
   Task<Status> save_and_check(Client& writer, const File& file) {
     RIDGE_CO_ASSIGN(const InodeReply before, co_await writer.get_namespace().get_inode({}, file.inode_id));
     RIDGE_CO_TRY(co_await save_change(writer, file));
-    if (get_hooks().has_injected_fault) co_return {};
     for (PageCache& cache : caches_) {
-      if (cache.client == &writer) continue;
+      if (&cache.client == &writer || !cache.has_been_running()) continue;
       increment_counter("check: page cache after a save");
       EXPECT_GT(cache.files[file.inode_id].generation.value_or(UINT64_MAX), before.attributes.data_generation)
           << "stale page: inode " << to_integer(file.inode_id);
@@ -98,26 +122,27 @@ class PageCacheWorkload final : public Workload {
     co_return {};
   }
 
-  Task<> read_file_repeatedly(Client& client, FileWatcher& watcher, const File& file, CachedFile& cached) {
+  Task<> read_file_repeatedly(Client& client, ContentLeases& leases, const File& file, CachedFile& cached) {
     for (;; co_await sleep_for(get_random_duration(0s, duration_ / 8)))
-      record_outcome("map cached file", co_await map_file(client, watcher, file, cached));
+      record_outcome("map cached file", co_await map_file(client, leases, file, cached));
   }
 
-  Task<Status> map_file(Client& client, FileWatcher& watcher, const File& file, CachedFile& cached) {
-    const uint64_t event_count = watcher.get_event_count();
+  Task<Status> map_file(Client& client, ContentLeases& leases, const File& file, CachedFile& cached) {
+    const uint64_t recall_count = leases.get_recall_count();
     RIDGE_CO_ASSIGN(const OpenFile handle, co_await client.open_file({}, file.link, O_RDONLY));
-    RIDGE_CO_TRY(co_await watcher.add_file(file.inode_id, event_count));
+    RIDGE_CO_TRY(co_await leases.add_file(handle.get_cached_attributes(), recall_count));
     const absl::Cleanup unmap_file = [&] {
-      watcher.remove_file(file.inode_id);
+      leases.remove_file(file.inode_id);
       cached.generation.reset();
     };
     for (const TimePoint end_time = get_time() + get_random_duration(0s, duration_); get_time() < end_time;
          co_await sleep_for(get_random_duration(1ms, duration_ / 100))) {
       if (cached.generation) continue;
+      RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases.wait_until_valid(file.inode_id));
       // The kernel's invalidation waits for a page that is being read, and then drops it.
       const uint64_t invalidation_count = cached.invalidation_count;
       RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, file.inode_id));
-      if (cached.invalidation_count == invalidation_count)
+      if (cached.invalidation_count == invalidation_count && leases.is_valid(file.inode_id, epoch))
         cached.generation = reply.attributes.data_generation;
     }
     co_return {};

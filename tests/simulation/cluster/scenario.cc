@@ -19,6 +19,11 @@ MetaNodeOptions draw_meta_options() {
   meta.shard.lease_validity_period = draw_value<Duration>({20ms, 80ms});
   // The clock faults set rates from 0.2 to 5.
   meta.shard.max_clock_rate_percent = 2500;
+  // Only a lease that outlasts an election or a session can show that those end it correctly.
+  if (draw_boolean(0.25)) {
+    meta.shard.lease_validity_period = draw_value<Duration>({400ms, 1s});
+    meta.shard.max_clock_rate_percent = ShardOptions().max_clock_rate_percent;
+  }
   meta.files.grant_lifetime = draw_value<Duration>({2s, 6s});
   meta.files.deletion_grace_period = draw_value<Duration>({20ms, 500ms, 4s});
   meta.files.max_job_count = draw_value({2, 4096, 4096});

@@ -5,7 +5,6 @@
 #include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
-#include "protocol/watch_messages.h"
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"
@@ -110,8 +109,6 @@ SIMULATION_TEST_F(UserKey, CannotAttachAnotherUsersBlobs) {
   }
   request.header = {.session_id = owner->get_shard_caller().get_session_id(), .sequence = 100};
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, request), kDenied);
-  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, WatchFilesRequest{request.header}),
-               kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(kShard, CloseSessionRequest{request.header}),
                kDenied);
   EXPECT_ERROR(co_await other_user->get_connection().call_shard(
@@ -179,27 +176,46 @@ SIMULATION_TEST_F(UserKey, SetsAnExplicitTimeOnlyOnItsOwnFiles) {
 
 // Sends every method id to every kind of route, so that a new handler cannot open up to user keys unnoticed.
 SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
-  const std::set<MethodId> expected_methods = {
-      GetMapRequest::kMethod,         GetClusterStatusRequest::kMethod,
-      FindLeaderRequest::kMethod,     PutBlobRequest::kMethod,
-      ReadBlobRequest::kMethod,       KeepAliveRequest::kMethod,
-      CloseSessionRequest::kMethod,   GetMinimumIssueTimeRequest::kMethod,
-      LookupRequest::kMethod,         GetInodeRequest::kMethod,
-      SetAttributesRequest::kMethod,  CreateRequest::kMethod,
-      RemoveRequest::kMethod,         LinkRequest::kMethod,
-      RenameRequest::kMethod,         ReadDirectoryRequest::kMethod,
-      GetXattrRequest::kMethod,       ListXattrsRequest::kMethod,
-      SetXattrRequest::kMethod,       SetLockRequest::kMethod,
-      TestLockRequest::kMethod,       AcquireGrantRequest::kMethod,
-      RenewGrantsRequest::kMethod,    CommitWriteRequest::kMethod,
-      PunchHoleRequest::kMethod,      MarkUnsavedRequest::kMethod,
-      GetLayoutRequest::kMethod,      ResyncFileRequest::kMethod,
-      ChangeMirrorsRequest::kMethod,  PollRecallsRequest::kMethod,
-      RenewLeasesRequest::kMethod,    LeaseNameSetRequest::kMethod,
-      RestoreFileRequest::kMethod,    WaitForFileRequest::kMethod,
-      GetShardStatusRequest::kMethod, WaitForShardRequest::kMethod,
-      WatchFilesRequest::kMethod,     NotifyWatchersRequest::kMethod,
-      RelayRequest::kMethod,          GetTargetLoadRequest::kMethod};
+  const std::set<MethodId> expected_methods = {GetMapRequest::kMethod,
+                                               GetClusterStatusRequest::kMethod,
+                                               FindLeaderRequest::kMethod,
+                                               PutBlobRequest::kMethod,
+                                               ReadBlobRequest::kMethod,
+                                               KeepAliveRequest::kMethod,
+                                               CloseSessionRequest::kMethod,
+                                               GetMinimumIssueTimeRequest::kMethod,
+                                               LookupRequest::kMethod,
+                                               GetInodeRequest::kMethod,
+                                               SetAttributesRequest::kMethod,
+                                               CreateRequest::kMethod,
+                                               RemoveRequest::kMethod,
+                                               LinkRequest::kMethod,
+                                               RenameRequest::kMethod,
+                                               ReadDirectoryRequest::kMethod,
+                                               GetXattrRequest::kMethod,
+                                               ListXattrsRequest::kMethod,
+                                               SetXattrRequest::kMethod,
+                                               SetLockRequest::kMethod,
+                                               TestLockRequest::kMethod,
+                                               AcquireGrantRequest::kMethod,
+                                               RenewGrantsRequest::kMethod,
+                                               CommitWriteRequest::kMethod,
+                                               PunchHoleRequest::kMethod,
+                                               MarkUnsavedRequest::kMethod,
+                                               GetLayoutRequest::kMethod,
+                                               ResyncFileRequest::kMethod,
+                                               ChangeMirrorsRequest::kMethod,
+                                               PollRecallsRequest::kMethod,
+                                               RenewLeasesRequest::kMethod,
+                                               LeaseNameSetRequest::kMethod,
+                                               RestoreFileRequest::kMethod,
+                                               WaitForFileRequest::kMethod,
+                                               GetShardStatusRequest::kMethod,
+                                               WaitForShardRequest::kMethod,
+                                               CountExposedFilesRequest::kMethod,
+                                               WaitForInvalidationRequest::kMethod,
+                                               RelayRequest::kMethod,
+                                               GetTargetLoadRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},

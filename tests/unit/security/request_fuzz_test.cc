@@ -73,6 +73,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<SetXattrRequest>,
                                 &RequestFuzzer::send_to_shard<TestLockRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
+                                &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,
                                 &RequestFuzzer::send_to_root<ChangeServerRequest>,
                                 &RequestFuzzer::send_to_root<GetClusterStatusRequest>,

@@ -1,0 +1,181 @@
+#include "client/namespace/content_leases.h"
+
+#include "base/simulation_hooks.h"
+
+namespace ridge {
+namespace {
+
+constexpr int kRenewalPeriodCount = 2;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+ContentLeases::ContentLeases(ShardCaller& caller, LeaseCache& leases, ExternalCache& cache)
+    : caller_(caller), leases_(leases), cache_(cache) {
+  leases_.set_content_recall_handler(this);
+}
+
+ContentLeases::~ContentLeases() { leases_.set_content_recall_handler(nullptr); }
+
+ContentLeases::ShardState* ContentLeases::find_shard(ShardId shard_id) {
+  const auto entry = shards_.find(shard_id);
+  return entry == shards_.end() ? nullptr : entry->second.get();
+}
+
+ContentLeases::ShardState& ContentLeases::get_shard(ShardId shard_id) {
+  if (ShardState* shard = find_shard(shard_id)) return *shard;
+  ShardState& shard = *(shards_[shard_id] = std::make_unique<ShardState>(shard_id));
+  shard.maintenance.spawn(renew_leases(shard));
+  shard.maintenance.spawn(expire_leases(shard));
+  return shard;
+}
+
+Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_t recall_count_before_open) {
+  const InodeId inode_id = attributes.inode_id;
+  const uint64_t data_generation = attributes.data_generation;
+  RIDGE_CO_TRY(co_await wait_until_valid(inode_id));
+  std::shared_ptr<File>& file = get_shard(get_shard_id(inode_id)).files[inode_id];
+  if (!file) file = std::make_shared<File>(0, data_generation);
+  ++file->reference_count;
+  if (recall_count_ == recall_count_before_open) co_return false;
+
+  absl::Cleanup remove_reference = [&] { remove_file(inode_id); };
+  RIDGE_CO_ASSIGN(const uint64_t current_generation, co_await reopen_file(inode_id));
+  std::move(remove_reference).Cancel();
+  co_return current_generation != data_generation;
+}
+
+void ContentLeases::remove_file(InodeId inode_id) {
+  auto& files = get_shard(get_shard_id(inode_id)).files;
+  const auto file = files.find(inode_id);
+  RIDGE_ASSERT(file != files.end(), "inode {} has no content lease", inode_id);
+  if (--file->second->reference_count == 0) files.erase(file);
+}
+
+Task<Result<uint64_t>> ContentLeases::wait_until_valid(InodeId inode_id) {
+  ShardState& shard = get_shard(get_shard_id(inode_id));
+  if (!std::exchange(shard.is_used, true)) shard.changed.notify_all();
+  while (get_time() >= shard.valid_until) {
+    shard.is_used = true;
+    shard.changed.notify_all();
+    for (const uint64_t count = shard.renewal_count; shard.renewal_count == count;)
+      co_await shard.changed.wait();
+    RIDGE_CO_TRY(shard.renewal_status);
+  }
+  co_return shard.epoch;
+}
+
+bool ContentLeases::is_valid(InodeId inode_id, uint64_t epoch) {
+  const ShardState& shard = get_shard(get_shard_id(inode_id));
+  return get_time() < shard.valid_until && shard.epoch == epoch;
+}
+
+Task<> ContentLeases::renew_leases(ShardState& shard) {
+  for (TimePoint next_renewal_time = TimePoint::min();;) {
+    while (!shard.is_renewal_requested && get_time() < next_renewal_time)
+      co_await shard.changed.wait_until(next_renewal_time);
+    while (!shard.is_renewal_requested && !shard.is_used && shard.files.empty())
+      co_await shard.changed.wait();
+    shard.is_renewal_requested = shard.is_used = false;
+    shard.stored_until = TimePoint::max();
+    const Result<LeaseCache::ContentValidity> validity =
+        co_await leases_.renew_content_leases(shard.shard_id);
+    // The shard does not recall the lease of a file that it does not know to be open.
+    while (validity && shard.reopening_file_count > 0) co_await shard.changed.wait();
+    shard.renewal_status = validity ? Status() : validity.error();
+    ++shard.renewal_count;
+    shard.changed.notify_all();
+    next_renewal_time = get_time() + kRetryDelay;
+    if (!validity) continue;
+    check_expiry(shard);
+    shard.valid_until = validity->start_time + kContentValidityPeriodCount * validity->period;
+    shard.stored_until = get_time() + kLeaseLifetimePeriodCount * validity->period * 3 / 4;
+    next_renewal_time = validity->start_time + kRenewalPeriodCount * validity->period;
+  }
+}
+
+Task<> ContentLeases::expire_leases(ShardState& shard) {
+  for (;; check_expiry(shard))
+    co_await shard.changed.wait_until(shard.valid_until == TimePoint::min() ? TimePoint::max()
+                                                                            : shard.valid_until);
+}
+
+void ContentLeases::check_expiry(ShardState& shard) {
+  if (shard.valid_until == TimePoint::min() || get_time() < shard.valid_until) return;
+  shard.valid_until = TimePoint::min();
+  ++shard.epoch;
+  if (shard.files.empty() || RIDGE_IS_BUG_PLANTED("pages-kept-after-expiry")) return;
+  RIDGE_RECORD_BRANCH("pages dropped at the expiry of their lease");
+  for (const auto& [inode_id, file] : shard.files) tasks_.spawn(cache_.drop_pages(inode_id));
+}
+
+void ContentLeases::handle_lost_holder(ShardId shard_id) {
+  ShardState* shard = find_shard(shard_id);
+  if (shard == nullptr || get_time() >= shard->stored_until) return;
+  shard->is_renewal_requested = true;
+  shard->changed.notify_all();
+}
+
+void ContentLeases::handle_recall(ShardId shard_id, ContentRecall recall) {
+  ShardState* shard = find_shard(shard_id);
+  if (shard == nullptr) return;
+  ++recall_count_;
+  if (recall.inode_id == kAllFiles ? shard->files.empty() : !shard->files.contains(recall.inode_id)) return;
+  tasks_.spawn(finish_recall(*shard, recall));
+}
+
+std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_id) {
+  std::vector<ContentRecall> recalls;
+  if (const ShardState* shard = find_shard(shard_id))
+    std::ranges::unique_copy(shard->unfinished_recalls, std::back_inserter(recalls), {},
+                             &ContentRecall::inode_id);
+  return recalls;
+}
+
+Task<> ContentLeases::finish_recall(ShardState& shard, ContentRecall recall) {
+  shard.unfinished_recalls.insert(recall);
+  if (recall.inode_id == kAllFiles) {
+    TaskGroup revalidations;
+    for (const auto& [inode_id, file] : shard.files)
+      revalidations.spawn(revalidate_file(shard, inode_id, file));
+    co_await revalidations.join();
+  } else {
+    co_await invalidate_file(recall.inode_id, shard.files.at(recall.inode_id));
+  }
+  shard.unfinished_recalls.erase(shard.unfinished_recalls.find(recall));
+  leases_.report_finished_recalls(shard.shard_id);
+}
+
+Task<> ContentLeases::invalidate_file(InodeId inode_id, std::shared_ptr<File> file) {
+  const uint64_t recall_count = ++file->recall_count;
+  co_await cache_.drop_pages(inode_id);
+  // One refresh serves all recalls that arrived during the previous one.
+  const Semaphore::Permit permit = co_await file->refresh_mutex.acquire();
+  if (file->refreshed_recall_count >= recall_count || file->reference_count == 0) co_return;
+  file->refreshed_recall_count = file->recall_count;
+  co_await cache_.refresh_size(inode_id);
+}
+
+Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file) {
+  ++shard.reopening_file_count;
+  Result<uint64_t> generation = co_await reopen_file(inode_id);
+  while (generation.has_error_code(ErrorCode::kTimeout) ||
+         generation.has_error_code(ErrorCode::kUnreachable)) {
+    co_await sleep_for(kRetryDelay);
+    generation = co_await reopen_file(inode_id);
+  }
+  if (--shard.reopening_file_count == 0) shard.changed.notify_all();
+  // After any other error the file cannot be read either.
+  if (!generation || std::exchange(file->data_generation, *generation) != *generation)
+    co_await invalidate_file(inode_id, file);
+}
+
+// Tells the leader that the file is open, and returns its data generation.
+Task<Result<uint64_t>> ContentLeases::reopen_file(InodeId inode_id) {
+  const Semaphore::Permit permit = co_await reopen_permits_.acquire();
+  const GetInodeRequest request{.inode_id = inode_id, .open = {.should_keep_open = true}};
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await caller_.call_read(get_shard_id(inode_id), request));
+  co_return reply.attributes.data_generation;
+}
+
+}  // namespace ridge

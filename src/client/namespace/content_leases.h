@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+
+#include "client/namespace/lease_cache.h"
+
+namespace ridge {
+
+// A cache of open files that is read without asking the client, such as a mount's kernel.
+class ExternalCache {
+ public:
+  virtual ~ExternalCache() = default;
+  // Drops the file's cached bytes, also those that are being read. It must not need the cluster.
+  virtual Task<> drop_pages(InodeId inode_id) = 0;
+  // Gives the cache the file's current size.
+  virtual Task<> refresh_size(InodeId inode_id) = 0;
+};
+
+// Keeps an ExternalCache coherent (protocol/lease_messages.h, specs/contents.pml). Another client's save
+// returns only after both functions of the cache have finished, or after this client's lease has expired. The
+// pages are dropped before that happens.
+//
+// A client has at most one. Cancel all calls before destroying it.
+class ContentLeases final : private ContentRecallHandler {
+ public:
+  ContentLeases(ShardCaller& caller, LeaseCache& leases, ExternalCache& cache);
+  ~ContentLeases() override;
+
+  // Read it before opening a file, for add_file().
+  uint64_t get_recall_count() const { return recall_count_; }
+  // Leases an open file until the matching remove_file(). `attributes` are those of the open. Returns true if
+  // the contents have changed since, in which case the cache is not told.
+  Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open);
+  void remove_file(InodeId inode_id);
+
+  // Call it before reading bytes for the cache. They may be cached only if is_valid() then holds for the
+  // result, which identifies an uninterrupted time of validity.
+  Task<Result<uint64_t>> wait_until_valid(InodeId inode_id);
+  bool is_valid(InodeId inode_id, uint64_t epoch);
+
+ private:
+  struct File {
+    uint32_t reference_count = 0;
+    uint64_t data_generation = 0;  // The cache has nothing older, or is being told.
+    uint64_t recall_count = 0;
+    uint64_t refreshed_recall_count = 0;
+    Semaphore refresh_mutex{1};
+  };
+  struct ShardState {
+    ShardId shard_id{};
+    absl::btree_map<InodeId, std::shared_ptr<File>> files;
+    absl::btree_multiset<ContentRecall> unfinished_recalls;
+    uint32_t reopening_file_count = 0;
+    TimePoint valid_until = TimePoint::min();   // The minimum from the time that the expiry is noticed.
+    TimePoint stored_until = TimePoint::min();  // Until then a new leader may wait for this client.
+    uint64_t epoch = 0;
+    bool is_used = false;  // Since the last renewal.
+    bool is_renewal_requested = false;
+    uint64_t renewal_count = 0;
+    Status renewal_status;
+    Condition changed;
+    TaskGroup maintenance;
+  };
+
+  void handle_recall(ShardId shard_id, ContentRecall recall) override;
+  std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id) override;
+  void handle_lost_holder(ShardId shard_id) override;
+
+  ShardState* find_shard(ShardId shard_id);
+  ShardState& get_shard(ShardId shard_id);
+  Task<> renew_leases(ShardState& shard);
+  Task<> expire_leases(ShardState& shard);
+  void check_expiry(ShardState& shard);
+  Task<> finish_recall(ShardState& shard, ContentRecall recall);
+  Task<> invalidate_file(InodeId inode_id, std::shared_ptr<File> file);
+  Task<> revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file);
+  Task<Result<uint64_t>> reopen_file(InodeId inode_id);
+
+  ShardCaller& caller_;
+  LeaseCache& leases_;
+  ExternalCache& cache_;
+  uint64_t recall_count_ = 0;
+  Semaphore reopen_permits_{256};
+  absl::btree_map<ShardId, std::unique_ptr<ShardState>> shards_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,131 @@
+#include "fuse/page_cache.h"
+
+#include "fuse/session.h"
+#include "fuse/system_call.h"
+
+namespace ridge {
+namespace {
+
+// Well within the time between the end of a content lease here and on its shard.
+constexpr Duration kDropTimeout = 150ms;
+constexpr size_t kMaxThreadCount = 64;
+constexpr Duration kTruncationTimeout = 3s;
+
+}  // namespace
+
+PageCache::PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads)
+    : session_(session),
+      refresher_(refresher),
+      threads_(threads),
+      leases_(client.get_shard_caller(), client.get_namespace().get_leases(), *this) {}
+
+std::shared_ptr<PageCache::File> PageCache::find_file(InodeId inode_id) const {
+  const auto entry = files_.find(inode_id);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
+                                       pid_t thread_id) {
+  RIDGE_CO_ASSIGN(const bool has_changed,
+                  co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open));
+  std::shared_ptr<File>& state = files_[file.get_inode_id()];
+  if (!state) state = std::make_shared<File>();
+  ++state->handle_count;
+  state->add_thread(thread_id);
+  co_return has_changed;
+}
+
+void PageCache::File::add_thread(pid_t thread_id) {
+  if (thread_ids.size() == kMaxThreadCount) thread_ids.erase(thread_ids.begin());
+  thread_ids.insert(thread_id);
+}
+
+void PageCache::remove_file(InodeId inode_id) {
+  leases_.remove_file(inode_id);
+  if (--files_.at(inode_id)->handle_count == 0) files_.erase(inode_id);
+}
+
+// Pages are read only through a handle, and the open of the first handle has dropped all earlier ones.
+bool PageCache::may_keep_pages(InodeId inode_id) const {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  return file && file->has_pages && file->drop_mutex.get_used_count() == 0;
+}
+
+Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, pid_t thread_id) {
+  const InodeId inode_id = file.get_inode_id();
+  const std::shared_ptr<File> state = find_file(inode_id);
+  if (!state)
+    co_return make_error(ErrorCode::kPermissionDenied, "inode {} is not open for reading", inode_id);
+  const auto read = state->reads.emplace(state->reads.end(), range);
+  const absl::Cleanup erase_read = [&] { state->reads.erase(read); };
+  Backoff backoff(200us, 50ms);
+  for (std::optional<TimePoint> truncation_deadline;;) {
+    RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
+    *read = {range};
+    RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
+    const uint64_t padding_offset = data.size() < range.size() ? range.begin + data.size() : kNoPadding;
+    // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.
+    if (padding_offset != kNoPadding && co_await find_spliced_file_size(thread_id) > padding_offset) {
+      if (!truncation_deadline) {
+        truncation_deadline = get_time() + kTruncationTimeout;
+        tasks_.spawn(refresh_size(inode_id));
+      }
+      if (get_time() >= *truncation_deadline)
+        co_return make_error(ErrorCode::kInvalidArgument, "inode {} is being truncated", inode_id);
+      co_await backoff.wait();
+      continue;
+    }
+    if (!leases_.is_valid(inode_id, epoch) || read->is_outdated || read->replied_size > padding_offset)
+      continue;
+    state->has_pages = true;
+    state->padding_offset = std::min(state->padding_offset, padding_offset);
+    state->add_thread(thread_id);
+    co_return data;
+  }
+}
+
+Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return;
+  for (PageRead& read : file->reads) read.replied_size = std::max(read.replied_size, size);
+  if (std::min(file->padding_offset, file->dropping_padding_offset) < size) co_await drop_pages(inode_id);
+}
+
+// The kernel discards the attributes of a request that started before a notification. One without pages does
+// not block.
+Attributes PageCache::prepare_placeholder_reply(InodeId inode_id) {
+  if (!session_.invalidate_attributes(inode_id)) refresher_.mark_size_as_uncertain(inode_id);
+  return {.inode_id = inode_id, .mode = 0444, .link_count = 1};
+}
+
+Task<> PageCache::drop_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return;
+  const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
+  if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
+  file->dropping_padding_offset = std::exchange(file->padding_offset, kNoPadding);
+  // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
+  std::optional<bool> is_dropped = co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id));
+  for (Duration timeout = kDropTimeout; is_dropped != true; timeout *= 2)
+    is_dropped = co_await with_timeout(timeout, drop_unlocked_pages(inode_id, *file));
+  // A splice takes the last page, and only then the size.
+  if (file->dropping_padding_offset != kNoPadding)
+    co_await wait_for_preempted_threads({file->thread_ids.begin(), file->thread_ids.end()});
+  file->dropping_padding_offset = kNoPadding;
+}
+
+// Skips the pages of the reads in progress, which may be waiting for the cluster. Those reads start again.
+Task<bool> PageCache::drop_unlocked_pages(InodeId inode_id, File& file) {
+  RangeList ranges = {{0, kMaxFileSize}};
+  for (PageRead& read : file.reads) {
+    read.is_outdated = true;
+    ranges = subtract_ranges(ranges, {read.range});
+  }
+  TaskGroup notifications;
+  for (const ByteRange range : ranges)
+    notifications.spawn(threads_.run(session_.prepare_page_invalidation(inode_id, range)));
+  co_await notifications.join();
+  co_return true;
+}
+
+}  // namespace ridge

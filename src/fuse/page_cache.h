@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "client/namespace/content_leases.h"
+#include "fuse/inode_refresher.h"
+
+namespace ridge {
+
+class FuseSession;
+
+// Keeps the kernel's page cache coherent (journal/274-page-cache.md). read(2) bypasses that cache, but
+// mappings use it, and on some kernels sendfile(2) and splice(2) do too.
+//
+// The kernel pads the last page of a file with zeros, and takes a larger size before it drops that page. So
+// the page is dropped before any reply that raises the size.
+class PageCache final : private ExternalCache {
+ public:
+  // The FUSE session must end before `threads` is destroyed.
+  PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads);
+
+  // These three are those of ContentLeases, for each readable handle. `thread_id` opens the file.
+  uint64_t get_recall_count() const { return leases_.get_recall_count(); }
+  Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id);
+  void remove_file(InodeId inode_id);
+
+  // False if an open must drop the file's pages, because they may be from before its lease.
+  bool may_keep_pages(InodeId inode_id) const;
+  // Reads `range` for the page cache. Reply with the result without suspending.
+  Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id);
+  // Call it before a reply after which the kernel's size of the file may be `size`.
+  Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
+  // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
+  Attributes prepare_placeholder_reply(InodeId inode_id);
+
+ private:
+  static constexpr uint64_t kNoPadding = UINT64_MAX;
+
+  // A read for which the kernel keeps the pages of `range` locked.
+  struct PageRead {
+    ByteRange range;
+    uint64_t replied_size = 0;  // The largest in any reply during this attempt.
+    bool is_outdated = false;
+  };
+  struct File {
+    void add_thread(pid_t thread_id);
+
+    uint32_t handle_count = 0;
+    bool has_pages = false;  // That no drop has started on.
+    uint64_t padding_offset = kNoPadding;
+    uint64_t dropping_padding_offset = kNoPadding;  // Of the pages that are being dropped.
+    std::list<PageRead> reads;
+    absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
+    Semaphore drop_mutex{1};
+  };
+
+  Task<> drop_pages(InodeId inode_id) override;
+  Task<> refresh_size(InodeId inode_id) override { return refresher_.refresh_inode(inode_id); }
+
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+  Task<bool> drop_unlocked_pages(InodeId inode_id, File& file);
+
+  FuseSession& session_;
+  InodeRefresher& refresher_;
+  ThreadPool& threads_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  ContentLeases leases_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge
