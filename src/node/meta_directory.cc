@@ -20,10 +20,6 @@ struct IdentityFile {
 
 std::string get_identity_path(const MetaNodeOptions& options) { return options.data_directory + "/node"; }
 
-std::string get_thread_directory(const MetaNodeOptions& options, uint32_t thread_index) {
-  return fmt::format("{}/thread-{}", options.data_directory, thread_index);
-}
-
 Task<Result<std::unique_ptr<DiskFile>>> lock_directory(const std::string& directory) {
   FileSystem& file_system = get_runtime().get_file_system();
   RIDGE_CO_TRY(co_await file_system.create_directories(directory));
@@ -142,7 +138,15 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOpt
                                                                const StoreOpener& open_store) {
   const std::string directory = get_thread_directory(options, thread_index);
   RIDGE_CO_TRY(co_await get_runtime().get_file_system().create_directories(directory));
-  co_return co_await open_store(directory + "/store");
+  co_return co_await open_store(get_store_directory(options, thread_index));
+}
+
+std::string get_thread_directory(const MetaNodeOptions& options, uint32_t thread_index) {
+  return fmt::format("{}/thread-{}", options.data_directory, thread_index);
+}
+
+std::string get_store_directory(const MetaNodeOptions& options, uint32_t thread_index) {
+  return get_thread_directory(options, thread_index) + "/store";
 }
 
 std::string get_log_directory(const MetaNodeOptions& options, uint32_t thread_index) {

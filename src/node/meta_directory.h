@@ -41,6 +41,8 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOpt
                                                                uint32_t thread_index,
                                                                const StoreOpener& open_store);
 
+std::string get_thread_directory(const MetaNodeOptions& options, uint32_t thread_index);
+std::string get_store_directory(const MetaNodeOptions& options, uint32_t thread_index);
 std::string get_log_directory(const MetaNodeOptions& options, uint32_t thread_index);
 
 // Returns the replicas that `map` assigns to the shard.

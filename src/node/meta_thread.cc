@@ -6,6 +6,7 @@
 #include "cluster/map_changes.h"
 #include "cluster/relay_service.h"
 #include "meta/shard_host.h"
+#include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "root/service.h"
@@ -35,6 +36,18 @@ class MetaThread {
                                                                 return std::make_unique<GroupService>(
                                                                     *this, leadership);
                                                               }));
+    std::optional<Status> status;
+    std::optional<Error> disk_error;
+    Event finished;
+    TaskGroup tasks;
+    tasks.spawn(task_internal::store_result(serve_requests(), status, &finished));
+    tasks.spawn(task_internal::store_result(replica_host_->wait_for_failure(), disk_error, &finished));
+    co_await finished.wait();
+    co_return disk_error ? Status(*disk_error) : *status;
+  }
+
+ private:
+  Task<Status> serve_requests() {
     RpcService node_service(server_, kNodeRoute);
     node_service.add_handler<FindLeaderRequest>(this, &MetaThread::find_leader);
     node_service.add_handler<GetReplicaStatusRequest>(this, &MetaThread::get_replica_status);
@@ -54,7 +67,6 @@ class MetaThread {
     co_return {};
   }
 
- private:
   // One term of one group. A shard needs the cluster map, so its service waits for the connection.
   class GroupService final : public LeaderService {
    public:
@@ -169,14 +181,38 @@ class MetaThread {
   std::unique_ptr<ReplicaHost> replica_host_;
 };
 
+bool is_disk_error(ErrorCode code) {
+  return code == ErrorCode::kIo || code == ErrorCode::kNoSpace || code == ErrorCode::kCorrupt;
+}
+
 }  // namespace
 
 Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity& identity,
-                             uint32_t thread_index, StoreOpener open_store) {
-  RIDGE_CO_ASSIGN(auto store, co_await open_thread_store(options, thread_index, open_store));
-  RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-  MetaThread thread(options, identity, thread_index, std::move(listener), std::move(store));
-  co_return co_await thread.run();
+                             uint32_t thread_index, StoreOpener open_store, bool should_verify_store) {
+  std::optional<std::string> unmarked_damage;
+  for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
+    Status status;
+    if (unmarked_damage) status = co_await mark_thread_damaged(options, thread_index, *unmarked_damage);
+    if (status) {
+      unmarked_damage.reset();
+      status = co_await discard_damaged_data(options, thread_index);
+      if (status.has_error_code(ErrorCode::kCorrupt)) co_return status;
+    }
+    if (status) {
+      auto store = co_await open_thread_store(options, thread_index, open_store);
+      if (!store) status = store.error();
+      if (store && should_verify_store) status = co_await (*store)->verify_files();
+      if (status) {
+        RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
+        MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store));
+        status = co_await thread.run();
+      }
+    }
+    if (status || !is_disk_error(status.error().code)) co_return status;
+    spdlog::error("metadata thread {} stops and recovers: {}", thread_index, status.error().message);
+    if (status.has_error_code(ErrorCode::kCorrupt)) unmarked_damage = status.error().message;
+    should_verify_store = status.has_error_code(ErrorCode::kIo);
+  }
 }
 
 }  // namespace ridge

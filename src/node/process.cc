@@ -2,8 +2,10 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <deque>
+#include <fstream>
 #include <thread>
 
 #include "node/meta_thread.h"
@@ -14,6 +16,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMemoryReleaseInterval = 5s;
+// Names the index of the thread whose store had a failed read before the process restarted itself.
+constexpr char kSuspectThreadVariable[] = "RIDGE_VERIFY_THREAD";
 
 using ThreadBody = std::function<Task<Status>(uint32_t thread_index)>;
 
@@ -93,6 +97,27 @@ Status ignore_interruption(const Status& status) {
   return status.has_error_code(ErrorCode::kInterrupted) ? Status() : status;
 }
 
+// A transaction can neither continue without a value nor be undone, so the whole process starts again.
+[[noreturn]] void restart_after_read_failure(uint32_t thread_index, const Error& error) {
+  spdlog::error("{}; the node restarts and verifies the store of thread {}", error.message, thread_index);
+  spdlog::default_logger()->flush();
+  std::vector<std::string> arguments;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
+  command_line.close();
+  std::vector<char*> argument_pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& text) { return text.data(); });
+  std::string variable = fmt::format("{}={}", kSuspectThreadVariable, thread_index);
+  std::vector<char*> environment{variable.data()};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!std::string_view(*entry).starts_with(kSuspectThreadVariable)) environment.push_back(*entry);
+  }
+  environment.push_back(nullptr);
+  execve("/proc/self/exe", argument_pointers.data(), environment.data());
+  spdlog::critical("{}", make_system_error(errno, "cannot restart the node").message);
+  _exit(EXIT_FAILURE);
+}
+
 Task<Result<std::unique_ptr<KeyValueStore>>> open_real_store(RocksDbOptions options, std::string directory) {
   co_return open_rocksdb_store(directory, options);
 }
@@ -117,12 +142,16 @@ Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory creat
       threads.run(1, [&](uint32_t /*thread_index*/) { return open_directory(options, directory); });
   if (!status) return ignore_interruption(status);
   const MetaIdentity& identity = directory.identity;
-  const RocksDbOptions store_options{.block_cache_bytes = options.cache_bytes / identity.thread_count};
+  const char* const suspect_thread = std::getenv(kSuspectThreadVariable);
   return ignore_interruption(threads.run(
       identity.thread_count,
       [&](uint32_t thread_index) {
+        const RocksDbOptions store_options{
+            .block_cache_bytes = options.cache_bytes / identity.thread_count,
+            .handle_read_failure = std::bind_front(restart_after_read_failure, thread_index)};
         return run_meta_thread(options, identity, thread_index,
-                               std::bind_front(open_real_store, store_options));
+                               std::bind_front(open_real_store, store_options),
+                               suspect_thread != nullptr && suspect_thread == std::to_string(thread_index));
       },
       create_task));
 }

@@ -67,6 +67,12 @@ uint64_t Node::append_entry(ByteChain data, bool is_continued) {
   return log_.get_last_index();
 }
 
+Position Node::append_digest_point() {
+  RIDGE_ASSERT(is_leader());
+  log_.append({.term = term_, .is_digest_point = true});
+  return log_.get_last_position();
+}
+
 uint64_t Node::request_read() {
   has_read_request_ = true;
   return read_sequence_ + 1;

@@ -167,8 +167,9 @@ void Node::set_applied_index(uint64_t index) {
   applied_index_ = index;
 }
 
-void Node::compact_log(bool should_retain) {
-  log_.compact(std::min({applied_index_, submitted_index_, should_retain ? retained_index_ : UINT64_MAX}));
+void Node::compact_log(bool should_retain, uint64_t max_index) {
+  log_.compact(
+      std::min({applied_index_, submitted_index_, max_index, should_retain ? retained_index_ : UINT64_MAX}));
 }
 
 bool Node::can_install_snapshot(uint64_t term, Position position) const {

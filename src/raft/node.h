@@ -58,15 +58,17 @@ class Node {
 
   void set_applied_index(uint64_t index);
   // Drops the applied entries that every member holds or, without `should_retain`, all applied entries.
-  void compact_log(bool should_retain);
+  // It keeps those after `max_index`.
+  void compact_log(bool should_retain, uint64_t max_index = UINT64_MAX);
   // Returns whether a snapshot that the leader of `term` sent is still needed.
   bool can_install_snapshot(uint64_t term, Position position) const;
   // The state machine now holds the snapshot. It must be durable before the next log record is.
   void install_snapshot(SnapshotMetadata snapshot);
 
-  // The next five functions are for leaders.
+  // The next six functions are for leaders.
   // Returns the index of the new entry.
   uint64_t append_entry(ByteChain data, bool is_continued);
+  Position append_digest_point();
   // Returns a sequence number. Once get_confirmed_read_sequence() has reached it, this node is known to have
   // been the leader after this call.
   uint64_t request_read();

@@ -43,6 +43,8 @@ struct Entry {
   // The entry takes effect only together with the next one, and only if that has the same term.
   bool is_continued = false;
   std::optional<Configuration> configuration;
+  // Each replica computes the digest of its state machine as of this entry.
+  bool is_digest_point = false;
 };
 
 // Describes a copy of the state machine.

@@ -34,6 +34,7 @@ struct StartExportRequest {
 };
 
 // Returns the next keys of the copy. Fails with kConflict for a retry, or if the export was idle for minutes.
+// The last part is returned only once another replica has confirmed the digest of the whole copy.
 struct ReadExportRequest {
   static constexpr MethodId kMethod = 112;
   static constexpr Role kMinimumRole = Role::kAdmin;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
-#include "replica/write_list.h"
 
 namespace ridge {
 namespace {
@@ -46,26 +45,28 @@ Result<Replica*> Exporter::find_leader(ShardId shard_id, std::optional<uint64_t>
 Task<Result<EmptyReply>> Exporter::pause_group(const Identity& /*caller*/, PauseGroupRequest request) {
   RIDGE_CO_ASSIGN(Replica* const leader, find_leader(request.shard_id, std::nullopt));
   const uint64_t term = leader->get_node().get_term();
-  const uint64_t last_index = leader->get_node().get_log().get_last_index();
   const TimePoint end_time = get_time() + kMaxPauseDuration;
   leader->pause_appends_until(end_time);
-  exports_[request.shard_id] = {request.export_id, term, end_time};
+  const DigestChecker::PendingCopy copy = leader->get_digest_checker().request_copy();
+  exports_[request.shard_id] = {request.export_id, term, end_time, copy};
   for (;; co_await sleep_for(kPollInterval)) {
     RIDGE_CO_TRY(find_export(request.shard_id, request.export_id));
-    RIDGE_CO_ASSIGN(Replica* const replica, find_leader(request.shard_id, term));
-    if (replica->get_node().get_applied_index() >= last_index) co_return EmptyReply{};
+    RIDGE_CO_TRY(find_leader(request.shard_id, term));
+    if (*copy) co_return EmptyReply{};
   }
 }
 
 Task<Result<StartExportRequest::Reply>> Exporter::start_export(const Identity& caller,
                                                                StartExportRequest request) {
   RIDGE_CO_ASSIGN(Export* const state, find_export(request.shard_id, request.export_id));
-  if (state->cursor) co_return make_error(ErrorCode::kConflict, "group {} is not paused", request.shard_id);
+  if (!state->is_paused || !*state->copy)
+    co_return make_error(ErrorCode::kConflict, "group {} is not paused", request.shard_id);
   const uint64_t term = state->term;
   RIDGE_CO_ASSIGN(Replica* const leader, find_leader(request.shard_id, term));
-  const StartExportRequest::Reply reply{leader->get_store().get_applied().position};
+  const StartExportRequest::Reply reply{(*state->copy)->get_metadata().position};
   spdlog::info("key {:016x} copies group {} for a backup", caller.key_id, request.shard_id);
-  state->cursor = leader->get_store().scan_snapshot();
+  state->is_paused = false;
+  state->next_part_index = 0;
   state->expiry_time = get_time() + kIdleTimeout;
   leader->pause_appends_until(TimePoint::min());
   // No other leader can have committed anything during the pause if this one still leads.
@@ -79,17 +80,20 @@ Task<Result<StartExportRequest::Reply>> Exporter::start_export(const Identity& c
 
 Task<Result<ReadExportRequest::Reply>> Exporter::read_export(const Identity& /*caller*/,
                                                              ReadExportRequest request) {
-  RIDGE_CO_ASSIGN(Export* const state, find_export(request.shard_id, request.export_id));
-  if (!state->cursor || state->next_part_index != request.part_index) {
+  RIDGE_CO_ASSIGN(Export * state, find_export(request.shard_id, request.export_id));
+  if (state->next_part_index != request.part_index) {
     co_return make_error(ErrorCode::kConflict, "part {} of the export of group {} is out of order",
                          request.part_index, request.shard_id);
   }
-  ++state->next_part_index;
+  state->next_part_index.reset();
   state->expiry_time = get_time() + kIdleTimeout;
-  const Bytes list = Bytes::take_string(read_write_list(*state->cursor, context_.options.fragment_bytes));
-  const bool is_last = !state->cursor->is_valid();
-  if (is_last) exports_.erase(request.shard_id);
-  co_return ReadExportRequest::Reply{is_last, compute_checksum(list.view()), list};
+  const DigestChecker::PendingCopy copy = state->copy;
+  RIDGE_CO_ASSIGN(StoreSnapshot::Part part, co_await (*copy)->read_verified_part());
+  RIDGE_CO_ASSIGN(state, find_export(request.shard_id, request.export_id));
+  state->next_part_index = request.part_index + 1;
+  if (part.is_last) exports_.erase(request.shard_id);
+  const Bytes list = Bytes::take_string(std::move(part.write_list));
+  co_return ReadExportRequest::Reply{part.is_last, compute_checksum(list.view()), list};
 }
 
 }  // namespace ridge

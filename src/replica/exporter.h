@@ -23,8 +23,9 @@ class Exporter {
     uint64_t id = 0;
     uint64_t term = 0;
     TimePoint expiry_time;
-    std::unique_ptr<StoreCursor> cursor;  // Null during the pause.
-    uint64_t next_part_index = 0;
+    DigestChecker::PendingCopy copy;
+    bool is_paused = true;
+    std::optional<uint64_t> next_part_index;  // Absent during the pause, and while a part is read.
   };
 
   Task<Result<EmptyReply>> pause_group(const Identity& caller, PauseGroupRequest request);

@@ -65,9 +65,8 @@ std::unique_ptr<StoreCursor> GroupStore::scan(std::string_view begin, std::strin
   return std::make_unique<GroupCursor>(store_.scan(make_key(prefix, begin), make_key(prefix, end)));
 }
 
-std::unique_ptr<StoreCursor> GroupStore::scan_snapshot() {
-  const std::string prefix = make_prefix(record_.active_space);
-  return std::make_unique<GroupCursor>(store_.scan_snapshot(prefix, get_prefix_end(prefix)));
+std::unique_ptr<StoreSnapshot> GroupStore::take_snapshot() {
+  return store_.take_snapshot(make_prefix(record_.active_space));
 }
 
 void GroupStore::add_write_lists(std::span<const Bytes> write_lists, std::string_view prefix) {

@@ -29,7 +29,7 @@ class GroupStore {
   // These three are as in KeyValueStore, within the active space.
   std::optional<std::string> get(std::string_view key);
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end);
-  std::unique_ptr<StoreCursor> scan_snapshot();
+  std::unique_ptr<StoreSnapshot> take_snapshot();
 
   // The functions below return false, having changed nothing, while the store is stalled.
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "replica/exporter.h"
 #include "replica/log_file.h"
 #include "replica/peer_sender.h"
@@ -16,10 +17,8 @@ namespace {
 // which carries the configuration.
 constexpr raft::Position kFormatPosition{1, 1};
 constexpr uint64_t kWaitWarningTicks = 100;
-
-void assert_success(const Status& status) {
-  RIDGE_ASSERT(status.has_value(), "cannot write the metadata log: {}", status.error().message);
-}
+// Entries that the receiver of a snapshot will need may raise the retained log to this multiple of its bound.
+constexpr uint64_t kPinnedLogFactor = 8;
 
 }  // namespace
 
@@ -60,11 +59,19 @@ class ReplicaHost::Implementation {
     service_.emplace(server, kReplicaRoute);
     service_->add_handler(this, &Implementation::handle_raft_messages);
     service_->add_handler(this, &Implementation::handle_snapshot_part);
+    service_->add_handler(this, &Implementation::handle_get_digest);
     exporter_.add_handlers(*service_);
     tasks_.spawn(run_processing());
     tasks_.spawn(run_log_writer());
     tasks_.spawn(run_ticks());
     co_return {};
+  }
+
+  Task<Error> wait_for_failure() {
+    co_await context_.has_failed.wait();
+    // A cancelled write could take effect after the next host has replayed the log.
+    final_log_permit_ = co_await log_mutex_.acquire();
+    co_return context_.failure;
   }
 
   void set_desired_members(ShardId shard_id, raft::Configuration configuration) {
@@ -177,6 +184,13 @@ class ReplicaHost::Implementation {
     co_return make_missing_replica_error(request.shard_id);
   }
 
+  Task<Result<GetDigestRequest::Reply>> handle_get_digest(const Identity& /*caller*/,
+                                                          GetDigestRequest request) {
+    Replica* replica = check_receiver(request.receiver_id) ? find_replica(request.shard_id) : nullptr;
+    if (replica == nullptr) co_return make_missing_replica_error(request.shard_id);
+    co_return replica->get_digest_checker().get_digest(request.position);
+  }
+
   Task<> run_processing() {
     while (true) {
       // The suspension lets the transactions of one loop iteration share an entry.
@@ -208,14 +222,16 @@ class ReplicaHost::Implementation {
     }
   }
 
-  Task<> run_log_writer() {
+  Task<> run_log_writer() { context_.report_status(co_await write_log_until_failure()); }
+
+  Task<Status> write_log_until_failure() {
     while (true) {
       while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
       co_await log_file_.wait_for_flush_time();
-      while (std::exchange(context_.needs_store_flush, false))
-        assert_success(co_await context_.store.flush());
+      while (std::exchange(context_.needs_store_flush, false)) RIDGE_CO_TRY(co_await context_.store.flush());
+      const Semaphore::Permit permit = co_await log_mutex_.acquire();
       const bool is_segment_full = log_file_.get_appended_bytes() >= context_.options.segment_bytes;
-      assert_success(co_await save_log(is_segment_full && truncation_tasks_.size() == 0));
+      RIDGE_CO_TRY(co_await save_log(is_segment_full && truncation_tasks_.size() == 0));
     }
   }
 
@@ -230,8 +246,10 @@ class ReplicaHost::Implementation {
       records.push_back({shard_id, replica->get_node().take_log_record(is_checkpoint)});
       saving_shards_.insert(shard_id);
     }
-    RIDGE_CO_TRY(co_await (is_checkpoint ? log_file_.start_segment(std::move(records))
-                                         : log_file_.append(std::move(records))));
+    const Status status = co_await (is_checkpoint ? log_file_.start_segment(std::move(records))
+                                                  : log_file_.append(std::move(records)));
+    if (!status && (is_checkpoint || !RIDGE_IS_BUG_PLANTED("ignore-log-write-error")))
+      co_return add_context(status.error(), "cannot write the metadata log");
     if (is_checkpoint) truncation_tasks_.spawn(truncate_log());
     for (const ShardId shard_id : std::exchange(saving_shards_, {})) {
       find_replica(shard_id)->get_node().confirm_saved();
@@ -241,8 +259,8 @@ class ReplicaHost::Implementation {
   }
 
   Task<> truncate_log() {
-    assert_success(co_await context_.store.flush());
-    assert_success(co_await log_file_.remove_old_segments());
+    const Status status = co_await context_.store.flush();
+    context_.report_status(status ? co_await log_file_.remove_old_segments() : status);
   }
 
   // A pause of this process counts as one tick, so it is not mistaken for the silence of others.
@@ -260,7 +278,9 @@ class ReplicaHost::Implementation {
         if (tick_count % kWaitWarningTicks == 0) warn_if_waiting(shard_id, replica->get_node());
         request_processing(shard_id);
       }
-      limit_retained_log();
+      limit_retained_log(context_.options.retained_log_bytes, true);
+      limit_retained_log(kPinnedLogFactor * context_.options.retained_log_bytes, false);
+      context_.report_status(context_.store.get_background_status());
       exporter_.expire_exports();
     }
   }
@@ -272,24 +292,29 @@ class ReplicaHost::Implementation {
     }
   }
 
-  void limit_retained_log() {
-    std::vector<std::pair<uint64_t, ShardId>> sizes;
+  void limit_retained_log(uint64_t max_bytes, bool should_keep_pinned) {
+    std::vector<std::tuple<uint64_t, ShardId, uint64_t>> candidates;
     uint64_t total_bytes = 0;
     for (const auto& [shard_id, replica] : replicas_) {
       const raft::Node& node = replica->get_node();
-      total_bytes +=
-          sizes.emplace_back(node.get_log().count_bytes(0, node.get_applied_index()), shard_id).first;
+      const uint64_t last_index =
+          std::min(node.get_applied_index(), should_keep_pinned ? replica->get_pinned_index() : UINT64_MAX);
+      const uint64_t size_bytes = node.get_log().count_bytes(0, last_index);
+      candidates.emplace_back(size_bytes, shard_id, last_index);
+      total_bytes += size_bytes;
     }
-    if (total_bytes <= context_.options.retained_log_bytes) return;
-    std::ranges::sort(sizes);
-    for (; total_bytes > context_.options.retained_log_bytes; sizes.pop_back()) {
-      find_replica(sizes.back().second)->get_node().compact_log(false);
-      total_bytes -= sizes.back().first;
+    std::ranges::sort(candidates);
+    for (; total_bytes > max_bytes; candidates.pop_back()) {
+      const auto [size_bytes, shard_id, last_index] = candidates.back();
+      find_replica(shard_id)->get_node().compact_log(false, last_index);
+      total_bytes -= size_bytes;
     }
   }
 
   ReplicaContext context_;
   LogFile log_file_;
+  Semaphore log_mutex_{1};
+  Semaphore::Permit final_log_permit_;
   absl::btree_map<ShardId, raft::Configuration> desired_configurations_;
   absl::btree_set<ShardId> changed_shards_;
   Condition has_changes_;
@@ -318,6 +343,8 @@ Task<Result<std::unique_ptr<ReplicaHost>>> ReplicaHost::open(ReplicaHostOptions 
   RIDGE_CO_TRY(co_await implementation->start(server));
   co_return std::unique_ptr<ReplicaHost>(new ReplicaHost(std::move(implementation)));
 }
+
+Task<Error> ReplicaHost::wait_for_failure() { return implementation_->wait_for_failure(); }
 
 void ReplicaHost::set_desired_members(ShardId shard_id, uint64_t epoch, std::vector<GroupMember> members) {
   implementation_->set_desired_members(shard_id, {.voters = std::move(members), .epoch = epoch});

@@ -70,10 +70,13 @@ struct ReplicaHostOptions {
   uint64_t max_uncommitted_bytes = 8 * kMiB;
   // Larger batches of writes are split over several entries, and snapshots into messages of this size.
   uint64_t fragment_bytes = 256 * kKiB;
+  // The replicas of a group compare digests at an interval that grows with its size, within these bounds.
+  Duration min_digest_interval = 1min;
+  Duration max_digest_interval = 24h;
 };
 
 // Runs the replicas of one thread of a metadata node. It creates a replica when a leader adds this node to a
-// group, and deletes it when the group has removed this node. A failed log write aborts the process.
+// group, and deletes it when the group has removed this node.
 class ReplicaHost {
  public:
   // `server`, `client` and `store` outlive the host, and `client` has a Role::kServer key. `factory` is
@@ -83,6 +86,10 @@ class ReplicaHost {
                                                          RpcClient& client, KeyValueStore& store,
                                                          LeaderServiceFactory factory);
   ~ReplicaHost();
+
+  // Returns the first error of the log or the store. kCorrupt means that the stored data is damaged. The
+  // caller then destroys the host and the store.
+  Task<Error> wait_for_failure();
 
   // While this node leads the group, it moves the group to `members`: it adds the new ones as learners, waits
   // until all of them have caught up, replaces the voters in one step, and hands leadership to the first

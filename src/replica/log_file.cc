@@ -103,11 +103,7 @@ void drop_applied_entries(raft::LogRecord& log, raft::Position applied) {
 }
 
 Error make_corruption_error(std::string_view path, std::string_view reason) {
-  return make_error(
-      ErrorCode::kCorrupt,
-      "the metadata log {} is damaged: {}; empty this node's data directory and start it again, "
-      "so that it joins as a new node",
-      path, reason);
+  return make_error(ErrorCode::kCorrupt, "the metadata log {} is damaged: {}", path, reason);
 }
 
 }  // namespace
@@ -151,11 +147,10 @@ Task<Status> LogFile::replay_segment(uint64_t sequence, bool is_last, ReplayedLo
   FileSystem& file_system = get_runtime().get_file_system();
   const std::string path = make_path(sequence);
   RIDGE_CO_ASSIGN(const auto file, co_await file_system.open(path, {}));
-  // What is replayed counts as durable, also if the process ended before its sync.
-  RIDGE_CO_TRY(co_await file->sync());
   RIDGE_CO_ASSIGN(const uint64_t size, file->get_size());
   RIDGE_CO_ASSIGN(const Bytes segment, co_await file->read(0, size));
   uint64_t offset = 0;
+  uint64_t last_batch_offset = 0;
   while (const std::optional<BatchHeader> header = read_header(segment.view(), sequence, offset)) {
     RIDGE_CO_ASSIGN(std::optional<Batch> batch, read_batch(segment, *header));
     if (!batch) break;
@@ -166,7 +161,7 @@ Task<Status> LogFile::replay_segment(uint64_t sequence, bool is_last, ReplayedLo
                                                   end_offset_, batch->previous_segment_bytes));
     }
     for (GroupLogRecord& group : batch->records) merge_record(logs[group.shard_id], std::move(group.record));
-    offset += get_batch_bytes(*header);
+    last_batch_offset = std::exchange(offset, offset + get_batch_bytes(*header));
   }
   // A batch is written only after the one before it is durable.
   for (uint64_t later = offset + kDiskBlockSize; later < size; later += kDiskBlockSize) {
@@ -178,6 +173,11 @@ Task<Status> LogFile::replay_segment(uint64_t sequence, bool is_last, ReplayedLo
     if (!is_last) co_return make_corruption_error(path, "its first batch is invalid");
     RIDGE_CO_TRY(co_await file_system.remove(path));
     co_return co_await file_system.sync_directory(directory_);
+  }
+  if (is_last) {
+    // What is replayed counts as durable. After a failed sync, only another write makes the last batch so.
+    const std::string_view last_batch = segment.view().substr(last_batch_offset, offset - last_batch_offset);
+    RIDGE_CO_TRY(co_await file->write_durably(last_batch_offset, Bytes::copy_from(last_batch)));
   }
   if (sequence_ != 0) old_sequences_.push_back(sequence_);
   sequence_ = sequence;

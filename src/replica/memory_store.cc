@@ -1,7 +1,9 @@
 #include <absl/container/btree_map.h>
 
+#include "base/checksum.h"
 #include "base/codec.h"
-#include "replica/store.h"
+#include "base/key_encoding.h"
+#include "replica/write_list.h"
 #include "runtime/file_system.h"
 #include "runtime/synchronization.h"
 
@@ -17,6 +19,11 @@ struct SavedPair {
 
 struct SavedContents {
   std::vector<SavedPair> pairs;
+};
+
+struct SavedFile {
+  std::string encoded_contents;
+  uint32_t checksum = 0;
 };
 
 class MemoryCursor final : public StoreCursor {
@@ -35,6 +42,31 @@ class MemoryCursor final : public StoreCursor {
   std::string end_;
 };
 
+// Like an iterator of RocksDB 7.8, it hides a disk error: it returns a random pair and ends early.
+// Simulations thereby test the comparison of digests.
+class MemorySnapshot final : public StoreSnapshot {
+ public:
+  MemorySnapshot(std::string path, std::shared_ptr<const Contents> contents, const std::string& prefix)
+      : path_(std::move(path)),
+        cursor_(std::move(contents), prefix, get_prefix_end(prefix)),
+        prefix_size_(prefix.size()) {}
+
+  Task<Result<Part>> read_part(size_t max_bytes) override {
+    Part part = read_snapshot_part(cursor_, prefix_size_, max_bytes);
+    if (std::exchange(has_read_disk_, true)) co_return part;
+    const auto file = co_await get_runtime().get_file_system().open(path_, {});
+    if (!file || co_await (*file)->read(0, 1)) co_return part;
+    append_write(part.write_list, "\xff", std::to_string(get_runtime().get_random()()));
+    co_return Part{std::move(part.write_list), true};
+  }
+
+ private:
+  std::string path_;
+  MemoryCursor cursor_;
+  size_t prefix_size_;
+  bool has_read_disk_ = false;
+};
+
 class MemoryStore final : public KeyValueStore {
  public:
   MemoryStore(std::string path, SavedContents saved) : path_(std::move(path)) {
@@ -51,8 +83,8 @@ class MemoryStore final : public KeyValueStore {
     return std::make_unique<MemoryCursor>(contents_, begin, end);
   }
 
-  std::unique_ptr<StoreCursor> scan_snapshot(std::string_view begin, std::string_view end) override {
-    return scan(begin, end);
+  std::unique_ptr<StoreSnapshot> take_snapshot(const std::string& prefix) override {
+    return std::make_unique<MemorySnapshot>(path_, contents_, prefix);
   }
 
   bool try_write(std::span<const StoreWrite> batch) override {
@@ -75,8 +107,13 @@ class MemoryStore final : public KeyValueStore {
     const Semaphore::Permit permit = co_await flush_mutex_.acquire();
     SavedContents saved;
     for (const auto& [key, value] : *contents_) saved.pairs.push_back({key, value});
-    co_return co_await replace_file(path_, encode(saved));
+    const std::string encoded = encode(saved);
+    co_return co_await replace_file(path_, encode(SavedFile{encoded, compute_checksum(encoded)}));
   }
+
+  // The file was verified when it was loaded.
+  Task<Status> verify_files() override { co_return {}; }
+  Status get_background_status() const override { return {}; }
 
  private:
   std::string path_;
@@ -92,7 +129,10 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_memory_store(std::string direc
   Result<std::string> encoded = co_await read_whole_file(path);
   if (encoded.has_error_code(ErrorCode::kNotFound)) encoded = std::string();
   RIDGE_CO_TRY(encoded);
-  RIDGE_CO_ASSIGN(SavedContents saved, decode<SavedContents>(*encoded));
+  const Result<SavedFile> file = decode<SavedFile>(*encoded);
+  if (!file || file->checksum != compute_checksum(file->encoded_contents))
+    co_return make_error(ErrorCode::kCorrupt, "the metadata store {} is damaged", path);
+  RIDGE_CO_ASSIGN(SavedContents saved, decode<SavedContents>(file->encoded_contents));
   co_return std::unique_ptr<KeyValueStore>(std::make_unique<MemoryStore>(std::move(path), std::move(saved)));
 }
 

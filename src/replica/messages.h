@@ -26,8 +26,8 @@ struct RaftMessagesRequest {
   std::vector<GroupMessage> messages;
 };
 
-// One part of a snapshot. Part zero starts a transfer and cancels the previous one. A part that is repeated
-// or out of order fails with kConflict, and the sender starts again.
+// One part of a snapshot. Part zero starts a transfer and cancels the previous one. Once it has succeeded,
+// several parts may be in flight. A part that is repeated fails with kConflict, and the sender starts again.
 struct SnapshotPartRequest {
   static constexpr MethodId kMethod = 101;
   static constexpr Role kMinimumRole = Role::kServer;
@@ -42,6 +42,28 @@ struct SnapshotPartRequest {
   raft::SnapshotMetadata snapshot;
   uint32_t checksum = 0;
   ByteChain write_list;
+};
+
+// Summarizes all pairs of a group.
+struct GroupDigest {
+  uint64_t key_count = 0;
+  uint64_t hash = 0;
+
+  bool operator==(const GroupDigest&) const = default;
+};
+
+// Asks for the receiver's digest at a digest point. Fails with kBusy if the receiver has yet to reach the
+// point, and with kNotFound if it will never have that digest. Safe to retry.
+struct GetDigestRequest {
+  static constexpr MethodId kMethod = 102;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    std::optional<GroupDigest> digest;  // Absent while it is being computed.
+  };
+
+  MetaNodeId receiver_id{};
+  ShardId shard_id{};
+  raft::Position position;
 };
 
 }  // namespace ridge

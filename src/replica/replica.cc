@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
-#include "base/simulation_hooks.h"
 #include "replica/write_list.h"
 
 namespace ridge {
@@ -55,9 +54,8 @@ GroupStatus Replica::get_status() const {
 
 void Replica::tick() {
   node_.tick();
-  for (const GroupMember& member : node_.list_members_needing_snapshot()) {
-    if (snapshot_receivers_.insert(member.id).second) tasks_.spawn(run_snapshot_transfer(member));
-  }
+  digest_checker_.tick();
+  snapshot_sender_.tick();
   if (incoming_snapshot_ && ++incoming_snapshot_->idle_tick_count > kSnapshotTimeoutTicks) {
     incoming_snapshot_.reset();
     has_stale_staging_ = true;
@@ -116,6 +114,7 @@ Task<bool> Replica::apply_entries() {
     const raft::Entry& entry = log.get_entry(++index);
     // A batch whose last entry is continued was cut off by a change of leader.
     if (!log.get_entry(batch_end_index).is_continued) write_lists.push_back(entry.data.flatten());
+    if (entry.is_digest_point) break;
   }
   if (index == applied_index) co_return false;
   if (!store_.try_apply(write_lists, {log.get_position(index), log.get_configuration_at(index)})) {
@@ -123,6 +122,7 @@ Task<bool> Replica::apply_entries() {
     co_return true;
   }
   node_.set_applied_index(index);
+  if (log.get_entry(index).is_digest_point) digest_checker_.handle_digest_point();
   batch_end_index_ = batch_end_index;
   context_.request_processing(shard_id_);
   co_return index < node_.get_commit_index();
@@ -138,42 +138,15 @@ Task<> Replica::run_applier() {
   }
 }
 
-Task<> Replica::run_snapshot_transfer(GroupMember receiver) {
-  {
-    const Semaphore::Permit permit = co_await context_.snapshot_slots.acquire();
-    if (const Status status = co_await send_snapshot(receiver); !status) {
-      spdlog::info("group {}: the snapshot for node {} failed: {}", shard_id_, receiver.id,
-                   status.error().message);
-    }
-  }
-  // Lets the receiver's acknowledgement arrive before another transfer is considered.
-  co_await sleep_for(2 * context_.options.tick_interval);
-  snapshot_receivers_.erase(receiver.id);
-}
-
-Task<Status> Replica::send_snapshot(const GroupMember& receiver) {
-  RIDGE_RECORD_BRANCH("snapshot sent");
-  if (!raft::find_member(node_.list_members_needing_snapshot(), receiver.id)) co_return {};
-  SnapshotPartRequest request{.receiver_id = receiver.id,
-                              .shard_id = shard_id_,
-                              .term = node_.get_term(),
-                              .transfer_id = get_runtime().get_random()(),
-                              .snapshot = store_.get_applied()};
-  const std::unique_ptr<StoreCursor> cursor = store_.scan_snapshot();
-  for (; !request.is_last; ++request.part_index) {
-    request.write_list = Bytes::take_string(read_write_list(*cursor, context_.options.fragment_bytes));
-    request.checksum = compute_checksum(request.write_list);
-    request.is_last = !cursor->is_valid();
-    RIDGE_CO_TRY(co_await context_.client.call(receiver.address, kReplicaRoute, request));
-  }
-  co_return {};
-}
-
 Status Replica::receive_snapshot_part(const SnapshotPartRequest& request) {
   Error stall_error{ErrorCode::kBusy, "the store is stalled"};
   if (!node_.can_install_snapshot(request.term, request.snapshot.position)) {
     return make_error(ErrorCode::kConflict, "the snapshot at index {} of term {} is not needed",
                       request.snapshot.position.index, request.term);
+  }
+  if (incoming_snapshot_ && incoming_snapshot_->transfer_id == request.transfer_id &&
+      incoming_snapshot_->next_part_index < request.part_index) {
+    return stall_error;
   }
   const Bytes write_list = request.write_list.flatten();
   if (compute_checksum(write_list.view()) != request.checksum) {

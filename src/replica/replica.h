@@ -1,28 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include "raft/node.h"
-#include "replica/group_store.h"
-#include "replica/host.h"
 #include "replica/leader_term.h"
-#include "replica/messages.h"
-#include "runtime/task_group.h"
+#include "replica/snapshot_sender.h"
 
 namespace ridge {
-
-// What the replicas of one host share.
-struct ReplicaContext {
-  ReplicaHostOptions options;
-  RpcClient& client;
-  KeyValueStore& store;
-  LeaderServiceFactory factory;
-  // Arranges a later call of Replica::process().
-  std::function<void(ShardId)> request_processing;
-  Semaphore snapshot_slots{2};  // Bounds the snapshots that are being sent.
-  // Set when a snapshot is installed: the store must be flushed before the next log record is written.
-  bool needs_store_flush = false;
-};
 
 // One group on this node. It connects the Raft node to the store and, while it leads, to the application.
 class Replica {
@@ -32,6 +13,8 @@ class Replica {
   // After any change of the node, call process() soon.
   raft::Node& get_node() { return node_; }
   GroupStore& get_store() { return store_; }
+  DigestChecker& get_digest_checker() { return digest_checker_; }
+  uint64_t get_pinned_index() const { return snapshot_sender_.get_pinned_index(); }
   GroupStatus get_status() const;
   // A leader's transactions wait in memory until `end_time`.
   void pause_appends_until(TimePoint end_time) { pause_end_time_ = end_time; }
@@ -39,7 +22,7 @@ class Replica {
   void tick();
   // Starts or ends the leader's service, seals its writes, and appends the outgoing messages to `output`.
   void process(std::vector<raft::OutgoingMessage>& output);
-  // Returns kBusy, having changed nothing, while the store is stalled.
+  // Returns kBusy, having changed nothing, while the store is stalled or an earlier part is missing.
   Status receive_snapshot_part(const SnapshotPartRequest& request);
 
  private:
@@ -56,9 +39,6 @@ class Replica {
   // Returns the last index of the committed batch that starts at `index`, or zero if that is not yet known.
   uint64_t find_batch_end(uint64_t index) const;
 
-  Task<> run_snapshot_transfer(GroupMember receiver);
-  Task<Status> send_snapshot(const GroupMember& receiver);
-
   ReplicaContext& context_;
   ShardId shard_id_;
   GroupStore store_;
@@ -69,7 +49,8 @@ class Replica {
   Condition has_committed_entries_;
   std::optional<IncomingSnapshot> incoming_snapshot_;
   bool has_stale_staging_ = true;
-  absl::btree_set<MetaNodeId> snapshot_receivers_;
+  DigestChecker digest_checker_{context_, shard_id_, node_, store_};
+  SnapshotSender snapshot_sender_{context_, shard_id_, node_, digest_checker_};
 
   TimePoint pause_end_time_ = TimePoint::min();
   std::unique_ptr<LeaderTerm> leader_term_;

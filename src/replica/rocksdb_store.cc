@@ -10,14 +10,19 @@
 
 #include <atomic>
 #include <deque>
+#include <filesystem>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "base/assertion.h"
+#include "base/key_encoding.h"
+#include "replica/block_verifier.h"
 #include "replica/empty_ranges.h"
 #include "replica/store.h"
 #include "replica/write_buffer.h"
-#include "runtime/runtime.h"
+#include "replica/write_list.h"
+#include "runtime/real/thread_pool.h"
 
 namespace ridge {
 namespace {
@@ -28,20 +33,53 @@ constexpr int kMaxLevelZeroFileCount = 24;
 // A seek that takes longer has probably passed many tombstones.
 constexpr Duration kSlowSeekDuration = 20us;
 
-void assert_success(const rocksdb::Status& status) {
-  RIDGE_ASSERT(status.ok(), "the metadata store failed: {}", status.ToString());
+Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  // A damaged name or version number appears as a missing file or an unsupported feature.
+  const ErrorCode code = status.IsNoSpace()                               ? ErrorCode::kNoSpace
+                         : status.IsIOError() && !status.IsPathNotFound() ? ErrorCode::kIo
+                                                                          : ErrorCode::kCorrupt;
+  return make_error(code, "the metadata store failed: {}", status.ToString());
 }
 
-struct ErrorListener final : rocksdb::EventListener {
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
-    assert_success(*status);
+// The first error of a background thread.
+class BackgroundStatus final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    // RocksDB repeats a compaction whose error is cleared.
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && status->IsNoSpace())
+      *status = rocksdb::Status::OK();
+    record_status(convert_status(*status));
   }
+
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
+                            bool* should_recover) override {
+    *should_recover = false;
+  }
+
+  void record_status(Status status) {
+    const std::lock_guard lock(mutex_);
+    if (status_) status_ = std::move(status);
+  }
+
+  Status get_status() const {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Status status_;
 };
 
+using FailureHandler = std::function<void(const Error&)>;
+
+// After a failure it calls `handle_failure`, and is not valid.
 class RocksDbCursor final : public SeekableCursor {
  public:
-  RocksDbCursor(rocksdb::DB& database, std::string_view end, bool should_fill_cache)
-      : end_(end), end_slice_(end_) {
+  RocksDbCursor(rocksdb::DB& database, std::string_view end, bool should_fill_cache,
+                const FailureHandler& handle_failure)
+      : end_(end), end_slice_(end_), handle_failure_(handle_failure) {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &end_slice_;
     options.fill_cache = should_fill_cache;
@@ -53,33 +91,70 @@ class RocksDbCursor final : public SeekableCursor {
   std::string_view get_value() const override { return iterator_->value().ToStringView(); }
 
   void advance() override {
-    iterator_->Next();
-    update_validity();
+    move_iterator([this] { iterator_->Next(); });
   }
 
   void seek(std::string_view key) override {
     is_valid_ = false;
-    if (key >= end_) return;
-    iterator_->Seek(key);
-    update_validity();
+    if (key < end_) move_iterator([&] { iterator_->Seek(key); });
   }
 
  private:
-  void update_validity() {
-    is_valid_ = iterator_->Valid();
-    if (!is_valid_) assert_success(iterator_->status());
+  void move_iterator(const auto& move) {
+    {
+      const BlockVerificationScope scope(status_);
+      move();
+    }
+    if (status_ && !iterator_->Valid()) status_ = convert_status(iterator_->status());
+    is_valid_ = status_ && iterator_->Valid();
+    if (!status_) handle_failure_(status_.error());
   }
 
   std::string end_;
   rocksdb::Slice end_slice_;
+  const FailureHandler& handle_failure_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
+  Status status_;
   bool is_valid_ = false;
+};
+
+class RocksDbSnapshot final : public StoreSnapshot {
+ public:
+  // Shared with the reading thread, which continues after a cancellation.
+  struct State {
+    std::shared_ptr<rocksdb::DB> database;
+    std::string prefix;
+    Status status;
+    FailureHandler record_failure = [this](const Error& error) { status = error; };
+    std::unique_ptr<SeekableCursor> cursor;
+    bool is_positioned = false;
+  };
+
+  RocksDbSnapshot(ThreadPool& threads, std::shared_ptr<State> state)
+      : threads_(threads), state_(std::move(state)) {}
+
+  Task<Result<Part>> read_part(size_t max_bytes) override {
+    return threads_.run([state = state_, max_bytes]() -> Result<Part> {
+      if (!std::exchange(state->is_positioned, true)) state->cursor->seek(state->prefix);
+      Part part = read_snapshot_part(*state->cursor, state->prefix.size(), max_bytes);
+      RIDGE_TRY(state->status);
+      return part;
+    });
+  }
+
+ private:
+  ThreadPool& threads_;
+  std::shared_ptr<State> state_;
 };
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(std::unique_ptr<rocksdb::DB> database, uint64_t buffer_bytes)
-      : database_(std::move(database)), buffer_bytes_(buffer_bytes) {}
+  RocksDbStore(std::shared_ptr<rocksdb::DB> database, std::shared_ptr<BackgroundStatus> background_status,
+               const RocksDbOptions& options)
+      : database_(std::move(database)),
+        background_status_(std::move(background_status)),
+        buffer_bytes_(options.buffer_bytes),
+        handle_read_failure_(options.handle_read_failure) {}
 
   ~RocksDbStore() override {
     is_closing_ = true;
@@ -96,13 +171,13 @@ class RocksDbStore final : public KeyValueStore {
     std::string value;
     const rocksdb::Status status = database_->Get(read_options_, key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    assert_success(status);
+    if (!status.ok()) handle_read_failure_(convert_status(status).error());
     return value;
   }
 
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) override {
     std::unique_ptr<SeekableCursor> cursor =
-        make_layered_cursor(buffer_, make_immutable_cursor(end, true), end);
+        make_layered_cursor(buffer_, make_immutable_cursor(end, true, handle_read_failure_), end);
     const std::string_view start_key = empty_ranges_.skip_empty_range(begin);
     const auto start_time = std::chrono::steady_clock::now();
     cursor->seek(start_key);
@@ -112,11 +187,14 @@ class RocksDbStore final : public KeyValueStore {
     return cursor;
   }
 
-  std::unique_ptr<StoreCursor> scan_snapshot(std::string_view begin, std::string_view end) override {
-    start_ingestion();
-    std::unique_ptr<SeekableCursor> cursor = make_immutable_cursor(end, false);
-    cursor->seek(begin);
-    return cursor;
+  std::unique_ptr<StoreSnapshot> take_snapshot(const std::string& prefix) override {
+    const std::string end = get_prefix_end(prefix);
+    auto state = std::make_shared<RocksDbSnapshot::State>();
+    state->database = database_;
+    state->prefix = prefix;
+    state->cursor = make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
+                                        make_immutable_cursor(end, false, state->record_failure), end);
+    return std::make_unique<RocksDbSnapshot>(snapshot_threads_, std::move(state));
   }
 
   bool try_write(std::span<const StoreWrite> batch) override {
@@ -133,10 +211,23 @@ class RocksDbStore final : public KeyValueStore {
   Task<Status> flush() override {
     start_ingestion();
     const uint64_t required_count = ingested_count_ + full_buffers_.size();
-    for (; ingested_count_ < required_count; release_ingested_buffers())
+    for (; ingested_count_ < required_count; release_ingested_buffers()) {
+      RIDGE_CO_TRY(get_background_status());
       co_await sleep_for(kStoreRetryInterval);
+    }
     co_return {};
   }
+
+  Task<Status> verify_files() override {
+    return snapshot_threads_.run([database = database_]() -> Status {
+      const rocksdb::Status status = database->VerifyChecksum();
+      if (status.ok()) return {};
+      return make_error(ErrorCode::kCorrupt, "the metadata store {} is damaged: {}", database->GetName(),
+                        status.ToString());
+    });
+  }
+
+  Status get_background_status() const override { return background_status_->get_status(); }
 
  private:
   struct FullBuffer {
@@ -145,9 +236,10 @@ class RocksDbStore final : public KeyValueStore {
   };
 
   // Covers everything but the present buffer. A full buffer may be in the database too, which is harmless.
-  std::unique_ptr<SeekableCursor> make_immutable_cursor(std::string_view end, bool should_fill_cache) {
+  std::unique_ptr<SeekableCursor> make_immutable_cursor(std::string_view end, bool should_fill_cache,
+                                                        const FailureHandler& handle_failure) {
     std::unique_ptr<SeekableCursor> cursor =
-        std::make_unique<RocksDbCursor>(*database_, end, should_fill_cache);
+        std::make_unique<RocksDbCursor>(*database_, end, should_fill_cache, handle_failure);
     for (const FullBuffer& full_buffer : full_buffers_) {
       cursor = make_layered_cursor(full_buffer.buffer, std::move(cursor), end);
     }
@@ -161,44 +253,45 @@ class RocksDbStore final : public KeyValueStore {
         full_buffers_.empty() ? std::shared_future<void>() : full_buffers_.back().ingested;
     auto ingested = std::async(std::launch::async, [this, &source = *buffer, previous]() mutable {
       if (previous.valid()) std::exchange(previous, {}).wait();
-      ingest_buffer(source);
+      if (get_background_status()) background_status_->record_status(ingest_buffer(source));
     });
     full_buffers_.push_back({std::move(buffer), std::move(ingested)});
   }
 
   void release_ingested_buffers() {
     while (!full_buffers_.empty() &&
-           full_buffers_.front().ingested.wait_for(0s) == std::future_status::ready) {
+           full_buffers_.front().ingested.wait_for(0s) == std::future_status::ready &&
+           get_background_status()) {
       full_buffers_.pop_front();
       ++ingested_count_;
     }
   }
 
   // Runs on a background thread, for one buffer at a time.
-  void ingest_buffer(const WriteBuffer& buffer) {
+  Status ingest_buffer(const WriteBuffer& buffer) {
     while (!is_closing_ && count_level_zero_files() > kMaxLevelZeroFileCount)
       std::this_thread::sleep_for(10ms);
-    if (is_closing_) return;
+    if (is_closing_) return {};
     const std::string path = database_->GetName() + "/ingestion.tmp";
     // After a crash the name may be a second link to a live file, which opening it would truncate.
     rocksdb::Env& environment = *database_->GetEnv();
-    if (!environment.FileExists(path).IsNotFound()) assert_success(environment.DeleteFile(path));
+    if (!environment.FileExists(path).IsNotFound()) RIDGE_TRY(convert_status(environment.DeleteFile(path)));
 
     rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), database_->GetOptions(), nullptr, false);
-    assert_success(writer.Open(path));
+    RIDGE_TRY(convert_status(writer.Open(path)));
     for (const WriteBuffer::Item& item : buffer.get_items()) {
       const std::optional<std::string_view> value = item.get_value();
-      assert_success(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key()));
+      RIDGE_TRY(convert_status(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key())));
     }
     // A range deletion does not hide the keys of its own file.
     for (const auto& [begin, end] : buffer.get_erased_ranges())
-      assert_success(writer.DeleteRange(begin, end));
-    assert_success(writer.Finish());
+      RIDGE_TRY(convert_status(writer.DeleteRange(begin, end)));
+    RIDGE_TRY(convert_status(writer.Finish()));
 
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    assert_success(database_->IngestExternalFile({path}, options));
+    return convert_status(database_->IngestExternalFile({path}, options));
   }
 
   int count_level_zero_files() {
@@ -207,14 +300,17 @@ class RocksDbStore final : public KeyValueStore {
     return std::stoi(count);
   }
 
-  std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<rocksdb::DB> database_;
+  std::shared_ptr<BackgroundStatus> background_status_;
   uint64_t buffer_bytes_;
+  FailureHandler handle_read_failure_;
   rocksdb::ReadOptions read_options_;
   std::shared_ptr<WriteBuffer> buffer_ = std::make_shared<WriteBuffer>();
   std::deque<FullBuffer> full_buffers_;  // Oldest first.
   uint64_t ingested_count_ = 0;
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
+  ThreadPool snapshot_threads_{2};
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& limits) {
@@ -226,23 +322,25 @@ rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& limits)
   options.partition_filters = true;
   options.cache_index_and_filter_blocks = true;
   options.pin_l0_filter_and_index_blocks_in_cache = true;
+  // BlockVerificationScope requires these three.
   options.checksum = rocksdb::kXXH3;
+  options.format_version = 5;
+  options.max_auto_readahead_size = 0;
   return options;
 }
 
 rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   rocksdb::Options options;
-  options.create_if_missing = true;
   options.avoid_unnecessary_blocking_io = true;
   options.max_background_jobs = 4;  // The threads are shared by all stores of the process.
-  options.max_open_files = 1024;
+  options.max_open_files = -1;      // BlockVerificationScope requires it.
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.keep_log_file_num = 2;
   options.max_log_file_size = 4 * kMiB;
   options.max_manifest_file_size = 64 * kMiB;
-  options.listeners.push_back(std::make_shared<ErrorListener>());
+  options.advise_random_on_open = false;  // The kernel reads ahead for scans.
   options.bytes_per_sync = kMiB;
 
   options.compression = rocksdb::kLZ4Compression;
@@ -253,18 +351,36 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   return options;
 }
 
+bool has_tables(const std::string& directory) {
+  std::error_code error;
+  return std::ranges::any_of(std::filesystem::directory_iterator(directory, error),
+                             [](const auto& entry) { return entry.path().extension() == ".sst"; });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                           RocksDbOptions options) {
-  rocksdb::DB* database = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(options), directory, &database);
-  if (!status.ok()) {
-    return make_error(status.IsCorruption() ? ErrorCode::kCorrupt : ErrorCode::kIo,
-                      "cannot open the metadata store {}: {}", directory, status.ToString());
-  }
+  if (!options.handle_read_failure)
+    options.handle_read_failure = [](const Error& error) { RIDGE_ASSERT(false, "{}", error.message); };
+  const std::shared_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(
+      make_verifying_file_system(options.file_system ? options.file_system : rocksdb::FileSystem::Default()));
+  const auto background_status = std::make_shared<BackgroundStatus>();
+  rocksdb::Options database_options = make_database_options(options);
+  database_options.env = environment.get();
+  database_options.listeners.push_back(background_status);
+  // Otherwise a store that lost its file CURRENT would open as an empty one.
+  database_options.create_if_missing = !has_tables(directory);
+
+  rocksdb::DB* opened_database = nullptr;
+  if (const Status status = convert_status(rocksdb::DB::Open(database_options, directory, &opened_database));
+      !status)
+    return add_context(status.error(), fmt::format("cannot open {}", directory));
+  // The deleter keeps the environment alive.
+  std::shared_ptr<rocksdb::DB> database(opened_database,
+                                        [environment](rocksdb::DB* pointer) { delete pointer; });
   return std::unique_ptr<KeyValueStore>(
-      std::make_unique<RocksDbStore>(std::unique_ptr<rocksdb::DB>(database), options.buffer_bytes));
+      std::make_unique<RocksDbStore>(std::move(database), background_status, options));
 }
 
 }  // namespace ridge

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -10,6 +11,10 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "runtime/task.h"
+
+namespace rocksdb {
+class FileSystem;
+}
 
 namespace ridge {
 
@@ -34,9 +39,24 @@ class StoreCursor {
   virtual void advance() = 0;
 };
 
+// The keys with one prefix, as they were at one moment. Reading it never blocks the event loop. It must not
+// outlive its store.
+class StoreSnapshot {
+ public:
+  struct Part {
+    std::string write_list;  // See replica/write_list.h. The keys lack the prefix.
+    bool is_last = false;
+  };
+
+  virtual ~StoreSnapshot() = default;
+
+  // Returns the next pairs, until they hold `max_bytes`. One call may be pending at a time.
+  virtual Task<Result<Part>> read_part(size_t max_bytes) = 0;
+};
+
 // An ordered key-value store without a write-ahead log, for one thread. A crash loses a suffix of the batches
-// that were written after the last flush.  A read or write error aborts the
-// process.
+// that were written after the last flush. get() and scan() have no error result: see
+// RocksDbOptions::handle_read_failure.
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -44,12 +64,15 @@ class KeyValueStore {
   virtual std::optional<std::string> get(std::string_view key) = 0;
   // Returns the keys in [begin, end). Destroy the cursor before the next write.
   virtual std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) = 0;
-  // The same, but the cursor keeps the present contents while the store changes.
-  virtual std::unique_ptr<StoreCursor> scan_snapshot(std::string_view begin, std::string_view end) = 0;
+  virtual std::unique_ptr<StoreSnapshot> take_snapshot(const std::string& prefix) = 0;
   // Writes the batch atomically. Returns false, having written nothing, if the write would have to wait.
   [[nodiscard]] virtual bool try_write(std::span<const StoreWrite> batch) = 0;
   // Makes the batches that were written before this call durable.
   virtual Task<Status> flush() = 0;
+  // Reads all stored blocks. Fails with kCorrupt if one is damaged or unreadable.
+  virtual Task<Status> verify_files() = 0;
+  // Returns the first error of a background write or compaction. After one, the store must be reopened.
+  virtual Status get_background_status() const = 0;
 };
 
 inline constexpr Duration kStoreRetryInterval = 2ms;
@@ -60,10 +83,14 @@ Task<> write_to_store(KeyValueStore& store, std::span<const StoreWrite> batch);
 struct RocksDbOptions {
   uint64_t block_cache_bytes = 256 * kMiB;
   uint64_t buffer_bytes = 64 * kMiB;  // Of recent writes. Up to three such buffers exist at a time.
+  // Called when get() or a cursor of scan() meets a damaged or unreadable block. If it returns, the result of
+  // that read is undefined. By default the process aborts.
+  std::function<void(const Error&)> handle_read_failure;
+  std::shared_ptr<rocksdb::FileSystem> file_system;  // Null means the operating system's.
 };
 
 // Opens or creates a RocksDB database, bypassing the runtime's file system. The parent of `directory` exists.
-// Fails if another process has it open.
+// Fails with kCorrupt if it is damaged, and with kIo if another process has it open.
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                           RocksDbOptions options = {});
 

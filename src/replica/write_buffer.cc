@@ -81,6 +81,15 @@ std::optional<std::string_view> WriteBuffer::Item::get_value() const {
   return std::string_view(data_ + key_size_, value_size_);
 }
 
+std::shared_ptr<const WriteBuffer> WriteBuffer::copy_range(std::shared_ptr<const WriteBuffer> source,
+                                                           std::string_view begin, std::string_view end) {
+  auto copy = std::make_shared<WriteBuffer>();
+  copy->items_.insert(source->items_.lower_bound(Item(begin, 0)), source->items_.lower_bound(Item(end, 0)));
+  copy->erased_ranges_ = source->erased_ranges_;
+  copy->source_ = std::move(source);
+  return copy;
+}
+
 void WriteBuffer::write(std::span<const StoreWrite> batch) {
   // A batch is mostly sorted, so each key is tried first just after the previous one.
   auto hint = items_.end();

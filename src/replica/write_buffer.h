@@ -54,6 +54,11 @@ class WriteBuffer {
 
   using Items = absl::btree_set<Item, std::less<>, std::pmr::polymorphic_allocator<Item>>;
 
+  // Returns the present writes of `source` in [begin, end). The result shares their keys and values, and
+  // other threads may read it while `source` is written.
+  static std::shared_ptr<const WriteBuffer> copy_range(std::shared_ptr<const WriteBuffer> source,
+                                                       std::string_view begin, std::string_view end);
+
   void write(std::span<const StoreWrite> batch);
   // Returns null if the buffer has no put or erasure of exactly this key.
   const Item* find_item(std::string_view key) const;
@@ -65,6 +70,7 @@ class WriteBuffer {
   uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
+  std::shared_ptr<const WriteBuffer> source_;  // Of copy_range().
   std::pmr::monotonic_buffer_resource arena_;
   Items items_{&arena_};
   std::vector<Range> erased_ranges_;

@@ -35,12 +35,12 @@ Status visit_writes(
   return {};
 }
 
-std::string read_write_list(StoreCursor& cursor, size_t max_bytes) {
+StoreSnapshot::Part read_snapshot_part(StoreCursor& cursor, size_t prefix_size, size_t max_bytes) {
   std::string list;
   for (; cursor.is_valid() && list.size() < max_bytes; cursor.advance()) {
-    append_write(list, cursor.get_key(), cursor.get_value());
+    append_write(list, cursor.get_key().substr(prefix_size), cursor.get_value());
   }
-  return list;
+  return {std::move(list), !cursor.is_valid()};
 }
 
 }  // namespace ridge

@@ -21,7 +21,8 @@ Status visit_writes(
     std::string_view list,
     absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> value)> visitor);
 
-// Returns the cursor's next pairs as puts, until they hold `max_bytes`.
-std::string read_write_list(StoreCursor& cursor, size_t max_bytes);
+// Returns the cursor's next pairs as puts, until they hold `max_bytes`. Each key loses its first
+// `prefix_size` bytes.
+StoreSnapshot::Part read_snapshot_part(StoreCursor& cursor, size_t prefix_size, size_t max_bytes);
 
 }  // namespace ridge

@@ -193,15 +193,41 @@ Task<> FaultInjector::roll_back_meta_disk(std::string host_name, Duration durati
   co_await end_meta_damage();
 }
 
-// The store that stands in for RocksDB has no checksums, so only the log is corrupted.
-Task<> FaultInjector::corrupt_meta_log(std::string host_name, Duration duration) {
+// The node reopens its log after each error, which counts as a restart.
+Task<> FaultInjector::inject_meta_write_errors(std::string host_name, Duration duration) {
+  const bool is_replicated = scenario_.cluster.meta_count > 1;
+  if (is_replicated && !co_await begin_meta_damage(host_name, false)) co_return;
+  increment_counter("fault: meta-write-errors");
+  DiskConditions conditions = scenario_.disk_conditions;
+  conditions.write_error_probability = draw_value({0.0, 0.1, 1.0});
+  conditions.sync_error_probability = draw_value({0.1, 0.5});
+  faulty_disk_host_names_.insert(host_name);
+  co_await apply_disk_conditions(host_name, duration, conditions);
+  restart_exited_node(host_name);
+  if (draw_boolean(0.5)) co_await crash_host(host_name, 0s);
+  if (is_replicated) co_await end_meta_damage();
+}
+
+// A failed read silently shortens a snapshot of the simulated store. Another node falls behind, so that it
+// may need one.
+Task<> FaultInjector::inject_meta_read_errors(std::string host_name, Duration duration) {
+  if (!co_await begin_meta_damage(host_name, true)) co_return;
+  increment_counter("fault: meta-read-errors");
+  DiskConditions conditions = scenario_.disk_conditions;
+  conditions.read_error_probability = draw_value({0.3, 1.0});
+  faulty_disk_host_names_.insert(host_name);
+  co_await separate_hosts(draw_element(cluster_.get_meta_names()), {"*"}, draw_value<Duration>({0s, 3s}));
+  co_await apply_disk_conditions(host_name, duration + 1s, conditions);
+  co_await end_meta_damage();
+}
+
+Task<> FaultInjector::corrupt_meta_disk(std::string host_name, Duration duration) {
   if (!co_await begin_meta_damage(host_name, true)) co_return;
   increment_counter("fault: meta-bit-rot");
-  corrupted_host_names_.insert(host_name);
   SimulatedHost& host = cluster_.get_host(host_name);
   host.crash();
   for (int count = draw_value({1, 30}); count > 0; --count)
-    host.get_disk().corrupt_random_byte(get_log_directory(cluster_.get_meta_options(host_name), 0));
+    host.get_disk().corrupt_random_byte(get_thread_directory(cluster_.get_meta_options(host_name), 0));
   co_await sleep_for(duration);
   co_await end_meta_damage();
 }

@@ -70,7 +70,9 @@ class FaultInjector {
   // True unless it is certain that the node has joined no group since `old_map`.
   Task<bool> may_have_new_replica(std::string host_name, std::shared_ptr<const ClusterMap> old_map);
   Task<> roll_back_meta_disk(std::string host_name, Duration duration);
-  Task<> corrupt_meta_log(std::string host_name, Duration duration);
+  Task<> inject_meta_write_errors(std::string host_name, Duration duration);
+  Task<> inject_meta_read_errors(std::string host_name, Duration duration);
+  Task<> corrupt_meta_disk(std::string host_name, Duration duration);
   // Returns false if the metadata service could not tolerate the damage now.
   Task<bool> begin_meta_damage(std::string host_name, bool may_need_new_id);
   Task<> end_meta_damage();

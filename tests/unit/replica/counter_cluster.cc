@@ -75,13 +75,15 @@ class StallingStore final : public KeyValueStore {
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) override {
     return store_->scan(begin, end);
   }
-  std::unique_ptr<StoreCursor> scan_snapshot(std::string_view begin, std::string_view end) override {
-    return store_->scan_snapshot(begin, end);
+  std::unique_ptr<StoreSnapshot> take_snapshot(const std::string& prefix) override {
+    return store_->take_snapshot(prefix);
   }
   bool try_write(std::span<const StoreWrite> batch) override {
     return !get_simulator().get_scheduler().draw_boolean(stall_probability_) && store_->try_write(batch);
   }
   Task<Status> flush() override { return store_->flush(); }
+  Task<Status> verify_files() override { return store_->verify_files(); }
+  Status get_background_status() const override { return store_->get_background_status(); }
 
  private:
   std::unique_ptr<KeyValueStore> store_;
@@ -132,7 +134,8 @@ Task<> CounterCluster::run_node(size_t index) {
   nodes_[index].store = &store;
   const absl::Cleanup forget_node = [&] { nodes_[index] = {nodes_[index].id}; };
   publish_members();
-  co_await sleep_until(TimePoint::max());
+  const Error error = co_await host->wait_for_failure();
+  failures[index] = error.code;
 }
 
 SimulatedHost& CounterCluster::get_host(size_t index) const {
@@ -172,7 +175,16 @@ std::optional<size_t> CounterCluster::find_leader(ShardId shard_id) const {
 std::string CounterCluster::dump_group(size_t index, ShardId shard_id) const {
   KeyValueStore& store = *nodes_[index].store;
   GroupStore group_store(store, shard_id, (*GroupStore::load_records(store))[shard_id]);
-  return read_write_list(*group_store.scan_snapshot(), SIZE_MAX);
+  return read_snapshot_part(*group_store.scan("", "\xff"), 0, SIZE_MAX).write_list;
+}
+
+void CounterCluster::corrupt_group(size_t index, ShardId shard_id) {
+  KeyValueStore& store = *nodes_[index].store;
+  GroupStore group_store(store, shard_id, (*GroupStore::load_records(store))[shard_id]);
+  std::string list;
+  append_write(list, "x", "written by no transaction");
+  const Bytes bytes = Bytes::take_string(std::move(list));
+  EXPECT_TRUE(group_store.try_apply({&bytes, 1}, group_store.get_applied()));
 }
 
 bool CounterCluster::is_converged() const {

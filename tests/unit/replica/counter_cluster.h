@@ -42,6 +42,8 @@ class CounterCluster {
   void start_node(size_t index);
   // Crashes the node, empties its disk and gives it a new id.
   void wipe_node(size_t index);
+  // Adds a key to one replica, bypassing the log.
+  void corrupt_group(size_t index, ShardId shard_id);
   void set_members(ShardId shard_id, std::vector<size_t> indexes);
 
   // Sends the request once.
@@ -57,6 +59,8 @@ class CounterCluster {
                              .fragment_bytes = 512};
   // The probability that the store refuses a write.
   double stall_probability = 0;
+  // The nodes that have exited because their host failed.
+  std::map<size_t, ErrorCode> failures;
 
  private:
   struct Node {

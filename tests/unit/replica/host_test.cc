@@ -130,6 +130,26 @@ SIMULATION_TEST_F(ReplicaHostTest, IdleGroupDoesNotPinTheLog) {
   EXPECT_EQ(co_await cluster.call_leader(ShardId{2}, {}), 1000);
 }
 
+SIMULATION_TEST_F(ReplicaHostTest, DigestsIdentifyTheReplicaThatDiffers) {
+  co_await start_cluster(5);
+  for (const size_t index : {3, 0}) {
+    cluster.corrupt_group(index, kShard);
+    co_await sleep_for(3min);
+    EXPECT_THAT(std::exchange(cluster.failures, {}),
+                testing::ElementsAre(testing::Pair(index, ErrorCode::kCorrupt)));
+  }
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, SnapshotOfADifferingLeaderIsNeverInstalled) {
+  co_await start_cluster(3);
+  cluster.corrupt_group(0, kShard);
+  cluster.wipe_node(2);
+  cluster.start_node(2);
+  co_await sleep_for(3min);
+  EXPECT_EQ(cluster.get_status(2, kShard)->applied_index, 0);
+  EXPECT_THAT(cluster.failures, testing::IsEmpty()) << "one replica against one is no majority";
+}
+
 SIMULATION_TEST(FormatGroups, RefusesFormattedGroup) {
   CO_ASSERT_ASSIGN(const auto store, co_await open_memory_store("/store"));
   const std::vector<GroupDefinition> groups{{kShard, {{MetaNodeId{1}, {}}}}};

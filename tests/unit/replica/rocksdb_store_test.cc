@@ -1,16 +1,13 @@
 #include <filesystem>
-#include <map>
 
 #include "base/key_encoding.h"
 #include "replica/store.h"
 #include "replica/write_list.h"
 #include "runtime/real/real_runtime.h"
-#include "support/assertions.h"
+#include "unit/replica/store_model.h"
 
 namespace ridge {
 namespace {
-
-using Model = std::map<std::string, std::string>;
 
 class RocksDbStoreTest : public testing::Test {
  protected:
@@ -57,17 +54,8 @@ class RocksDbStoreTest : public testing::Test {
     co_await write_to_store(*store_, {&write, 1});
   }
 
-  static Model read_all(StoreCursor& cursor) {
-    Model pairs;
-    for (; cursor.is_valid(); cursor.advance()) {
-      EXPECT_TRUE(pairs.empty() || pairs.rbegin()->first < cursor.get_key());
-      pairs.emplace(cursor.get_key(), cursor.get_value());
-    }
-    return pairs;
-  }
-
   Task<> compare_with_model() {
-    std::unique_ptr<StoreCursor> snapshot;
+    std::unique_ptr<StoreSnapshot> snapshot;
     Model snapshot_model;
     for (int step = 1; step <= 20'000; ++step) {
       co_await write_randomly();
@@ -78,13 +66,16 @@ class RocksDbStoreTest : public testing::Test {
                        Model(model_.lower_bound(key), model_.lower_bound(end)));
       }
       if (step % 2000 != 0) continue;
-      CO_ASSERT_TRUE(!snapshot || read_all(*snapshot) == snapshot_model);
+      if (snapshot) {
+        CO_ASSERT_ASSIGN(const Model pairs, co_await read_snapshot(*snapshot));
+        CO_ASSERT_TRUE(pairs == snapshot_model);
+      }
       snapshot.reset();
       if (step % 4000 == 0) {
         CO_ASSERT_OK(co_await store_->flush());
         reopen_store();
       }
-      snapshot = store_->scan_snapshot("", "z");
+      snapshot = store_->take_snapshot(std::string(1, '\0'));
       snapshot_model = model_;
     }
   }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "replica/host.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// What the replicas of one host share.
+struct ReplicaContext {
+  // Ends ReplicaHost::wait_for_failure() if `status` is an error.
+  void report_status(const Status& status) {
+    if (status || has_failed.is_set()) return;
+    failure = status.error();
+    has_failed.set();
+  }
+
+  ReplicaHostOptions options;
+  RpcClient& client;
+  KeyValueStore& store;
+  LeaderServiceFactory factory;
+  // Arranges a later call of Replica::process().
+  std::function<void(ShardId)> request_processing;
+  Semaphore snapshot_slots{2};  // Bounds the snapshots that are being sent.
+  // Set when a snapshot is installed: the store must be flushed before the next log record is written.
+  bool needs_store_flush = false;
+  Error failure;
+  Event has_failed;
+};
+
+}  // namespace ridge

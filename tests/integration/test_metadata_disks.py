@@ -1,0 +1,59 @@
+"""Damaged and full disks of metadata nodes, with the real store."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Cluster, wait_until
+
+FILE_COUNT = 3000
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ 1]))
+
+
+def fill_cluster(cluster: Cluster, source_directory: Path) -> None:
+    source_directory.mkdir()
+    for index in range(FILE_COUNT):
+        (source_directory / f"file-{index}").touch()
+    cluster.run("cp", "-r", source_directory, "ridge:/files")
+    cluster.write_file("/contents", b"saved contents")
+
+
+def count_rebuilds(cluster: Cluster) -> int:
+    return (cluster.directory / "logs/meta-0.log").read_text().count("discarded the damaged data")
+
+
+def test_damaged_node_rebuilds_itself(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=2, meta_count=3)
+    fill_cluster(cluster, tmp_path / "source")
+    # The snapshots of the first rebuild put the files into tables.
+    damages = [("log/*.log", "store/CURRENT"), ("store/MANIFEST-*", "store/*.sst")]
+    for round_index, patterns in enumerate(damages):
+        cluster.run_local("kill", "meta-0")
+        for thread_index, pattern in enumerate(patterns):
+            flip_bit(max((cluster.directory / f"meta-0/thread-{thread_index}").glob(pattern)), 10)
+        cluster.run_local("start", "meta-0")
+        wait_until(lambda: count_rebuilds(cluster) == 2 * (round_index + 1), "both threads are rebuilt")
+        cluster.run("metadata", "wait")
+        assert len(cluster.run("ls", "ridge:/files").stdout.splitlines()) == FILE_COUNT
+        assert cluster.read_file("/contents") == b"saved contents"
+    cluster.run("fsck")
+
+
+def test_only_copy_is_kept(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/contents", b"saved contents")
+    cluster.run_local("kill", "meta-0")
+    thread_directory = cluster.directory / "meta-0/thread-0"
+    table_path = max(thread_directory.glob("store/*.sst"))
+    flip_bit(table_path, 10)
+    assert b"restore a backup" in cluster.run("local", "start", cluster.directory, "meta-0", exit_code=1).stderr
+    flip_bit(table_path, 10)
+    (thread_directory / "damaged").unlink()
+    cluster.run_local("start", "meta-0")
+    assert cluster.read_file("/contents") == b"saved contents"
