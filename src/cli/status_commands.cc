@@ -74,8 +74,7 @@ Task<std::vector<std::string>> list_silent_meta_nodes(const ConnectionOptions& o
 Result<ExitCode> run_status(const GlobalOptions& global) {
   RIDGE_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
   Json status;
-  const Result<ExitCode> result =
-      run_cluster_command(global, std::bind_front(fetch_status, std::ref(status)));
+  Result<ExitCode> result = run_cluster_command(global, std::bind_front(fetch_status, std::ref(status)));
   if (result.has_error_code(ErrorCode::kTimeout) || result.has_error_code(ErrorCode::kUnreachable)) {
     status = {{"summary", "unknown: the root group does not answer"},
               {"counts_are_lower_bounds", true},

@@ -1,5 +1,7 @@
 #include "simulation/cluster/safety_checks.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "admin/cluster_admin.h"
