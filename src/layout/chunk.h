@@ -82,6 +82,10 @@ struct ChunkFlags {
   bool is_degraded = false;   // A blob is missing, or is on a failed target.
   bool is_lost = false;       // Some current bytes have no source.
   absl::InlinedVector<MirrorId, 4> current_mirror_ids;
+  // The size of the copies and parity that resync still has to write, and the failure domains that the chunk
+  // then needs. Both are zero if no mirror is stale.
+  uint32_t deferred_bytes = 0;
+  uint32_t domain_count = 0;
 
   bool needs_work() const { return needs_resync || needs_repair; }
   bool operator==(const ChunkFlags&) const = default;

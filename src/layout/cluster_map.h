@@ -35,6 +35,8 @@ struct TargetInfo {
   // the blobs that it expects there.
   uint64_t reconcile_sequence = 0;
   TargetHealth health = TargetHealth::kHealthy;
+  // The space that only resync may use. All of it is free while `available_bytes` is not 0.
+  uint64_t resync_reserve_bytes = 0;
 };
 
 struct ServerInfo {

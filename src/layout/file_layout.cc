@@ -158,16 +158,28 @@ bool allows_tiled_copies(const FileLayout& layout) {
   return layout.mirrors.size() == 2 && layout.mirrors.back().kind == MirrorKind::kParity;
 }
 
+uint64_t get_mirror_bytes(const Mirror& mirror, uint64_t byte_count) {
+  if (mirror.kind == MirrorKind::kData || byte_count == 0) return byte_count;
+  return divide_rounding_up(byte_count, get_unit_count(byte_count, mirror.geometry)) *
+         mirror.geometry.parity_unit_count;
+}
+
 uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
   uint64_t total_bytes = 0;
   for (const Mirror& mirror : layout.mirrors) {
-    if (is_mirror_nosync(layout, mirror)) continue;
-    total_bytes += mirror.kind == MirrorKind::kData
-                       ? byte_count
-                       : divide_rounding_up(byte_count, get_unit_count(byte_count, mirror.geometry)) *
-                             mirror.geometry.parity_unit_count;
+    if (!is_mirror_nosync(layout, mirror)) total_bytes += get_mirror_bytes(mirror, byte_count);
   }
   return total_bytes - byte_count;
+}
+
+uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count) {
+  uint32_t unit_count = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData) continue;
+    const Geometry geometry = get_mirror_geometry(layout, mirror.id);
+    unit_count += get_unit_count(byte_count, geometry) + geometry.parity_unit_count;
+  }
+  return std::min(unit_count, get_required_domain_count(layout));
 }
 
 // Resync can always rewrite all copies of a chunk, narrowest first. journal/102-placement-dead-ends.md

@@ -138,11 +138,15 @@ enum class QueueClass : uint8_t {
 // Returns nullopt if the file needs no background work.
 std::optional<QueueClass> get_queue_class(const FileLayout& layout);
 
+// Returns the size of the blobs with which `mirror` holds or protects `byte_count` bytes of one chunk.
+uint64_t get_mirror_bytes(const Mirror& mirror, uint64_t byte_count);
 // Returns the bytes that the mirrors and parity of `byte_count` new bytes will add to their first copy.
 uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count);
 
 // Returns the number of failure domains that the placement of the mirrors needs.
 uint32_t get_required_domain_count(const FileLayout& layout);
+// The same for a chunk of `byte_count` bytes, which may have fewer units.
+uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count);
 
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind);
 

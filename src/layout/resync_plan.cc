@@ -301,6 +301,12 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   plan_all_replacements(chunk, map, {}, repair_plan);
   flags.needs_repair = flags.is_degraded || !repair_plan.empty();
   flags.is_exposed = flags.needs_work() && is_exposed(layout, chunk, flags, map);
+  const uint64_t byte_count = flags.is_lost ? 0 : count_bytes(get_current_copy(chunk).data_ranges);
+  for (const Mirror& mirror : layout.mirrors) {
+    if (!is_mirror_nosync(layout, mirror) && std::ranges::count(flags.current_mirror_ids, mirror.id) == 0)
+      flags.deferred_bytes += get_mirror_bytes(mirror, byte_count);
+  }
+  if (flags.deferred_bytes > 0) flags.domain_count = get_required_domain_count(layout, byte_count);
   return flags;
 }
 

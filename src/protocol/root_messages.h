@@ -19,6 +19,8 @@ struct ClusterSettings {
   Policy default_policy;  // Of the root directory, fixed at format time.
   bool is_resync_paused = false;
   uint64_t scrub_sequence = 0;  // Rises with each StartScrubRequest.
+  uint64_t reserved_bytes =
+      0;  // What each target keeps free for the copies and parity that files still lack.
 };
 
 // The reply to a change: a map epoch that includes it.

@@ -38,6 +38,7 @@ struct FileCounts {
   // Work of the garbage collector.
   uint64_t reclaiming_file_count = 0;
   uint64_t pending_deletion_count = 0;
+  uint64_t deferred_bytes = 0;  // The sum of ChunkFlags::deferred_bytes.
 
   bool operator==(const FileCounts&) const = default;
 };

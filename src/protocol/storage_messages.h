@@ -16,23 +16,31 @@ namespace ridge {
 // administrators kScrub. A kScrub read always comes from the disk.
 enum class IoClass : uint8_t { kClient = 0, kResync, kScrub };
 
+struct PutBlobReply {
+  // The cluster cannot promise space for `redundancy_bytes`, so the writer must store them before it commits.
+  bool is_deferral_refused = false;
+};
+
 // Stores a blob, and replies once it is durable. A retry with the same contents succeeds again.
 // Errors: kCorrupt if `data` does not match `checksum`; kAlreadyExists if the id has other contents;
-// kNoSpace; kIo if the target stopped taking writes.
+// kNoSpace; kBusy if compaction is still freeing space; kIo if the target stopped taking writes.
 struct PutBlobRequest {
   static constexpr MethodId kMethod = 300;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = EmptyReply;
+  using Reply = PutBlobReply;
 
   BlobId blob_id{};
   uint32_t checksum = 0;
   uint64_t unit_set_id = 0;  // Parity only.
   IoClass io_class = IoClass::kClient;
-  // The space that the mirrors and parity of this blob will need. The target keeps it reserved, and tries to
-  // keep the blob in memory, until the blob is read with IoClass::kResync or deleted.
+  // The size of the copies and parity of this blob that will be stored after its commit.
   uint64_t redundancy_bytes = 0;
   ByteChain data;           // 1 byte to kChunkSize.
   uint64_t capability = 0;  // A user key needs that of the blob's grant, or gets kPermissionDenied.
+  // With `redundancy_bytes`: the failure domains that the protected chunk needs, and the writer's map.
+  uint32_t domain_count = 0;
+  uint64_t map_epoch = 0;
+  bool should_cache = false;  // Resync will read the blob soon, so the target tries to keep it in memory.
 };
 
 struct ReadBlobReply {
@@ -122,7 +130,7 @@ struct TargetStatus {
   uint64_t stored_bytes = 0;     // The size of the segment files, with overhead and deleted blobs.
   uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
   uint64_t blob_count = 0;
-  uint64_t backlog_bytes = 0;  // The size of the blobs that await resync.
+  uint64_t backlog_bytes = 0;  // The free space that it keeps for ClusterSettings::reserved_bytes.
   // Rises when a blob is found to be damaged, or intact again. It is 0 after Target::open(). Each rise, and
   // each open(), must raise TargetInfo::reconcile_sequence.
   uint64_t damage_sequence = 0;
@@ -135,7 +143,8 @@ struct TargetStatus {
   uint64_t scrubbed_bytes = 0;      // In the running or the last pass.
   uint64_t damaged_blob_count = 0;  // Found in the running or the last pass.
 
-  Duration oldest_io_age{};  // Of the oldest disk operation in progress, or 0 if there is none.
+  Duration oldest_io_age{};           // Of the oldest disk operation in progress, or 0 if there is none.
+  uint64_t resync_reserve_bytes = 0;  // See TargetInfo.
 };
 
 }  // namespace ridge

@@ -5,6 +5,7 @@
 #include "root/format_upgrade.h"
 #include "root/key_registry.h"
 #include "root/meta_membership.h"
+#include "root/space_reserver.h"
 #include "root/storage_registry.h"
 #include "root/target_rules.h"
 
@@ -45,6 +46,7 @@ class RootService final : public LeaderService {
       : state_(leadership, format, cluster_id),
         monitor_(state_, client, options),
         registry_(state_, monitor_),
+        space_reserver_(state_, monitor_),
         membership_(state_, client, options),
         audit_log_(leadership),
         keys_(leadership, state_, audit_log_, server),
@@ -59,6 +61,8 @@ class RootService final : public LeaderService {
     add_audited_handler(&membership_, &MetaMembership::remove_node);
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);
     service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
+    service_.add_handler(&space_reserver_, &SpaceReserver::report_space);
+    service_.add_handler(&space_reserver_, &SpaceReserver::get_activity);
     service_.add_handler(&keys_, &KeyRegistry::list_keys);
     service_.add_handler(&audit_log_, &AuditLog::read_page);
     tasks_.spawn(run_format_upgrades(state_));
@@ -145,6 +149,7 @@ class RootService final : public LeaderService {
   RootState state_;
   StorageMonitor monitor_;
   StorageRegistry registry_;
+  SpaceReserver space_reserver_;
   MetaMembership membership_;
   AuditLog audit_log_;
   KeyRegistry keys_;

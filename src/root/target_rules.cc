@@ -36,6 +36,7 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   update_draining(target);
   if (has_restarted || is_significant_change(info.available_bytes, status.available_bytes) ||
       is_significant_change(info.capacity_bytes, status.capacity_bytes)) {
+    info.resync_reserve_bytes = status.resync_reserve_bytes;
     info.capacity_bytes = status.capacity_bytes;
     info.available_bytes = status.available_bytes;
   }

@@ -11,9 +11,10 @@
 namespace ridge::storage {
 namespace {
 
-// No layout needs more, and the sum of the reservations cannot overflow.
+// No layout needs more.
 constexpr uint64_t kMaxRedundancyBytes = 1 * kGiB;
-constexpr Duration kSpacePollInterval = 100ms;
+// After this wait for compaction, the writer tries another target.
+constexpr Duration kMaxSpaceWait = 250ms;
 constexpr size_t kMaxConcurrentCheckCount = 8;
 // Index lookups in one iteration of the event loop.
 constexpr size_t kCheckStepSize = 4096;
@@ -77,7 +78,7 @@ BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> dir
                      ScrubState scrub_state)
     : options_(std::move(options)),
       engine_(std::move(directory), std::move(index), options_.capacity_bytes, open_disk_window(options_)),
-      backlog_(options_.cache_bytes),
+      resync_cache_(options_.cache_bytes),
       read_cache_(options_.cache_bytes / 4),
       compactor_(engine_),
       scrubber_(engine_, options_, scrub_state) {}
@@ -102,7 +103,7 @@ Task<Status> BlobStore::put_blob(PutBlobRequest request) {
     RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
     if (is_duplicate) co_return {};
   }
-  co_return co_await write_blob(std::move(record), request.io_class, request.redundancy_bytes);
+  co_return co_await write_blob(std::move(record), request.io_class, request.should_cache);
 }
 
 Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskClass disk_class) {
@@ -115,49 +116,50 @@ Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskCla
   co_return make_error(ErrorCode::kAlreadyExists, "blob {} exists with other contents", header.blob_id);
 }
 
-Task<Status> BlobStore::write_blob(Record record, IoClass io_class, uint64_t redundancy_bytes) {
+Task<Status> BlobStore::write_blob(Record record, IoClass io_class, bool should_cache) {
   const BlobId blob_id = record.header.blob_id;
   const uint32_t blob_size = record.header.blob_size;
-  if (io_class == IoClass::kClient && redundancy_bytes > 0) {
-    co_await backlog_.throttle_write(options_.max_backlog_bytes != 0 ? options_.max_backlog_bytes
-                                                                     : engine_.budget.get_capacity() / 4);
-  }
   const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
-  RIDGE_CO_TRY(co_await wait_for_space(required_bytes + redundancy_bytes, io_class));
+  RIDGE_CO_TRY(co_await wait_for_space(required_bytes, io_class));
   const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
   // Compaction may have dropped an earlier blob with this id as corrupt.
   read_cache_.remove_blob(blob_id);
-  backlog_.remove_blob(blob_id);
-  if (redundancy_bytes > 0)
-    backlog_.add_blob(blob_id, record.data, redundancy_bytes, record.header.unit_set_id == 0);
+  resync_cache_.remove_blob(blob_id);
+  if (should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
 
   const DiskScheduler::Permit permit =
       co_await engine_.scheduler.acquire_write(get_disk_class(io_class, DiskClass::kClientWrite), blob_size);
   NewRecordList records;
   records.push_back({std::move(record)});
   const Status status = co_await engine_.writer.append_records(std::move(records));
-  if (!status) backlog_.remove_blob(blob_id);
+  if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
 }
 
-// A client write waits only for reservations that are about to end.
 Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
-  const TimePoint deadline = get_time() + 2 * ResyncBacklog::kHandoverPeriod;
-  const bool is_client = io_class == IoClass::kClient;
+  std::optional<TimePoint> deadline;
   while (true) {
     const uint64_t available_bytes =
-        is_client ? subtract_saturating(engine_.budget.get_client_bytes(), backlog_.get_reserved_bytes())
-                  : engine_.budget.get_resync_bytes();
-    if (byte_count + (is_client ? backlog_.get_handover_bytes() : 0) <= available_bytes) co_return {};
-    if (byte_count > available_bytes || get_time() > deadline) {
+        io_class == IoClass::kClient ? engine_.budget.get_client_bytes() : engine_.budget.get_resync_bytes();
+    if (byte_count <= available_bytes) co_return {};
+    if (!compactor_.request_space()) {
       co_return make_error(ErrorCode::kNoSpace,
-                           "no space in {}: the write and its redundancy need {} bytes, {} are available and "
-                           "{} are reserved for resync; delete files or add servers",
+                           "no space in {}: the write needs {} bytes, {} are available and {} are reserved "
+                           "for resync; delete files or add servers",
                            options_.directory, byte_count, available_bytes,
-                           backlog_.get_reserved_bytes() + backlog_.get_handover_bytes());
+                           engine_.budget.get_reserved_bytes());
     }
-    co_await sleep_for(kSpacePollInterval);
+    if (!deadline) deadline = get_time() + kMaxSpaceWait;
+    if (get_time() >= *deadline)
+      co_return make_error(ErrorCode::kBusy, "{} is full until compaction has freed space",
+                           options_.directory);
+    co_await engine_.index.get_change_condition().wait_until(*deadline);
   }
+}
+
+bool BlobStore::is_backlog_full() {
+  return engine_.budget.get_reserved_bytes() >
+         (options_.max_backlog_bytes != 0 ? options_.max_backlog_bytes : engine_.budget.get_capacity() / 4);
 }
 
 Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
@@ -178,7 +180,7 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
     co_return std::move(*cached_reply);
 
   ReadBlobReply reply;
-  const std::optional<Bytes> cached_data = backlog_.find_cached_data(blob_id);
+  const std::optional<Bytes> cached_data = resync_cache_.find_data(blob_id);
   if (cached_data && request.io_class != IoClass::kScrub && request.expected_unit_set_id == 0) {
     reply.data = cached_data->slice(request.offset, request.length);
   } else {
@@ -197,17 +199,15 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
     reply.data = std::move(record.data);
   }
   reply.checksum = request.length == blob_size ? request.expected_checksum : compute_checksum(reply.data);
-  if (request.io_class == IoClass::kResync) backlog_.record_resync_read(blob_id);
+  if (request.io_class == IoClass::kResync) resync_cache_.remove_blob(blob_id);
   if (is_cacheable && engine_.index.is_current({blob_id, *location})) read_cache_.record_read(request, reply);
   co_return reply;
 }
 
 void BlobStore::delete_blob(BlobId blob_id) {
-  // A put in progress keeps its reservation.
-  if (active_put_ids_.contains(blob_id) && !engine_.index.find_blob(blob_id)) return;
   engine_.index.erase_blob(blob_id);
   read_cache_.remove_blob(blob_id);
-  backlog_.remove_blob(blob_id);
+  resync_cache_.remove_blob(blob_id);
 }
 
 Task<Result<CheckBlobsReply>> BlobStore::check_blobs(CheckBlobsRequest request) {
@@ -260,12 +260,11 @@ TargetStatus BlobStore::get_status() {
   const ScrubState& scrub = scrubber_.get_state();
   return {
       .capacity_bytes = engine_.budget.get_capacity(),
-      .available_bytes =
-          failure ? 0 : subtract_saturating(engine_.budget.get_client_bytes(), backlog_.get_reserved_bytes()),
+      .available_bytes = failure ? 0 : engine_.budget.get_client_bytes(),
       .stored_bytes = engine_.index.get_stored_bytes(),
       .live_bytes = engine_.index.get_live_bytes(),
       .blob_count = engine_.index.get_blobs().size(),
-      .backlog_bytes = backlog_.get_backlog_bytes(),
+      .backlog_bytes = engine_.budget.get_reserved_bytes(),
       .damage_sequence = engine_.index.get_damage_sequence(),
       .write_failure = failure ? failure->message : "",
       .completed_scrub_sequence = scrub.completed_sequence,
@@ -273,6 +272,7 @@ TargetStatus BlobStore::get_status() {
       .scrubbed_bytes = scrub.scrubbed_bytes,
       .damaged_blob_count = scrub.damaged_blob_count,
       .oldest_io_age = engine_.scheduler.get_oldest_permit_age(),
+      .resync_reserve_bytes = engine_.budget.get_resync_reserve(),
   };
 }
 

@@ -9,7 +9,7 @@
 #include "storage/engine.h"
 #include "storage/read_cache.h"
 #include "storage/read_coalescer.h"
-#include "storage/resync_backlog.h"
+#include "storage/resync_cache.h"
 #include "storage/scrubber.h"
 #include "storage/target.h"
 
@@ -32,6 +32,10 @@ class BlobStore {
   ListBlobsReply list_blobs(const ListBlobsRequest& request) const;
 
   TargetStatus get_status();
+  // Keeps ClusterSettings::reserved_bytes from clients.
+  void set_reserved_bytes(uint64_t byte_count) { engine_.budget.set_reserved_bytes(byte_count); }
+  // True if the reserved space exceeds TargetOptions::max_backlog_bytes.
+  bool is_backlog_full();
   uint64_t get_pending_disk_cost() const { return engine_.scheduler.get_pending_cost(); }
   void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
   TargetDirectory& get_directory() const { return *engine_.directory; }
@@ -41,13 +45,13 @@ class BlobStore {
   // Returns false if the blob has to be written.
   Task<Result<bool>> find_duplicate(const RecordHeader& header, DiskClass disk_class);
   Task<Status> wait_for_space(uint64_t byte_count, IoClass io_class);
-  Task<Status> write_blob(Record record, IoClass io_class, uint64_t redundancy_bytes);
+  Task<Status> write_blob(Record record, IoClass io_class, bool should_cache);
   Task<> verify_blob(BlobId blob_id, Status& status);
   bool is_intact(BlobId blob_id) const;
 
   TargetOptions options_;
   Engine engine_;
-  ResyncBacklog backlog_;
+  ResyncCache resync_cache_;
   ReadCache read_cache_;
   ReadCoalescer read_coalescer_{engine_.reader, engine_.index};
   absl::flat_hash_set<BlobId> active_put_ids_;

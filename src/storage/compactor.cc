@@ -65,7 +65,10 @@ Task<> Compactor::run_compactions() {
   while (!engine_.writer.get_failure()) {
     update_load();
     if (const std::optional<SegmentId> segment_id = select_segment()) {
-      if (const Status status = co_await compact_segment(*segment_id); !status) {
+      is_compacting_ = true;
+      const Status status = co_await compact_segment(*segment_id);
+      is_compacting_ = false;
+      if (!status) {
         spdlog::warn("cannot compact {} now: {}", engine_.directory->get_segment_path(*segment_id),
                      status.error().message);
         index.get_segment(*segment_id).retry_time = get_time() + kRetryDelay;
@@ -76,9 +79,20 @@ Task<> Compactor::run_compactions() {
     const bool has_deferred_work = std::ranges::any_of(index.get_segments(), [&](const auto& entry) {
       return has_reclaimable_space(entry.second) && (has_excess || entry.second.blob_count == 0);
     });
+    is_space_requested_ = false;
     if (!has_deferred_work) co_await index.get_change_condition().wait();
-    co_await sleep_for(kCheckInterval);
+    if (!is_space_requested_) co_await space_requested_.wait_for(kCheckInterval);
   }
+}
+
+bool Compactor::request_space() {
+  if (is_compacting_) return true;
+  if (engine_.writer.get_failure() || !select_segment()) return false;
+  if (!std::exchange(is_space_requested_, true)) {
+    space_requested_.notify_all();
+    engine_.index.get_change_condition().notify_all();
+  }
+  return true;
 }
 
 void Compactor::update_load() {

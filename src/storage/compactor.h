@@ -13,6 +13,9 @@ class Compactor {
  public:
   explicit Compactor(Engine& engine);
 
+  // For a write that does not fit: starts at once what can be compacted. Returns false if nothing can.
+  bool request_space();
+
  private:
   Task<> run_compactions();
   void update_load();
@@ -30,6 +33,9 @@ class Compactor {
   TimePoint busy_start_time_;
   TimePoint window_start_time_;
   uint64_t window_start_byte_count_ = 0;
+  bool is_compacting_ = false;
+  bool is_space_requested_ = false;
+  Condition space_requested_;
   TaskGroup tasks_;
 };
 

@@ -14,6 +14,7 @@ constexpr size_t kMaxRequestGrantCount = 1024;
 constexpr uint64_t kMaxConcurrentQueryCount = 16;
 // An unavailable shard keeps its query slot no longer than this.
 constexpr Duration kQueryTimeout = 5s;
+constexpr Duration kMinRoundInterval = 200ms;
 // Grants that one iteration of the event loop visits.
 constexpr size_t kScanStepSize = 4096;
 // The value in `pending_grants_` of a grant that has had no put since its last query was sent.
@@ -52,6 +53,13 @@ void GarbageCollector::record_put(BlobId blob_id) {
 void GarbageCollector::request_full_pass() {
   needs_full_pass_ = true;
   work_added_.notify_all();
+}
+
+void GarbageCollector::request_round() {
+  if (get_time() < next_requested_round_time_) return;
+  next_requested_round_time_ = get_time() + kMinRoundInterval;
+  for (auto& [grant_id, due_time] : pending_grants_) due_time = std::min(due_time, get_time());
+  start_shard_tasks();
 }
 
 Task<> GarbageCollector::run_rounds() {

@@ -29,6 +29,8 @@ class GarbageCollector {
   void record_put(BlobId blob_id);
   // Checks all grants, for a target that may have missed deletions.
   void request_full_pass();
+  // Asks about the grants of recent puts now, for a target that is full.
+  void request_round();
 
  private:
   Task<> run_rounds();
@@ -49,6 +51,7 @@ class GarbageCollector {
   Duration max_audit_interval_;
   TimePoint next_audit_time_;
   BlobId audit_cursor_{};
+  TimePoint next_requested_round_time_ = TimePoint::min();
   Condition work_added_;
   // Bounds the memory of the replies.
   Semaphore query_slots_;

@@ -9,7 +9,7 @@ constexpr uint64_t kInitialSegmentSize = 32 * kMiB;
 constexpr uint64_t kMinSegmentSize = 512 * kKiB;
 // Covers the state files, and the padding of the batches and the footer that one compaction writes.
 constexpr uint64_t kCompactionSlack = 128 * kKiB;
-constexpr uint64_t kMaxResyncReserve = 128 * kMiB;
+constexpr uint64_t kMaxResyncReserve = 16 * kGiB;
 // A file system with more free space than this is not asked again for kDiskSpaceLifetime.
 constexpr uint64_t kAmpleDiskSpace = 4 * kGiB;
 constexpr Duration kDiskSpaceLifetime = 100ms;
@@ -41,8 +41,17 @@ uint64_t SpaceBudget::get_resync_bytes() {
   return subtract_saturating(get_free_bytes(), get_segment_size_limit() + kCompactionSlack);
 }
 
+uint64_t SpaceBudget::get_resync_reserve() {
+  // Other files can occupy most of the file system.
+  return std::min((index_.get_stored_bytes() + claimed_bytes_ + get_free_bytes()) / 16, kMaxResyncReserve);
+}
+
+uint64_t SpaceBudget::get_reserved_bytes() {
+  return std::min(subtract_saturating(get_resync_bytes(), get_resync_reserve()), reserved_bytes_);
+}
+
 uint64_t SpaceBudget::get_client_bytes() {
-  return subtract_saturating(get_resync_bytes(), std::min(get_capacity() / 16, kMaxResyncReserve));
+  return subtract_saturating(get_resync_bytes(), get_resync_reserve() + reserved_bytes_);
 }
 
 SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {

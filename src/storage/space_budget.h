@@ -32,8 +32,13 @@ class SpaceBudget {
   uint64_t get_free_bytes();
   // What resync may use.
   uint64_t get_resync_bytes();
-  // What client writes and the reservations for their redundancy may use.
+  // What client writes may use.
   uint64_t get_client_bytes();
+  // The size of the reserve that only resync and compaction may use.
+  uint64_t get_resync_reserve();
+  // The part of ClusterSettings::reserved_bytes that is free.
+  uint64_t get_reserved_bytes();
+  void set_reserved_bytes(uint64_t byte_count) { reserved_bytes_ = byte_count; }
   Claim claim_space(uint64_t byte_count);
 
   // Only a segment with a single record is larger.
@@ -50,6 +55,7 @@ class SpaceBudget {
   uint64_t configured_capacity_;
   const BlobIndex& index_;
   uint64_t claimed_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
   uint64_t preallocated_bytes_ = 0;
   DiskSpace disk_space_;
   TimePoint disk_space_expiry_time_ = TimePoint::min();

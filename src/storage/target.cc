@@ -6,6 +6,7 @@
 #include "rpc/capability.h"
 #include "rpc/server.h"
 #include "storage/blob_store.h"
+#include "storage/deferral_budget.h"
 #include "storage/garbage_collector.h"
 
 namespace ridge {
@@ -13,6 +14,7 @@ namespace {
 
 // Deletions in one iteration of the event loop.
 constexpr size_t kDeletionStepSize = 4096;
+constexpr Duration kMapFetchTimeout = 200ms;
 
 Status authorize_io_class(const Identity& caller, IoClass io_class) {
   if (io_class > IoClass::kScrub)
@@ -45,7 +47,7 @@ class TargetService {
     service_.add_handler(this, &TargetService::check_blobs);
     service_.add_handler(this, &TargetService::list_blobs);
     service_.add_handler(this, &TargetService::get_load);
-    tasks_.spawn(watch_reconcile_sequence(target_id));
+    tasks_.spawn(follow_map(target_id));
   }
 
   Duration get_writer_idle_time() const {
@@ -53,7 +55,7 @@ class TargetService {
   }
 
  private:
-  Task<Result<EmptyReply>> put_blob(const Identity& caller, PutBlobRequest request) {
+  Task<Result<PutBlobReply>> put_blob(const Identity& caller, PutBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
     const BlobId blob_id = request.blob_id;
     RIDGE_CO_TRY(capabilities_.verify_write_capability(caller, blob_id, request.capability));
@@ -64,9 +66,27 @@ class TargetService {
                            blob_id, shard_id);
     }
     if (request.io_class == IoClass::kClient) last_client_put_time_ = get_time();
-    RIDGE_CO_TRY(co_await store_.put_blob(std::move(request)));
+    const uint64_t redundancy_bytes = request.redundancy_bytes;
+    const uint32_t domain_count = std::max(request.domain_count, 1U);
+    const uint64_t map_epoch = request.map_epoch;
+    const Status status = co_await store_.put_blob(std::move(request));
+    // Writes that failed on a full cluster have left blobs that no file references.
+    if (status.has_error_code(ErrorCode::kNoSpace)) collector_.request_round();
+    RIDGE_CO_TRY(status);
     collector_.record_put(blob_id);
-    co_return EmptyReply{};
+    if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count))
+      co_return PutBlobReply{};
+    // The writer's map may have more targets with free space.
+    if (connection_.get_map()->epoch < map_epoch)
+      co_await with_timeout(kMapFetchTimeout, connection_.require_map_epoch(map_epoch));
+    co_return PutBlobReply{.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count)};
+  }
+
+  bool try_defer_redundancy(uint64_t byte_count, uint32_t domain_count) {
+    // Without a leader, the root group reserves no space for the earlier puts.
+    if (connection_.has_root_leader()) deferral_budget_.expire_charges(get_time());
+    return !store_.is_backlog_full() &&
+           deferral_budget_.try_charge(*connection_.get_map(), byte_count, domain_count);
   }
 
   Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
@@ -96,12 +116,13 @@ class TargetService {
     co_return GetTargetLoadReply{store_.get_pending_disk_cost()};
   }
 
-  // The sequence rises when the target returns from an outage, during which shards may have dropped
-  // deletions.
-  Task<> watch_reconcile_sequence(TargetId target_id) {
+  Task<> follow_map(TargetId target_id) {
     uint64_t known_sequence = 0;
     while (true) {
       const TargetInfo* target = connection_.get_map()->find_target(target_id);
+      store_.set_reserved_bytes(connection_.get_settings().reserved_bytes);
+      // The sequence rises when the target returns from an outage, during which shards may have dropped
+      // deletions.
       if (target != nullptr && target->reconcile_sequence != known_sequence) {
         known_sequence = target->reconcile_sequence;
         collector_.request_full_pass();
@@ -114,6 +135,7 @@ class TargetService {
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
   storage::GarbageCollector collector_;
+  storage::DeferralBudget deferral_budget_;
   std::optional<TimePoint> last_client_put_time_;
   RpcService service_;
   TaskGroup tasks_;

@@ -21,8 +21,8 @@ struct TargetOptions {
   uint64_t capacity_bytes = 0;
   // Memory for freshly written blobs that await resync. An idle target uses none of it.
   uint64_t cache_bytes = 16 * kMiB;
-  // Client writes are slowed while resync is running and more than this many bytes await it.
-  // 0 means a quarter of the capacity.
+  // While more space than this is reserved for resync, writers store their copies and parity before they
+  // commit. 0 means a quarter of the capacity.
   uint64_t max_backlog_bytes = 0;
   // The most write bytes that the targets of one disk have in flight together, or 0 for no limit.
   uint64_t disk_window_bytes = 4 * kMiB;

@@ -1,5 +1,7 @@
 #include "transfer/blob_writer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -15,12 +17,25 @@ constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
 constexpr uint64_t kMinRankedTargetCount = 3;
+constexpr Duration kSpaceQueryTimeout = 5s;
 
 // True if the failure belongs to the target, so that another one may succeed.
 bool is_target_failure(ErrorCode code) {
   return code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout || code == ErrorCode::kBusy ||
          code == ErrorCode::kNoSpace || code == ErrorCode::kIo || code == ErrorCode::kCorrupt ||
          code == ErrorCode::kProtocol;
+}
+
+// True if resync will find free space in `domain_count` failure domains, or in all that the cluster has.
+bool has_space_in_domains(const ClusterMap& map, uint32_t domain_count,
+                          std::span<const TargetId> full_target_ids) {
+  absl::flat_hash_set<DomainId> domain_ids;
+  for (const TargetInfo& target : map.targets) {
+    if (is_target_usable(target) && target.available_bytes > 0 &&
+        std::ranges::count(full_target_ids, target.id) == 0)
+      domain_ids.insert(target.domain_id);
+  }
+  return domain_ids.size() >= std::min(domain_count, count_usable_domains(map));
 }
 
 }  // namespace
@@ -105,14 +120,16 @@ Task<Result<std::vector<BlobWriter::Choice>>> BlobWriter::choose_targets_by_load
   co_return choose(preferred_target_ids);
 }
 
-Task<Result<EmptyReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request,
-                                              CallOptions options) {
+Task<Result<PutBlobReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request,
+                                                CallOptions options) {
   const auto pending_put = selector_.track_pending_put(target_id, request.data.size());
   co_return co_await connection_.call_target(target_id, request, options);
 }
 
-Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
-                                             BlobIdSource& blob_ids, const StoreOptions& options) {
+Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& placement,
+                                             BlobIdSource& blob_ids, StoreOptions options) {
+  std::vector<PendingUnit>& units = stripe.units;
+  std::vector<TargetId> full_target_ids;
   std::vector<TargetId> failed_target_ids(options.excluded_target_ids.begin(),
                                           options.excluded_target_ids.end());
   const size_t max_failure_count = failed_target_ids.size() + units.size() + kMaxExtraFailureCount;
@@ -136,7 +153,7 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       selector_.record_placement(*connection_.get_map()->find_target(choice.target_id), units.size(),
                                  unit_size);
 
-    std::vector<Task<Result<EmptyReply>>> puts;
+    std::vector<Task<Result<PutBlobReply>>> puts;
     for (size_t index = 0; index < units.size(); ++index) {
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
@@ -149,18 +166,27 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
                          .io_class = options.io_class,
                          .redundancy_bytes = options.redundancy_bytes,
                          .data = unit.data,
-                         .capability = blob_ids.get_write_capability(unit.blob->blob_id)},
+                         .capability = blob_ids.get_write_capability(unit.blob->blob_id),
+                         .domain_count = options.domain_count,
+                         .map_epoch = connection_.get_map()->epoch,
+                         .should_cache = options.should_cache},
           options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions()));
     }
-    const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
+    const std::vector<Result<PutBlobReply>> replies = co_await when_all(std::move(puts));
 
     std::vector<PendingUnit> failed_units;
     for (size_t index = 0; index < units.size(); ++index) {
-      if (replies[index]) continue;
+      if (replies[index]) {
+        stripe.is_deferral_refused |= replies[index]->is_deferral_refused;
+        continue;
+      }
       const Error error = replies[index].error();
       if (!is_target_failure(error.code)) co_return error;
       // A full cluster is reported as full even if some server is also down.
       if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
+      stripe.has_busy_target |= error.code == ErrorCode::kBusy;
+      if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy)
+        full_target_ids.push_back((*choices)[index].target_id);
       placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
       selector_.record_failure((*choices)[index].target_id);
       failed_target_ids.push_back((*choices)[index].target_id);
@@ -168,24 +194,51 @@ Task<Status> BlobWriter::store_with_failover(std::vector<PendingUnit>& units, Ch
       failed_units.push_back(std::move(units[index]));
     }
     units = std::move(failed_units);
+    if (options.allows_weak_placement && !full_target_ids.empty())
+      options.allows_weak_placement =
+          has_space_in_domains(*connection_.get_map(), options.domain_count, full_target_ids);
   }
   co_return {};
 }
 
-Task<Status> BlobWriter::store_units(std::vector<PendingUnit> units, ChunkPlacement& placement,
-                                     BlobIdSource& blob_ids, StoreOptions options) {
+Task<GetSpaceActivityReply> BlobWriter::get_space_activity() {
+  const auto reply = co_await with_timeout(kSpaceQueryTimeout,
+                                           connection_.call_shard(kRootShard, GetSpaceActivityRequest{}));
+  co_return (reply && *reply) ? **reply : GetSpaceActivityReply{};
+}
+
+Task<Result<PutBlobReply>> BlobWriter::store_first_copy(std::vector<PendingUnit> units,
+                                                        ChunkPlacement& placement, BlobIdSource& blob_ids,
+                                                        StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
   const TimePoint deadline = get_time() + options.retry_period;
-  Backoff backoff(50ms, 1s);
-  while (true) {
-    const Status status = co_await store_with_failover(units, placement, blob_ids, options);
-    if (status) co_return status;
-    const ErrorCode code = status.error().code;
-    const bool may_recover =
-        code == ErrorCode::kRefused || (is_target_failure(code) && code != ErrorCode::kNoSpace);
-    if (!may_recover || get_time() >= deadline) co_return status;
-    co_await backoff.wait();
+  Stripe stripe{std::move(units)};
+  // An attempt fails for good only if it began when no shard was freeing space.
+  bool may_gain_space = true;
+  for (Backoff backoff(20ms, 500ms);; co_await backoff.wait()) {
+    stripe.has_busy_target = false;
+    const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
+    if (status) co_return PutBlobReply{stripe.is_deferral_refused};
+    const Error& error = status.error();
+    if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
+      // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.
+      if (stripe.has_busy_target || (co_await get_space_activity()).is_deleting)
+        co_return Error{ErrorCode::kBusy, error.message};
+    }
+    if ((error.code != ErrorCode::kRefused && !is_target_failure(error.code)) || get_time() >= deadline)
+      co_return error;
+    if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target) continue;
+    if (!may_gain_space) co_return error;
+    const GetSpaceActivityReply activity = co_await get_space_activity();
+    may_gain_space = activity.is_deleting || activity.is_resyncing;
+    if (may_gain_space) RIDGE_RECORD_BRANCH("writer waited for space");
   }
+}
+
+Task<Status> BlobWriter::store_units(std::vector<PendingUnit> units, ChunkPlacement& placement,
+                                     BlobIdSource& blob_ids, StoreOptions options) {
+  RIDGE_CO_TRY(co_await store_first_copy(std::move(units), placement, blob_ids, options));
+  co_return {};
 }
 
 }  // namespace ridge

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/connection.h"
+#include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/synchronization.h"
 #include "transfer/stripe.h"
@@ -22,13 +23,16 @@ class BlobIdSource {
 
 struct StoreOptions {
   IoClass io_class = IoClass::kClient;
-  // The space that resync will need for these units, in total.
+  // The size of the copies and parity of these units that will be stored after their commit, in total.
   uint64_t redundancy_bytes = 0;
   // Lets units share a failure domain if too few are writable. Resync moves them later.
   bool allows_weak_placement = false;
-  // How long to keep trying once every writable target has failed.
+  // How long to keep trying once every writable target has failed, or while the cluster is freeing space.
   Duration retry_period{};
   std::span<const TargetId> excluded_target_ids;
+  // The failure domains that the protected chunk needs. Weak placement requires free space in that many.
+  uint32_t domain_count = 0;
+  bool should_cache = false;  // Resync will read these units soon.
 };
 
 // Places blobs by the placement rule and stores them, failing over between targets.
@@ -41,6 +45,11 @@ class BlobWriter {
   Task<Status> store_units(std::vector<PendingUnit> units, ChunkPlacement& placement, BlobIdSource& blob_ids,
                            StoreOptions options);
 
+  // The same for units with `redundancy_bytes`. If the reply refuses the deferral, the caller must store the
+  // copies and parity before it commits.
+  Task<Result<PutBlobReply>> store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
+                                              BlobIdSource& blob_ids, StoreOptions options);
+
   // Returns kRefused if the writable targets cannot take `slots` under the placement rule.
   Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement);
 
@@ -48,6 +57,12 @@ class BlobWriter {
   struct Choice {
     TargetId target_id{};
     DomainId domain_id{};
+  };
+
+  struct Stripe {
+    std::vector<PendingUnit> units;  // Those that are not stored yet.
+    bool is_deferral_refused = false;
+    bool has_busy_target = false;  // In the last attempt.
   };
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
@@ -62,10 +77,11 @@ class BlobWriter {
                                                            const ChunkPlacement& placement,
                                                            const std::vector<TargetId>& failed_target_ids,
                                                            const StoreOptions& options);
-  Task<Result<EmptyReply>> put_blob(TargetId target_id, PutBlobRequest request, CallOptions options);
-  // Stores what it can without waiting, and leaves the rest in `units`.
-  Task<Status> store_with_failover(std::vector<PendingUnit>& units, ChunkPlacement& placement,
-                                   BlobIdSource& blob_ids, const StoreOptions& options);
+  Task<Result<PutBlobReply>> put_blob(TargetId target_id, PutBlobRequest request, CallOptions options);
+  // Stores what it can without waiting.
+  Task<Status> store_with_failover(Stripe& stripe, ChunkPlacement& placement, BlobIdSource& blob_ids,
+                                   StoreOptions options);
+  Task<GetSpaceActivityReply> get_space_activity();
 
   ClusterConnection& connection_;
   TargetSelector selector_;

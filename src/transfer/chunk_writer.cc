@@ -1,5 +1,6 @@
 #include "transfer/chunk_writer.h"
 
+#include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -8,18 +9,6 @@ namespace {
 // Long enough for every storage server to restart.
 constexpr Duration kRetryPeriod = 60s;
 
-// Returns the primary mirror, then the other data mirrors that the write brings up to date.
-std::vector<MirrorId> list_written_mirrors(const FileLayout& layout, bool is_immediate) {
-  std::vector<MirrorId> mirror_ids{get_primary_mirror(layout).id};
-  for (const Mirror& mirror : layout.mirrors) {
-    if (is_immediate && mirror.kind == MirrorKind::kData && !mirror.is_nosync &&
-        mirror.id != mirror_ids.front()) {
-      mirror_ids.push_back(mirror.id);
-    }
-  }
-  return mirror_ids;
-}
-
 // True for a large record, and for the part of a record that a chunk boundary has cut off.
 bool is_likely_tile(const FileLayout& layout, const ChunkData& chunk_data) {
   return allows_tiled_copies(layout) && (chunk_data.data.size() >= kChunkSize / kMaxTileCount ||
@@ -27,7 +16,44 @@ bool is_likely_tile(const FileLayout& layout, const ChunkData& chunk_data) {
                                          chunk_data.ranges.back().end == kChunkSize);
 }
 
+// Adds parity to `layer` if its mirror has parity.
+void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& layer) {
+  if (const Mirror* parity_mirror = find_parity_mirror(layout, mirror_id))
+    add_parity_shape(layer, parity_mirror->id, parity_mirror->geometry.parity_unit_count);
+}
+
+Error explain_store_error(const Error& error) {
+  if (error.code != ErrorCode::kRefused) return error;
+  return {ErrorCode::kUnreachable, "no storage server is up and writable; see 'ridge server list'"};
+}
+
 }  // namespace
+
+Task<Status> ChunkWriter::store_all_copies(const FileLayout& layout, const ByteChain& data,
+                                           bool is_first_copy_stored, ChunkWrite& write,
+                                           ChunkPlacement& placement, BlobIdSource& blob_ids,
+                                           StoreOptions options) {
+  const MirrorId primary_id = get_primary_mirror(layout).id;
+  add_mirror_parity(layout, primary_id, write.layer);
+  std::vector<Task<Status>> stores;
+  if (!is_first_copy_stored || write.layer.parity) {
+    std::vector<PendingUnit> units = encode_layer(primary_id, write.layer, data);
+    if (is_first_copy_stored) units.erase(units.begin(), units.begin() + std::ssize(write.layer.units));
+    stores.push_back(blob_writer_.store_units(std::move(units), placement, blob_ids, options));
+  }
+  // The pending units point into the layers.
+  write.extra_layers.reserve(layout.mirrors.size());
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id) continue;
+    Layer& layer = write.extra_layers.emplace_back(
+        make_layer_shape(0, write.layer.ranges, get_mirror_geometry(layout, mirror.id)));
+    add_mirror_parity(layout, mirror.id, layer);
+    stores.push_back(
+        blob_writer_.store_units(encode_layer(mirror.id, layer, data), placement, blob_ids, options));
+  }
+  for (const Status& status : co_await when_all(std::move(stores))) RIDGE_CO_TRY(status);
+  co_return {};
+}
 
 Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data,
                                                   BlobIdSource& blob_ids) {
@@ -38,30 +64,28 @@ Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, Chun
   // Any other patch is one blob, because resync will fold it.
   const bool is_striped = is_immediate || (byte_count >= shape_.unstriped_below_bytes &&
                                            (chunk_data.is_whole_chunk || is_likely_tile(layout, chunk_data)));
-  const std::vector<MirrorId> mirror_ids = list_written_mirrors(layout, is_immediate);
-  const StoreOptions options{.redundancy_bytes = is_immediate ? 0 : get_redundancy_bytes(layout, byte_count),
-                             .allows_weak_placement = true,
-                             .retry_period = kRetryPeriod};
-  ChunkWrite write{.index = chunk_data.index, .extra_layers = std::vector<Layer>(mirror_ids.size() - 1)};
+  const MirrorId primary_id = get_primary_mirror(layout).id;
+  ChunkWrite write{
+      .index = chunk_data.index,
+      .layer = make_layer_shape(0, std::move(chunk_data.ranges),
+                                is_striped ? get_mirror_geometry(layout, primary_id) : Geometry{})};
   ChunkPlacement placement;
-  std::vector<Task<Status>> stores;
-  for (const MirrorId mirror_id : mirror_ids) {
-    Layer& layer = stores.empty() ? write.layer : write.extra_layers[stores.size() - 1];
-    const Geometry geometry = is_striped ? get_mirror_geometry(layout, mirror_id) : Geometry{};
-    layer = make_layer_shape(0, chunk_data.ranges, geometry);
-    if (is_immediate && geometry.has_parity()) {
-      add_parity_shape(layer, find_parity_mirror(layout, mirror_id)->id, geometry.parity_unit_count);
-    }
-    stores.push_back(blob_writer_.store_units(encode_layer(mirror_id, layer, chunk_data.data), placement,
-                                              blob_ids, options));
+  const StoreOptions options{.allows_weak_placement = true,
+                             .retry_period = kRetryPeriod,
+                             .domain_count = get_required_domain_count(layout, byte_count)};
+  if (!is_immediate) {
+    StoreOptions first_options = options;
+    first_options.redundancy_bytes = get_redundancy_bytes(layout, byte_count);
+    first_options.should_cache = first_options.redundancy_bytes > 0;
+    const Result<PutBlobReply> reply = co_await blob_writer_.store_first_copy(
+        encode_layer(primary_id, write.layer, chunk_data.data), placement, blob_ids, first_options);
+    if (!reply) co_return explain_store_error(reply.error());
+    if (!reply->is_deferral_refused) co_return write;
+    RIDGE_RECORD_BRANCH("deferral of redundancy refused");
   }
-  for (const Status& status : co_await when_all(std::move(stores))) {
-    if (status.has_error_code(ErrorCode::kRefused)) {
-      co_return make_error(ErrorCode::kUnreachable,
-                           "no storage server is up and writable; see 'ridge server list'");
-    }
-    RIDGE_CO_TRY(status);
-  }
+  const Status status =
+      co_await store_all_copies(layout, chunk_data.data, !is_immediate, write, placement, blob_ids, options);
+  if (!status) co_return explain_store_error(status.error());
   co_return write;
 }
 

@@ -23,11 +23,17 @@ class ChunkWriter {
       : blob_writer_(connection), shape_(shape) {}
 
   // Returns once the blobs are durable. `layout` may be out of date: it only decides their shape, and with
-  // immediate sync the further copies and parity of a whole chunk.
+  // immediate sync the further copies and parity of a whole chunk. It also stores those if the cluster
+  // cannot reserve space for them.
   Task<Result<ChunkWrite>> write_chunk(const FileLayout& layout, ChunkData chunk_data,
                                        BlobIdSource& blob_ids);
 
  private:
+  // Stores what `write` needs to be protected. `write.layer` has its shape, and holds `data`.
+  Task<Status> store_all_copies(const FileLayout& layout, const ByteChain& data, bool is_first_copy_stored,
+                                ChunkWrite& write, ChunkPlacement& placement, BlobIdSource& blob_ids,
+                                StoreOptions options);
+
   BlobWriter blob_writer_;
   WriteShapeOptions shape_;
 };

@@ -156,6 +156,7 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
 void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,
                                const Chunk* new_chunk) {
   const ChunkIndex index = (new_chunk != nullptr ? new_chunk : old_chunk)->index;
+  totals_.count_deferred_bytes(inode_id, old_chunk, new_chunk);
   account_blobs(transaction, inode_id, index, old_chunk, new_chunk);
   const uint64_t load_percent = new_chunk != nullptr ? get_patch_load_percent(*new_chunk, options_) : 0;
   if (load_percent >= 100) {

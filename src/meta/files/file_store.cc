@@ -7,6 +7,7 @@
 #include "meta/files/health_scanner.h"
 #include "meta/files/mirror_service.h"
 #include "meta/files/space_reclaimer.h"
+#include "meta/files/space_reporter.h"
 #include "meta/files/wait_service.h"
 
 namespace ridge {
@@ -25,6 +26,7 @@ class FileStore::Implementation {
   ResyncScheduler scheduler{*state, pass_runner};
   HealthScanner health_scanner{*state};
   SpaceReclaimer space_reclaimer{*state};
+  SpaceReporter space_reporter{state->shard.get_id(), state->totals, state->connection};
   ContentService content_service{*state, pass_runner, scheduler};
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
@@ -40,6 +42,8 @@ class FileStore::Implementation {
 FileStore::FileStore(Shard& shard, const FileOptions& options)
     : implementation_(std::make_unique<Implementation>(shard, options)) {
   shard.add_flush_hook(std::bind_front(&FileState::flush, implementation_->state.get()));
+  shard.add_flush_hook(
+      [this](Transaction& /*transaction*/) { implementation_->space_reporter.record_change(); });
   shard.add_session_end_hook(
       std::bind_front(&SpaceReclaimer::end_session, &implementation_->space_reclaimer));
 }
@@ -71,6 +75,8 @@ Status FileStore::truncate_file(Transaction& transaction, Inode& inode, uint64_t
 
 void FileStore::count_name_change(const Inode& inode) {
   const bool has_name = !inode.links.empty();
+  if (!has_name && inode.contents.layout.chunk_counts.total > 0)
+    implementation_->space_reporter.record_unlink();
   FileCounts change = count_file(inode.contents, has_name);
   add_file_counts(change, count_file(inode.contents, !has_name), -1);
   if (change != FileCounts()) implementation_->state->totals.add_counts(inode.id, change);

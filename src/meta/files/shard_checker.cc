@@ -61,6 +61,7 @@ void ShardChecker::report_violation(fmt::format_string<Arguments...> format, Arg
 
 void ShardChecker::count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step) {
   step.chunk_key_count += chunk.index != 0;
+  step.counts.deferred_bytes += chunk.flags.deferred_bytes;
   if (chunk.index != 0 && chunk.flags.needs_work()) step.chunks_with_work.emplace(inode_id, chunk.index);
   if (has_unsaved_layer(chunk))
     step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blob(

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kReclaimStepChunkCount = RIDGE_STEP_SIZE(256);
 constexpr size_t kReleaseStepFileCount = 256;
 constexpr int kExpiryChecksPerLifetime = 4;
+constexpr Duration kMinGracePeriod = 50ms;
 
 }  // namespace
 
@@ -186,18 +187,44 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   state_.grants.mark_deleted(*transaction, deleted_blob_ids);
 }
 
+// True if writers may soon wait for the space of the dropped blobs.
+bool SpaceReclaimer::is_space_needed() const {
+  const ClusterMap& map = state_.shard.get_map();
+  const uint64_t max_pending_bytes =
+      state_.totals.get().counts.pending_deletion_count * kChunkSize * map.get_shard_count();
+  return std::ranges::any_of(map.targets, [&](const TargetInfo& target) {
+    return is_target_writable(target) && target.available_bytes < max_pending_bytes / map.targets.size();
+  });
+}
+
+// The period only saves readers a retry, so it ends early if space is needed.
+Task<> SpaceReclaimer::wait_for_grace_period(TimePoint start_time) {
+  const TimePoint end_time = start_time + state_.options.deletion_grace_period;
+  const uint64_t pending_count = state_.totals.get().counts.pending_deletion_count;
+  do {
+    co_await sleep_until(std::min(get_time() + kMinGracePeriod, end_time));
+    // Deletions that a target did not answer are retried at the usual rate.
+  } while (
+      get_time() < end_time &&
+      (state_.totals.get().counts.pending_deletion_count == previous_pending_count_ || !is_space_needed()));
+  previous_pending_count_ = pending_count;
+}
+
 Task<> SpaceReclaimer::delete_dropped_blobs() {
   DeletionQueue& queue = state_.deletions;
   // The batches before this one have waited for the grace period.
   uint64_t ready_sequence = queue.get_first_sequence();
   while (true) {
-    while (queue.get_first_sequence() == queue.get_end_sequence()) co_await queue.wait_for_batch();
+    while (queue.get_first_sequence() == queue.get_end_sequence()) {
+      previous_pending_count_ = 0;
+      co_await queue.wait_for_batch();
+    }
     const uint64_t observed_sequence = queue.get_end_sequence();
-    const TimePoint ready_time = get_time() + state_.options.deletion_grace_period;
+    const TimePoint observation_time = get_time();
     silent_target_ids_.clear();
     while (queue.get_first_sequence() < ready_sequence) co_await delete_page(ready_sequence);
     if (std::exchange(ready_sequence, observed_sequence) != observed_sequence)
-      co_await sleep_until(ready_time);
+      co_await wait_for_grace_period(observation_time);
   }
 }
 

@@ -26,6 +26,8 @@ class SpaceReclaimer {
   // Advances `cursor`, which is empty at the end.
   void release_next_truncated_files(std::string& cursor);
 
+  bool is_space_needed() const;
+  Task<> wait_for_grace_period(TimePoint start_time);
   Task<> delete_dropped_blobs();
   Task<> unpark_deletions();
   bool is_target_down(TargetId target_id) const;
@@ -36,7 +38,8 @@ class SpaceReclaimer {
   Condition file_deleted_;
   bool has_ended_session_ = true;
   Condition session_ended_;
-  TargetSet silent_target_ids_;  // They failed a request in the present round of deletions.
+  TargetSet silent_target_ids_;          // They failed a request in the present round of deletions.
+  uint64_t previous_pending_count_ = 0;  // Of deletions, at the start of the previous grace period.
   TaskGroup tasks_;
 };
 

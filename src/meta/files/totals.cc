@@ -34,6 +34,16 @@ void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts) {
   if (recount_ && inode_id < recount_->end_inode_id) add_file_counts(recount_->counts, counts);
 }
 
+void FileTotals::count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk) {
+  const uint64_t old_bytes = old_chunk != nullptr ? old_chunk->flags.deferred_bytes : 0;
+  const uint64_t new_bytes = new_chunk != nullptr ? new_chunk->flags.deferred_bytes : 0;
+  if (new_bytes > 0) {
+    modify().deferred_domain_count = std::max(
+        new_chunk->flags.domain_count, record_.counts.deferred_bytes > 0 ? record_.deferred_domain_count : 0);
+  }
+  if (new_bytes != old_bytes) add_counts(inode_id, {.deferred_bytes = new_bytes - old_bytes});
+}
+
 void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transaction) const {
   if (is_dirty_) leadership.mark_transaction_as_write();
   transaction.get(make_key(FileKey::kTotals));

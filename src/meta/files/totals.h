@@ -25,6 +25,8 @@ class FileTotals {
     // this time, so that a newer backup can still be restored.
     uint64_t restored_grant_sequence = 0;
     WallTime restored_blob_expiry_time;
+    // The highest ChunkFlags::domain_count since `counts.deferred_bytes` was last zero.
+    uint32_t deferred_domain_count = 0;
   };
 
   // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be
@@ -43,6 +45,8 @@ class FileTotals {
     return record_;
   }
   void add_counts(InodeId inode_id, const FileCounts& counts);
+  // Counts a change of a chunk's flags. Null stands for no chunk.
+  void count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk);
   // Makes the present transaction wait until the counters are committed.
   void depend_on_counts(Leadership& leadership, Transaction& transaction) const;
 

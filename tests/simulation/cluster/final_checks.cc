@@ -6,7 +6,9 @@
 
 #include "admin/cluster_admin.h"
 #include "client/namespace/tree_walk.h"
+#include "simulation/cluster/full_cluster_check.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
 #include "simulation/cluster/safety_checks.h"
 
 namespace ridge {
@@ -27,7 +29,7 @@ class FinalChecker {
     for (const Step step :
          {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
           &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,
-          &FinalChecker::check_invariants, last_step}) {
+          &FinalChecker::check_invariants, &FinalChecker::check_reservations, last_step}) {
       if (!testing::Test::HasFailure()) co_await (this->*step)();
     }
   }
@@ -163,6 +165,13 @@ class FinalChecker {
   Task<> check_invariants() {
     CO_ASSERT_ASSIGN(const CheckReport report, co_await check_cluster(client_.get_namespace(), connection_));
     for (const std::string& violation : report.violations) ADD_FAILURE() << "fsck: " << violation;
+  }
+
+  Task<> check_reservations() {
+    const std::string& name = run_.cluster.get_storage_names().front();
+    const bool is_small = run_.cluster.get_storage_options(name).targets.front().capacity_bytes <= 4 * kMiB;
+    if (is_small && !run_.should_delete_all_files && draw_boolean(0.2))
+      co_await check_full_cluster(run_.cluster, client_);
   }
 
   // The reported protection must be real, whatever the history of the file.

@@ -215,7 +215,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,
                                                RelayRequest::kMethod,
-                                               GetTargetLoadRequest::kMethod};
+                                               GetTargetLoadRequest::kMethod,
+                                               GetSpaceActivityRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},

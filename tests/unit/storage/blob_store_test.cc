@@ -32,8 +32,9 @@ SIMULATION_TEST_F(Requests, RejectsBadPuts) {
   EXPECT_ERROR(co_await store->put_blob(TestBlob(1, 0).make_put()), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(co_await store->put_blob(TestBlob(1, kMaxBlobSize + 1).make_put()),
                ErrorCode::kInvalidArgument);
-  EXPECT_ERROR(co_await store->put_blob(TestBlob(1, 10).make_put(IoClass::kClient, UINT64_MAX)),
-               ErrorCode::kInvalidArgument);
+  PutBlobRequest oversized_request = TestBlob(1, 10).make_put();
+  oversized_request.redundancy_bytes = UINT64_MAX;
+  EXPECT_ERROR(co_await store->put_blob(oversized_request), ErrorCode::kInvalidArgument);
   PutBlobRequest request = TestBlob(1, 10).make_put();
   ++request.checksum;
   EXPECT_ERROR(co_await store->put_blob(request), ErrorCode::kCorrupt);
@@ -45,7 +46,8 @@ SIMULATION_TEST_F(Requests, RejectsBadReadsWithoutReportingDamage) {
   const TestBlob blob{1, 1000};
   EXPECT_ERROR(co_await verify_blob(blob), ErrorCode::kNotFound);
   // With a reservation, which must not make the cache skip the comparison of the unit set id.
-  PutBlobRequest put = blob.make_put(IoClass::kClient, 1000);
+  PutBlobRequest put = blob.make_put();
+  put.should_cache = true;
   put.unit_set_id = 42;
   CO_ASSERT_OK(co_await store->put_blob(put));
   const uint32_t checksum = put.checksum;

@@ -97,9 +97,12 @@ class ModelRun : StoreFixture {
   Task<> put_blob(ModelBlob& entry) {
     const uint64_t version = entry.version;
     const IoClass io_class = draw_number(2) == 0 ? IoClass::kClient : IoClass::kResync;
-    const Status status = co_await store->put_blob(entry.blob.make_put(io_class, draw_number(2) * 1000));
+    PutBlobRequest request = entry.blob.make_put(io_class);
+    request.should_cache = draw_number(2) == 1;
+    const Status status = co_await store->put_blob(std::move(request));
     if (status && entry.version == version) entry.is_required = true;
-    if (!status && !status.has_error_code(ErrorCode::kNoSpace)) EXPECT_ERROR(status, ErrorCode::kIo);
+    if (!status && !status.has_error_code(ErrorCode::kNoSpace) && !status.has_error_code(ErrorCode::kBusy))
+      EXPECT_ERROR(status, ErrorCode::kIo);
   }
 
   Task<> read_blob(const ModelBlob& entry, bool has_faults) {

@@ -5,11 +5,12 @@ namespace {
 
 struct Space : StoreFixture {
   // Returns the blobs that were stored before the first kNoSpace.
-  Task<std::vector<TestBlob>> fill_store(uint32_t size, IoClass io_class, uint64_t redundancy_bytes = 0) {
+  Task<std::vector<TestBlob>> fill_store(uint32_t size, IoClass io_class) {
     std::vector<TestBlob> blobs;
     while (true) {
       const TestBlob blob{next_number++, size};
-      const Status status = co_await store->put_blob(blob.make_put(io_class, redundancy_bytes));
+      const Status status = co_await store->put_blob(blob.make_put(io_class));
+      if (status.has_error_code(ErrorCode::kBusy)) continue;
       if (!status) {
         EXPECT_ERROR(status, ErrorCode::kNoSpace);
         co_return blobs;
@@ -71,7 +72,7 @@ SIMULATION_TEST_F(Space, CompactionEndsAlthoughOverheadRemains) {
   // Few of them fit in a segment, so every segment has more than 2% of padding.
   const std::vector<TestBlob> blobs = make_test_blobs(21, 150000, 1000);
   CO_ASSERT_OK(co_await put_blobs(blobs));
-  co_await fill_store(1, IoClass::kClient, 100000);
+  store->set_reserved_bytes(kMinCapacity);
   co_await sleep_for(60s);
   const std::vector<SegmentId> segment_ids = *store->get_directory().list_segments();
   co_await sleep_for(60s);
@@ -118,7 +119,8 @@ SIMULATION_TEST_F(Space, FullTargetTakesResyncThenDeletesAndRecovers) {
     options.capacity_bytes = is_file_system_full ? 0 : 16 * kMiB;
     if (is_file_system_full) get_disk().set_conditions({.capacity_bytes = 16 * kMiB});
     CO_ASSERT_OK(co_await open_store());
-    std::vector<TestBlob> blobs = co_await fill_store(40000, IoClass::kClient, 40960);
+    store->set_reserved_bytes(7 * kMiB);
+    std::vector<TestBlob> blobs = co_await fill_store(40000, IoClass::kClient);
     EXPECT_GT(blobs.size() * 40000, 6 * kMiB);
     const std::vector<TestBlob> copies = co_await fill_store(40000, IoClass::kResync);
     EXPECT_GT(copies.size(), blobs.size());

@@ -16,9 +16,9 @@ Bytes TestBlob::make_contents() const {
   return buffer.share(0, size);
 }
 
-PutBlobRequest TestBlob::make_put(IoClass io_class, uint64_t redundancy_bytes) const {
+PutBlobRequest TestBlob::make_put(IoClass io_class) const {
   const Bytes contents = make_contents();
-  return {get_id(), compute_checksum(contents.view()), 0, io_class, redundancy_bytes, contents};
+  return {get_id(), compute_checksum(contents.view()), 0, io_class, 0, contents};
 }
 
 ReadBlobRequest TestBlob::make_read(IoClass io_class) const {

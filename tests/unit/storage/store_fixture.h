@@ -15,7 +15,7 @@ inline constexpr uint64_t kClusterId = 77;
 struct TestBlob {
   BlobId get_id() const { return make_blob_id(make_grant_id(shard_id, 1), number); }
   Bytes make_contents() const;
-  PutBlobRequest make_put(IoClass io_class = IoClass::kClient, uint64_t redundancy_bytes = 0) const;
+  PutBlobRequest make_put(IoClass io_class = IoClass::kClient) const;
   // For the whole blob.
   ReadBlobRequest make_read(IoClass io_class = IoClass::kClient) const;
 

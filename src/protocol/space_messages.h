@@ -1,0 +1,45 @@
+#pragma once
+
+// Requests to the root group about the cluster's free space (docs/storage.md, "Space"). Safe to retry.
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "rpc/message.h"
+
+namespace ridge {
+
+struct ShardSpace {
+  uint64_t deferred_bytes = 0;  // The size of the copies and parity that the shard's chunks lack.
+  uint32_t domain_count = 0;    // At least the failure domains that any of those chunks needs.
+  bool is_deleting = false;     // Blobs are about to be deleted.
+  bool is_resyncing = false;    // Resync has work. It ends reservations, and releases overwritten contents.
+
+  bool operator==(const ShardSpace&) const = default;
+};
+
+// A shard's leader sends it after a change, and periodically.
+struct ReportSpaceRequest {
+  static constexpr MethodId kMethod = 270;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+  static constexpr Duration kMinInterval = 100ms;
+  static constexpr Duration kMaxInterval = 5s;
+
+  ShardId shard_id{};
+  ShardSpace space;
+};
+
+struct GetSpaceActivityReply {
+  // On any shard. See ShardSpace.
+  bool is_deleting = false;
+  bool is_resyncing = false;
+};
+
+// Asks whether space is about to become free. A negative reply first waits for the reports of recent changes.
+struct GetSpaceActivityRequest {
+  static constexpr MethodId kMethod = 271;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetSpaceActivityReply;
+};
+
+}  // namespace ridge

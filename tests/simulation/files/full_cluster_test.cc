@@ -1,0 +1,125 @@
+// An accepted write can be protected, and a write fails only if live data fills the cluster.
+
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kFileSize = 100'000;
+constexpr uint64_t kCapacity = 8 * kMiB;
+constexpr Policy kWidePolicy{.data_mirror_count = 1, .geometry = {4, 2}};
+
+class FullCluster : public FileCluster {
+ protected:
+  Task<> start_small_cluster(uint32_t storage_count = 4) {
+    return start_cluster({.meta_count = 1,
+                          .storage_count = storage_count,
+                          .shard_count = 2,
+                          .target = {.capacity_bytes = kCapacity}});
+  }
+
+  // Appends to `files` until kNoSpace, and returns the number of new files.
+  Task<size_t> fill_cluster(Policy policy, Duration interval = 0s) {
+    for (size_t count = 0;; ++count, co_await sleep_for(interval)) {
+      TestFile file{.name = fmt::format("file{}", next_number++), .contents = make_random_bytes(kFileSize)};
+      const PutOptions options{.policy = policy};
+      const Result<Attributes> result =
+          co_await client->put_file({}, file.name, Bytes::copy_from(file.contents), options);
+      if (!result) {
+        EXPECT_ERROR(result, ErrorCode::kNoSpace);
+        co_return count;
+      }
+      file.id = result->inode_id;
+      files.push_back(std::move(file));
+    }
+  }
+
+  Task<> restart_nodes(std::vector<std::string> names) {
+    for (const std::string& name : names) cluster->get_host(name).crash();
+    for (const std::string& name : names) cluster->start_node(name);
+    EXPECT_OK(co_await cluster->wait_until_ready());
+  }
+
+  Task<> expect_protection() {
+    co_await set_paused(false);
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    EXPECT_EQ((co_await get_status()).counts.deferred_bytes, 0);
+    co_await expect_contents(files);
+  }
+
+  Task<> test_new_servers(Policy policy, uint32_t old_count, uint32_t new_count) {
+    co_await start_small_cluster(old_count);
+    co_await fill_cluster(policy);
+    // The old servers get a little space, and the new ones have much.
+    for (int count = 0; count < 20; ++count, files.pop_back()) co_await remove_file(files.back());
+    for (uint32_t index = old_count; index < old_count + new_count; ++index)
+      cluster->start_node(fmt::format("storage-{}", index));
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    co_await set_paused(true);
+    EXPECT_GT(co_await fill_cluster(policy, 100ms), 0);
+    co_await expect_protection();
+  }
+
+  std::vector<TestFile> files;
+  size_t next_number = 0;
+};
+
+SIMULATION_TEST_F(FullCluster, ReservationsSurviveRestartsAndTime) {
+  co_await start_small_cluster();
+  co_await set_paused(true);
+  co_await fill_cluster(kTwoMirrors, 1s);
+  // That is more than the resync reserves.
+  EXPECT_GT((co_await get_status()).counts.deferred_bytes, kCapacity / 2);
+  co_await restart_nodes(cluster->get_storage_names());
+  co_await fill_cluster(kOneMirror);
+  co_await restart_nodes(cluster->get_meta_names());
+  co_await fill_cluster(kOneMirror);
+  co_await sleep_for(65min);
+  co_await fill_cluster(kOneMirror);
+  co_await expect_protection();
+}
+
+SIMULATION_TEST_F(FullCluster, NewMirrorsReserveTheirSpace) {
+  co_await start_small_cluster();
+  co_await set_paused(true);
+  files = co_await put_files(70, kFileSize, kOneMirror, "extended");
+  for (const TestFile& file : files) CO_ASSERT_OK(co_await add_mirror(file));
+  co_await sleep_for(1s);
+  co_await fill_cluster(kOneMirror);
+  co_await expect_protection();
+}
+
+SIMULATION_TEST_F(FullCluster, ParityNeedsSpaceInEnoughDomains) {
+  return test_new_servers(kWidePolicy, 7, 4);
+}
+
+SIMULATION_TEST_F(FullCluster, MirrorsNeedSpaceInEnoughDomains) {
+  return test_new_servers(kTwoMirrors, 3, 1);
+}
+
+SIMULATION_TEST_F(FullCluster, WritersWaitForTheSpaceOfDeletedFiles) {
+  co_await start_small_cluster();
+  const size_t file_count = co_await fill_cluster(kTwoMirrors);
+  EXPECT_GT(file_count * 2 * kFileSize, 4 * kCapacity * 3 / 4);
+  for (int round = 0; round < 3; ++round) {
+    // No segment becomes empty.
+    std::ranges::shuffle(files, get_runtime().get_random());
+    for (; files.size() > file_count / 2; files.pop_back()) co_await remove_file(files.back());
+    co_await fill_cluster(kTwoMirrors);
+    EXPECT_GT(files.size(), file_count * 95 / 100);
+  }
+  co_await expect_protection();
+}
+
+SIMULATION_TEST_F(FullCluster, OverwritesWaitForTheSpaceOfOldContents) {
+  co_await start_small_cluster();
+  files = co_await put_files(4 * kCapacity * 7 / 10 / (2 * kFileSize), kFileSize, kTwoMirrors);
+  for (int round = 0; round < 2; ++round) {
+    for (TestFile& file : files) co_await overwrite_file(file, kFileSize);
+    for (TestFile& file : files) co_await write_range(file, 1000, kFileSize / 2);
+  }
+  co_await expect_protection();
+}
+
+}  // namespace
+}  // namespace ridge
