@@ -208,16 +208,19 @@ Task<> FaultInjector::inject_meta_write_errors(std::string host_name, Duration d
   if (is_replicated) co_await end_meta_damage();
 }
 
-// A failed read silently shortens a snapshot of the simulated store. Another node falls behind, so that it
-// may need one.
+// A failed read silently falsifies a snapshot of the simulated store. A node joins or falls behind, so that
+// it may need one.
 Task<> FaultInjector::inject_meta_read_errors(std::string host_name, Duration duration) {
   if (!co_await begin_meta_damage(host_name, true)) co_return;
   increment_counter("fault: meta-read-errors");
   DiskConditions conditions = scenario_.disk_conditions;
   conditions.read_error_probability = draw_value({0.3, 1.0});
   faulty_disk_host_names_.insert(host_name);
-  co_await separate_hosts(draw_element(cluster_.get_meta_names()), {"*"}, draw_value<Duration>({0s, 3s}));
-  co_await apply_disk_conditions(host_name, duration + 1s, conditions);
+  if (draw_boolean(0.3))
+    co_await separate_hosts(draw_element(cluster_.get_meta_names()), {"*"}, 3s);
+  else
+    add_meta_node();
+  co_await apply_disk_conditions(host_name, duration + 2s, conditions);
   co_await end_meta_damage();
 }
 
@@ -258,15 +261,18 @@ Task<> FaultInjector::add_server(std::string /*host_name*/, Duration /*duration*
   cluster_.start_node(fmt::format("storage-{}", server_count));
 }
 
+void FaultInjector::add_meta_node() {
+  const size_t node_count = cluster_.get_meta_names().size();
+  if (node_count == scenario_.cluster.meta_count + kMaxAddedNodeCount) return;
+  increment_counter("fault: add-meta-node");
+  cluster_.start_node(fmt::format("meta-{}", node_count));
+}
+
 // Adds a node, removes `host_name` as the runbook does, and lets it join again with an empty disk. Any node
 // may restart while the replicas move.
 Task<> FaultInjector::replace_meta_node(std::string host_name, Duration duration) {
   if (!co_await begin_meta_damage(host_name, false)) co_return;
-  const size_t node_count = cluster_.get_meta_names().size();
-  if (node_count < scenario_.cluster.meta_count + kMaxAddedNodeCount) {
-    increment_counter("fault: add-meta-node");
-    cluster_.start_node(fmt::format("meta-{}", node_count));
-  }
+  add_meta_node();
   co_await sleep_for(duration);
   Result<MapEpochReply> reply = Error{ErrorCode::kTimeout};
   while (!reply && !reply.has_error_code(ErrorCode::kRefused))

@@ -80,6 +80,7 @@ class FaultInjector {
   Task<> drain_server(std::string host_name, Duration duration);
   Task<> fail_server(std::string host_name, Duration duration);
   Task<> add_server(std::string host_name, Duration duration);
+  void add_meta_node();
   Task<> replace_meta_node(std::string host_name, Duration duration);
   Task<> pause_resync(std::string host_name, Duration duration);
   Task<> rebalance(std::string host_name, Duration duration);

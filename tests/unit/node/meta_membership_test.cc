@@ -147,6 +147,22 @@ SIMULATION_TEST(MetaDirectory, CannotBeFormattedTwiceOrOpenedTwice) {
   EXPECT_ERROR(co_await open_meta_directory(options), ErrorCode::kWouldBlock);
 }
 
+SIMULATION_TEST(MetaDirectory, NoDamagedByteChangesTheIdentity) {
+  const MetaNodeOptions options{.node = {.name = "meta-0", .address = {"test", 7000}},
+                                .data_directory = "/data"};
+  CO_ASSERT_OK(co_await format_meta_directory(
+      options, {.meta_nodes = {{options.node.name, options.node.address}}}, open_memory_store));
+  const std::string expected_identity = encode((co_await open_meta_directory(options))->identity);
+  CO_ASSERT_ASSIGN(const std::string contents, co_await read_whole_file("/data/node"));
+  for (size_t bit_index = 0; bit_index < 8 * contents.size(); ++bit_index) {
+    std::string damaged_contents = contents;
+    damaged_contents[bit_index / 8] = static_cast<char>(contents[bit_index / 8] ^ (1 << (bit_index % 8)));
+    CO_ASSERT_OK(co_await replace_file("/data/node", damaged_contents));
+    const Result<MetaDirectory> directory = co_await open_meta_directory(options);
+    EXPECT_TRUE(!directory || encode(directory->identity) == expected_identity) << bit_index;
+  }
+}
+
 SIMULATION_TEST_F(MetaMembership, ADelayedRegistrationDoesNotDisplaceTheSuccessor) {
   CO_ASSERT_OK(co_await start_cluster());
   const MetaNodeInfo old_node = get_map().meta_nodes[2];

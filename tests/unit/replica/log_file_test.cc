@@ -77,6 +77,17 @@ SIMULATION_TEST_F(LogFileTest, ReportsDamageBeforeTheLastBatch) {
   }
 }
 
+SIMULATION_TEST_F(LogFileTest, NoDamagedByteChangesAnEntry) {
+  for (uint64_t offset = 0; offset < 3 * kDiskBlockSize; offset += offset % kDiskBlockSize < 128 ? 1 : 128) {
+    simulator.get_host("test").get_disk().wipe();
+    co_await write_entries();
+    co_await write_segment({});
+    corrupt_block(0, offset);
+    const Result<std::string> entries = co_await replay_entries();
+    EXPECT_TRUE(entries ? *entries == "abc" : entries.has_error_code(ErrorCode::kCorrupt)) << offset;
+  }
+}
+
 SIMULATION_TEST_F(LogFileTest, ReportsDamagedEndOfOlderSegment) {
   co_await write_entries();
   co_await write_segment({});
