@@ -58,6 +58,7 @@ void complete_root_restore(Transaction& transaction, const ClusterFormat& format
   header.epoch = skip_used_values(header.epoch, kMaxEpochsPerSecond, marker);
   header.thread_count = format.thread_count;
   header.replica_count = format.replica_count;
+  header.is_replica_count_fixed = format.is_replica_count_fixed;
   transaction.put(kRootHeaderKey, encode(header));
 
   const ClusterMap map = make_initial_map(format, header.cluster_id);

@@ -44,7 +44,8 @@ Result<ClusterFormat> complete_format(ClusterFormat format) {
     return make_error(ErrorCode::kInvalidArgument, "shard_count {} is above the limit of {}",
                       format.shard_count, kMaxShardCount);
   }
-  if (format.replica_count == 0) format.replica_count = node_count >= 5 ? 5 : 3;
+  format.is_replica_count_fixed = format.replica_count != 0;
+  if (format.replica_count == 0) format.replica_count = get_default_replica_count(node_count);
   if (format.replica_count > kMaxReplicaCount) {
     return make_error(ErrorCode::kInvalidArgument, "replica_count {} is above the limit of {}",
                       format.replica_count, kMaxReplicaCount);

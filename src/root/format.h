@@ -25,7 +25,11 @@ struct ClusterFormat {
   uint32_t shard_count = 0;
   // Of each group, while there are that many nodes. 0 means 5 with five or more nodes, and otherwise 3.
   uint32_t replica_count = 0;
+  // Set by complete_format(). Otherwise the count follows the number of nodes.
+  bool is_replica_count_fixed = false;
 };
+
+inline uint32_t get_default_replica_count(size_t node_count) { return node_count >= 5 ? 5 : 3; }
 
 // Checks the limits, and replaces the zeros.
 Result<ClusterFormat> complete_format(ClusterFormat format);

@@ -115,9 +115,10 @@ Status MetaMembership::apply_removal(const RemoveMetaNodeRequest& request) {
       std::ranges::find_if(nodes, [&](const auto& node) { return has_name(node) && !node.info.is_removed; });
   if (found == nodes.end()) return {};
   RIDGE_TRY(check_command_order(request.observed_epoch, found->join_epoch));
-  const size_t replica_count = state_.get_records<ShardRecord>().front().info.replicas.size();
   std::vector<MetaNodeId> remaining_nodes = get_eligible_nodes();
   std::erase(remaining_nodes, found->info.id);
+  const size_t replica_count =
+      std::min<size_t>(count_placed_replicas(), get_replica_count(remaining_nodes.size()));
   if (remaining_nodes.size() < replica_count) {
     return make_error(ErrorCode::kRefused,
                       "removing {} would leave {} metadata nodes for {} replicas; add a node first", name,
@@ -143,8 +144,24 @@ void MetaMembership::replace_node(MetaNodeId old_id, MetaNodeId new_id) {
   }
 }
 
+size_t MetaMembership::count_placed_replicas() const {
+  return state_.get_records<ShardRecord>().front().info.replicas.size();
+}
+
+uint32_t MetaMembership::get_replica_count(size_t node_count) const {
+  const RootHeader& header = state_.get_header();
+  // Format version 1 lacks the flag. There, a count that is not the default for the initial nodes was chosen.
+  const size_t initial_node_count =
+      std::ranges::count(state_.get_records<MetaNodeRecord>(), 0, &MetaNodeRecord::join_nonce);
+  const bool is_fixed =
+      header.is_replica_count_fixed || header.replica_count != get_default_replica_count(initial_node_count);
+  return is_fixed ? header.replica_count : get_default_replica_count(node_count);
+}
+
 void MetaMembership::place_replicas() {
-  const PlacementGoal goal{get_eligible_nodes(), state_.get_header().replica_count,
+  const size_t node_count = std::ranges::count_if(
+      state_.get_records<MetaNodeRecord>(), [](const MetaNodeRecord& node) { return !node.info.is_removed; });
+  const PlacementGoal goal{get_eligible_nodes(), get_replica_count(node_count),
                            state_.get_header().thread_count};
   if (goal.eligible_nodes.empty()) return;
   ReplicaLists lists;
@@ -193,7 +210,10 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
     node.info.is_up = status.has_value();
     node.is_evicted = !status && (was_evicted || get_time() - verdict_time >= options_.meta_failure_delay);
     state_.put_record(node);
-    if (node.is_evicted != was_evicted) place_replicas();
+    const size_t eligible_count = get_eligible_nodes().size();
+    const bool lacks_replicas =
+        count_placed_replicas() < std::min<size_t>(eligible_count, get_replica_count(eligible_count));
+    if (node.is_evicted != was_evicted || lacks_replicas) place_replicas();
     state_.commit_without_waiting();
   }
   monitored_ids_.erase(id);

@@ -26,6 +26,9 @@ class MetaMembership {
   Status apply_removal(const RemoveMetaNodeRequest& request);
   // Hands the replicas of a node that lost its disk to its successor.
   void replace_node(MetaNodeId old_id, MetaNodeId new_id);
+  size_t count_placed_replicas() const;
+  // Returns the replicas that each group should have in a cluster of `node_count` metadata nodes.
+  uint32_t get_replica_count(size_t node_count) const;
   void place_replicas();
   std::vector<MetaNodeId> get_eligible_nodes() const;
   Task<Status> probe_node(MetaNodeId id);

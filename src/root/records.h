@@ -16,6 +16,7 @@ struct RootHeader {
   uint32_t replica_count = 0;
   ClusterSettings settings;
   uint64_t pause_command_epoch = 0;  // Of the last accepted SetResyncPausedRequest.
+  bool is_replica_count_fixed = false;
 };
 
 struct MetaNodeRecord {

@@ -52,6 +52,10 @@ class Planner {
 
   void plan_replicas() {
     for (size_t index = 0; index < lists_.size(); ++index) {
+      if (lists_[index].size() > goal_.replica_count) {
+        std::ranges::stable_partition(lists_[index], [this](MetaNodeId node) { return is_eligible(node); });
+        lists_[index].resize(goal_.replica_count);
+      }
       for (const MetaNodeId node : lists_[index]) replica_loads_.add_load(node, index, 1);
     }
     for (size_t index = 0; index < lists_.size(); ++index) fill_group(index);

@@ -103,6 +103,7 @@ void RootState::create_keys(const ClusterFormat& format, uint64_t cluster_id) {
              .thread_count = format.thread_count,
              .replica_count = format.replica_count,
              .settings = {.default_policy = get_default_policy(format.domain_count)}};
+  header_.is_replica_count_fixed = format.is_replica_count_fixed;
   const ClusterMap map = make_initial_map(format, cluster_id);
   for (const MetaNodeInfo& node : map.meta_nodes) put_record(MetaNodeRecord{node});
   for (const ShardInfo& shard : map.shards) put_record(ShardRecord{shard});

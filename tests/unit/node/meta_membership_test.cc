@@ -97,6 +97,33 @@ SIMULATION_TEST_F(MetaMembership, GrowsFromOneNodeAndRemovesIt) {
   EXPECT_OK(co_await call_root(SetResyncPausedRequest{true}));
 }
 
+SIMULATION_TEST_F(MetaMembership, FiveNodesSurviveTwoLossesAfterGrowingFromThree) {
+  CO_ASSERT_OK(co_await start_cluster());
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  cluster->start_node("meta-3");
+  cluster->start_node("meta-4");
+  CO_ASSERT_OK(co_await wait_for_node(5));
+  cluster->get_host("meta-0").crash();
+  cluster->get_host("meta-1").crash();
+  for (const ShardInfo& shard : std::vector(get_map().shards)) {
+    EXPECT_EQ(shard.replicas.size(), 5);
+    EXPECT_OK(co_await cluster->find_leader_name(shard.id));
+  }
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{"meta-0"}));
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{"meta-1"}));
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(get_map().shards.back().replicas.size(), 3);
+  co_await expect_resync_paused();
+}
+
+SIMULATION_TEST_F(MetaMembership, ConfiguredReplicaCountDoesNotGrow) {
+  CO_ASSERT_OK(co_await start_cluster({.replica_count = 3}));
+  cluster->start_node("meta-3");
+  cluster->start_node("meta-4");
+  CO_ASSERT_OK(co_await wait_for_node(5));
+  EXPECT_EQ(get_map().shards.back().replicas.size(), 3);
+}
+
 SIMULATION_TEST_F(MetaMembership, NodeMovesToAnotherAddressWithItsDisk) {
   CO_ASSERT_OK(co_await start_cluster());
   cluster->get_host("meta-1").kill();

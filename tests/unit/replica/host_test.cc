@@ -17,6 +17,11 @@ struct ReplicaHostTest {
     return wait_until([this] { return cluster.is_converged(); });
   }
 
+  // Writes more than `retained_log_bytes` in the time of a large snapshot.
+  Task<> write_forever() {
+    while (true) co_await cluster.call_leader(kShard, {.amount = 1, .copy_count = 100});
+  }
+
   void set_disk_latency(size_t node_count, Duration latency) {
     for (size_t index = 0; index < node_count; ++index) {
       cluster.get_host(index).get_disk().set_conditions({.latency = {latency, latency}});
@@ -128,6 +133,22 @@ SIMULATION_TEST_F(ReplicaHostTest, IdleGroupDoesNotPinTheLog) {
   cluster.start_node(0);
   EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 1);
   EXPECT_EQ(co_await cluster.call_leader(ShardId{2}, {}), 1000);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, LargeReplicaCatchesUpDuringABurst) {
+  co_await start_cluster(3);
+  co_await cluster.call_leader(kShard, {.counter_id = 1, .amount = 1, .copy_count = 50'000});
+  simulator.get_network().set_latency({5ms, 5ms});
+  TaskGroup writers;
+  writers.spawn(write_forever());
+  cluster.wipe_node(2);
+  cluster.start_node(2);
+  EXPECT_TRUE(co_await wait_until(
+      [this] {
+        const std::optional<GroupStatus> status = cluster.get_status(2, kShard);
+        return status && status->role == ReplicaRole::kFollower;
+      },
+      20s));
 }
 
 SIMULATION_TEST_F(ReplicaHostTest, DigestsIdentifyTheReplicaThatDiffers) {
