@@ -140,6 +140,12 @@ Task<Status> clear_set_id_bits(Request& request, const OpenFile& file) {
   co_return {};
 }
 
+// The kernel raises its size to `end_offset`.
+Task<> prepare_write_reply(Request& request, const OpenFile& file, uint64_t end_offset) {
+  return request.get_context().page_cache.prepare_size_reply(
+      file.get_inode_id(), std::max(end_offset, file.get_cached_attributes().size));
+}
+
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
@@ -157,7 +163,7 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   if (!handle->is_leased) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
   // A refresh itself waits for the write-back of mapped pages.
   if (info.writepage == 0) {
-    co_await request.get_context().page_cache.prepare_size_reply(handle->file.get_inode_id(), offset + size);
+    co_await prepare_write_reply(request, handle->file, offset + size);
     co_await refresher.wait_for_repeated_refresh(handle->file.get_inode_id());
   }
   request.reply(fuse_reply_write, size);
@@ -186,8 +192,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   }
   if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
   if (destination_handle->is_synchronous) RIDGE_CO_TRY(co_await destination_handle->file.sync());
-  co_await request.get_context().page_cache.prepare_size_reply(destination_handle->file.get_inode_id(),
-                                                               destination_offset + data.size());
+  co_await prepare_write_reply(request, destination_handle->file, destination_offset + data.size());
   request.reply(fuse_reply_write, data.size());
   co_return {};
 }

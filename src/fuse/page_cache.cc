@@ -63,9 +63,10 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
     *read = {range};
     RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
-    const uint64_t padding_offset = data.size() < range.size() ? range.begin + data.size() : kNoPadding;
+    const uint64_t end_offset = range.begin + data.size();
+    const SizeBounds bounds{data.empty() ? 0 : end_offset, end_offset < range.end ? end_offset : UINT64_MAX};
     // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.
-    if (padding_offset != kNoPadding && co_await find_spliced_file_size(thread_id) > padding_offset) {
+    if (bounds.has_padded_page() && co_await find_spliced_file_size(thread_id) > bounds.maximum) {
       if (!truncation_deadline) {
         truncation_deadline = get_time() + kTruncationTimeout;
         tasks_.spawn(refresh_size(inode_id));
@@ -75,10 +76,13 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
       co_await backoff.wait();
       continue;
     }
-    if (!leases_.is_valid(inode_id, epoch) || read->is_outdated || read->replied_size > padding_offset)
+    if (!leases_.is_valid(inode_id, epoch) || read->is_outdated || read->min_replied_size < bounds.minimum ||
+        read->max_replied_size > bounds.maximum) {
       continue;
+    }
     state->has_pages = true;
-    state->padding_offset = std::min(state->padding_offset, padding_offset);
+    state->size_bounds = {std::max(state->size_bounds.minimum, bounds.minimum),
+                          std::min(state->size_bounds.maximum, bounds.maximum)};
     state->add_thread(thread_id);
     co_return data;
   }
@@ -87,8 +91,12 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
 Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return;
-  for (PageRead& read : file->reads) read.replied_size = std::max(read.replied_size, size);
-  if (std::min(file->padding_offset, file->dropping_padding_offset) < size) co_await drop_pages(inode_id);
+  for (PageRead& read : file->reads) {
+    read.min_replied_size = std::min(read.min_replied_size, size);
+    read.max_replied_size = std::max(read.max_replied_size, size);
+  }
+  if (!file->size_bounds.contains(size) || !file->dropping_size_bounds.contains(size))
+    co_await drop_pages(inode_id);
 }
 
 // The kernel discards the attributes of a request that started before a notification. One without pages does
@@ -103,15 +111,15 @@ Task<> PageCache::drop_pages(InodeId inode_id) {
   if (!file) co_return;
   const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
-  file->dropping_padding_offset = std::exchange(file->padding_offset, kNoPadding);
+  file->dropping_size_bounds = std::exchange(file->size_bounds, {});
   // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
   std::optional<bool> is_dropped = co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id));
   for (Duration timeout = kDropTimeout; is_dropped != true; timeout *= 2)
     is_dropped = co_await with_timeout(timeout, drop_unlocked_pages(inode_id, *file));
   // A splice takes the last page, and only then the size.
-  if (file->dropping_padding_offset != kNoPadding)
+  if (file->dropping_size_bounds.has_padded_page())
     co_await wait_for_preempted_threads({file->thread_ids.begin(), file->thread_ids.end()});
-  file->dropping_padding_offset = kNoPadding;
+  file->dropping_size_bounds = {};
 }
 
 // Skips the pages of the reads in progress, which may be waiting for the cluster. Those reads start again.

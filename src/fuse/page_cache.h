@@ -15,8 +15,9 @@ class FuseSession;
 // Keeps the kernel's page cache coherent (journal/274-page-cache.md). read(2) bypasses that cache, but
 // mappings use it, and on some kernels sendfile(2) and splice(2) do too.
 //
-// The kernel pads the last page of a file with zeros, and takes a larger size before it drops that page. So
-// the page is dropped before any reply that raises the size.
+// The kernel applies a new size before it drops the pages. A larger size exposes the zeros that pad the last
+// page, and a smaller one zeroes part of a page that may be in a pipe. So the pages are dropped before such a
+// reply.
 class PageCache final : private ExternalCache {
  public:
   // The FUSE session must end before `threads` is destroyed.
@@ -37,21 +38,28 @@ class PageCache final : private ExternalCache {
   Attributes prepare_placeholder_reply(InodeId inode_id);
 
  private:
-  static constexpr uint64_t kNoPadding = UINT64_MAX;
-
   // A read for which the kernel keeps the pages of `range` locked.
   struct PageRead {
     ByteRange range;
-    uint64_t replied_size = 0;  // The largest in any reply during this attempt.
+    uint64_t min_replied_size = UINT64_MAX;  // These two cover the replies during this attempt.
+    uint64_t max_replied_size = 0;
     bool is_outdated = false;
+  };
+  // The file sizes that agree with some cached pages.
+  struct SizeBounds {
+    bool contains(uint64_t size) const { return minimum <= size && size <= maximum; }
+    bool has_padded_page() const { return maximum != UINT64_MAX; }
+
+    uint64_t minimum = 0;
+    uint64_t maximum = UINT64_MAX;
   };
   struct File {
     void add_thread(pid_t thread_id);
 
     uint32_t handle_count = 0;
     bool has_pages = false;  // That no drop has started on.
-    uint64_t padding_offset = kNoPadding;
-    uint64_t dropping_padding_offset = kNoPadding;  // Of the pages that are being dropped.
+    SizeBounds size_bounds;
+    SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
     std::list<PageRead> reads;
     absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
     Semaphore drop_mutex{1};

@@ -106,7 +106,8 @@ print(bytes(values))
 
 
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["other-mount", "same-mount"])
-def test_splice_during_appends_returns_only_written_bytes(directories: Directories, writer_index: int) -> None:
+def test_splice_during_resizes_returns_only_written_bytes(directories: Directories,
+                                                          writer_index: int) -> None:
     with contextlib.ExitStack() as stack:
         writer = stack.enter_context(
             open_descriptor(directories[writer_index] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC))
@@ -114,8 +115,10 @@ def test_splice_during_appends_returns_only_written_bytes(directories: Directori
                    for mode in ("stat", "splice", "splice")]
         for reader in readers:
             reader.stdout.readline()
-        for _ in range(150):
+        for index in range(60):
             os.write(writer, b"x" * 10)
+            if index % 3 == 0:
+                os.ftruncate(writer, os.lseek(writer, 5, os.SEEK_SET))
         assert [reader.communicate("\n")[0].strip() for reader in readers] == ["b'x'"] * len(readers)
 
 
