@@ -38,8 +38,8 @@ Task<Result<std::vector<BlobId>>> find_garbage(ClusterConnection& connection, st
   for (const ListedBlob& blob : blobs) {
     const ShardId shard_id = get_shard_id(blob.blob_id);
     if (shard_id == kRootShard || to_integer(shard_id) > connection.get_map()->get_shard_count()) continue;
-    // The change log expires by date, and only a target's next full pass notices that.
-    if (get_grant_id(blob.blob_id) >= get_change_log_grant_id(shard_id, WallTime())) continue;
+    // The change log expires by age, and only a target's next full pass notices that.
+    if (blob.blob_id >= get_first_change_log_blob_id(shard_id)) continue;
     std::vector<GrantId>& grant_ids = requests[shard_id].grant_ids;
     if (grant_ids.empty() || grant_ids.back() != get_grant_id(blob.blob_id)) {
       grant_ids.push_back(get_grant_id(blob.blob_id));

@@ -127,10 +127,11 @@ Task<Status> BackupWriter::write_keys(ShardId shard_id, Bytes write_list) {
   co_return co_await write_frame(to_integer(shard_id), std::move(write_list));
 }
 
-Task<Result<BackupSummary>> BackupWriter::finish() {
+Task<Result<BackupSummary>> BackupWriter::finish(BackupVerifier verify_file) {
   FileSystem& file_system = get_runtime().get_file_system();
   RIDGE_CO_TRY(co_await write_frame(kEndTag, {}));
   RIDGE_CO_TRY(co_await file_->sync());
+  if (verify_file) RIDGE_CO_TRY(co_await verify_file(get_temporary_path(path_)));
   RIDGE_CO_TRY(co_await file_system.rename(get_temporary_path(path_), path_));
   const std::filesystem::path directory = std::filesystem::path(path_).parent_path();
   RIDGE_CO_TRY(co_await file_system.sync_directory(directory.empty() ? "." : directory.string()));

@@ -24,6 +24,8 @@ struct BackupSummary {
   uint64_t size_bytes = 0;
 };
 
+using BackupVerifier = std::function<Task<Result<BackupSummary>>(std::string path)>;
+
 // Writes a backup under a temporary name. One call may be pending at a time.
 class BackupWriter {
  public:
@@ -32,8 +34,8 @@ class BackupWriter {
 
   Task<Status> write_header(BackupHeader header);
   Task<Status> write_keys(ShardId shard_id, Bytes write_list);
-  // Gives the file its name, durably.
-  Task<Result<BackupSummary>> finish();
+  // Gives the file its name, durably, unless `verify_file` fails for it.
+  Task<Result<BackupSummary>> finish(BackupVerifier verify_file = {});
   // Removes the temporary file.
   Task<Status> discard();
 

@@ -9,10 +9,10 @@ namespace ridge {
 
 using InodeChangeVisitor = std::function<void(uint64_t sequence, const InodeChange& change)>;
 
-// Visits the changes of one shard from the batch `first_sequence` on, which was written after `start_time`.
-// Batches come in any order, and once for each copy. If some may be missing, it visits the others and then
-// fails with kDataUnavailable.
-Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, uint64_t first_sequence,
-                             WallTime start_time, InodeChangeVisitor visitor);
+// Visits the changes of one shard between the backup that holds `backup_state` and the call. A batch may come
+// more than once, and out of order. If some may be missing, it visits the others and then fails with
+// kDataUnavailable.
+Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, ChangeLogState backup_state,
+                             InodeChangeVisitor visitor);
 
 }  // namespace ridge

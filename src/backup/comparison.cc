@@ -14,12 +14,14 @@ namespace {
 struct InodeSummary {
   Link link;
   uint64_t data_generation = 0;
+  uint64_t content_sequence = 0;  // It differs if a restore let the file reach one generation twice.
+  bool is_unreadable = false;
   uint64_t link_sequence = 0;  // The batch of the change log that `link` is from.
 };
 
 struct BackupInodes {
-  absl::btree_map<InodeId, InodeSummary> summaries;         // Of the inodes that have a name.
-  absl::btree_map<ShardId, uint64_t> change_log_sequences;  // The first batch after the backup.
+  absl::btree_map<InodeId, InodeSummary> summaries;  // Of the inodes that have a name.
+  absl::btree_map<ShardId, ChangeLogState> change_logs;
   Status status;
 };
 
@@ -29,15 +31,15 @@ Task<> add_inodes(BackupInodes& inodes, ShardId shard_id, Bytes write_list) {
   const Status status =
       visit_writes(write_list.view(), [&](std::string_view key, std::optional<std::string_view> value) {
         if (value && key == make_key(KeyPrefix::kChangeLogState)) {
-          if (const auto state = decode<ChangeLogState>(*value))
-            inodes.change_log_sequences[shard_id] = state->end_sequence;
+          if (const auto state = decode<ChangeLogState>(*value)) inodes.change_logs[shard_id] = *state;
         }
         if (!value || !key.starts_with(prefix)) return;
         const Result<Inode> inode = decode<Inode>(*value);
         if (!inode) {
           inodes.status = inode.error();
         } else if (!inode->links.empty() && get_shard_id(inode->id) == shard_id) {
-          inodes.summaries[inode->id] = {inode->links.front(), inode->contents.layout.data_generation};
+          inodes.summaries[inode->id] = {inode->links.front(), inode->contents.layout.data_generation,
+                                         inode->contents.content_sequence};
         }
       });
   if (!status) inodes.status = status;
@@ -68,8 +70,11 @@ void visit_differences(const BackupInodes& older, const BackupInodes& newer,
     const auto entry = newer.summaries.find(inode_id);
     if (entry == newer.summaries.end()) {
       visitor(make_path(older, inode_id), "deleted");
-    } else if (entry->second.data_generation != summary.data_generation) {
+    } else if (entry->second.data_generation != summary.data_generation ||
+               entry->second.content_sequence != summary.content_sequence) {
       visitor(make_path(older, inode_id), "changed");
+    } else if (entry->second.is_unreadable) {
+      visitor(make_path(older, inode_id), "unreadable");
     } else if (entry->second.link != summary.link) {
       visitor(make_path(older, inode_id), "renamed");
     }
@@ -108,13 +113,13 @@ Task<Status> compare_backups(std::string older_path, std::string newer_path, Fil
 }
 
 Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path,
-                                     FileChangeVisitor visitor) {
+                                     std::vector<InodeId> unreadable_inode_ids, FileChangeVisitor visitor) {
   BackupInodes older;
   RIDGE_CO_ASSIGN(const BackupHeader header, co_await load_inodes(path, older));
   RIDGE_CO_TRY(co_await connection.refresh_map());
   if (header.cluster_id != connection.get_map()->cluster_id)
     co_return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster", path);
-  if (older.change_log_sequences.size() != connection.get_map()->get_shard_count())
+  if (older.change_logs.size() != connection.get_map()->get_shard_count())
     co_return make_error(ErrorCode::kInvalidArgument, "{} has no position in the change log of some shard",
                          path);
   BackupInodes newer = older;
@@ -126,10 +131,12 @@ Task<Status> compare_with_change_log(ClusterConnection& connection, std::string 
       deleted_ids.insert(change.inode_id);
   };
   Status result;
-  for (const auto& [shard_id, sequence] : older.change_log_sequences) {
-    const Status status =
-        co_await read_change_log(connection, shard_id, sequence, header.creation_time, apply_change);
+  for (const auto& [shard_id, change_log] : older.change_logs) {
+    const Status status = co_await read_change_log(connection, shard_id, change_log, apply_change);
     if (!status) result = add_context(status.error(), "the list of changes is incomplete");
+  }
+  for (const InodeId inode_id : unreadable_inode_ids) {
+    if (older.summaries.contains(inode_id)) newer.summaries[inode_id].is_unreadable = true;
   }
   for (const InodeId inode_id : deleted_ids) newer.summaries.erase(inode_id);
   visit_differences(older, newer, visitor);

@@ -15,8 +15,8 @@ Task<Status> compare_backups(std::string older_path, std::string newer_path, Fil
 
 // The same for the inodes that have changed since a backup, according to the change log on the targets. It
 // works before and after a restore. If part of the log is missing, it visits the rest and then fails with
-// kDataUnavailable.
+// kDataUnavailable. A file of `unreadable_inode_ids` whose contents have not changed is "unreadable".
 Task<Status> compare_with_change_log(ClusterConnection& connection, std::string path,
-                                     FileChangeVisitor visitor);
+                                     std::vector<InodeId> unreadable_inode_ids, FileChangeVisitor visitor);
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "backup/verification.h"
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "protocol/change_log.h"
@@ -36,7 +37,7 @@ class BackupJob {
     }
     RIDGE_CO_TRY(co_await writer_.write_header(std::move(*header)));
     while (!exports_.empty()) RIDGE_CO_TRY(co_await copy_next_parts());
-    co_return co_await writer_.finish();
+    co_return co_await writer_.finish(verify_backup);
   }
 
  private:
@@ -77,8 +78,11 @@ class BackupJob {
       exports_.push_back(std::move(*group));
     }
 
-    for (const ShardInfo& shard : std::span(map->shards).subspan(1))
-      RIDGE_CO_TRY(co_await connection_.call_shard(shard.id, StartChangeLogRequest{}));
+    std::vector<std::pair<ShardId, EndBackupCutRequest>> end_requests;
+    for (const ShardInfo& shard : std::span(map->shards).subspan(1)) {
+      RIDGE_CO_ASSIGN(const auto reply, co_await connection_.call_shard(shard.id, BeginBackupCutRequest{}));
+      end_requests.push_back({shard.id, {reply.backup_number}});
+    }
 
     export_id_ = get_runtime().get_random()();
     const auto pauses = co_await call_all_leaders<PauseGroupRequest>();
@@ -90,6 +94,11 @@ class BackupJob {
       RIDGE_CO_TRY(start);
       header.positions.push_back(start->position);
     }
+    std::vector<Task<Result<EmptyReply>>> ends;
+    ends.reserve(end_requests.size());
+    for (const auto& [shard_id, request] : end_requests)
+      ends.push_back(connection_.call_shard(shard_id, request));
+    for (const auto& end : co_await when_all(std::move(ends))) RIDGE_CO_TRY(end);
     co_return header;
   }
 

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "backup/verification.h"
 #include "meta/files/totals.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/records.h"
 #include "protocol/change_log.h"
+#include "protocol/session_messages.h"
 #include "replica/group_store.h"
 #include "replica/write_list.h"
 #include "root/records.h"
@@ -31,8 +33,8 @@ constexpr uint64_t kMaxChangeBatchesPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxEpochsPerSecond = uint64_t{1} << 10;
 static_assert(kMaxInodesPerSecond % kInodeRunLength == 0);
 
-// Returns a value that a counter cannot have reached since it held `saved_value`. The elapsed time also
-// separates repeated restores of one backup, and the margin covers wrong clocks.
+// Returns a value that a counter cannot have reached since it held `saved_value`. The margin covers
+// wrong clocks, and the replay of the change log raises a shard's counters further if they were higher.
 uint64_t skip_used_values(uint64_t saved_value, uint64_t max_rate, const Marker& marker) {
   constexpr Duration kMargin = 30 * 24h;
   constexpr Duration kMaxAge = 10 * 365 * 24h;
@@ -55,10 +57,16 @@ void put_root_record(Transaction& transaction, Record record, uint64_t epoch) {
 
 void complete_root_restore(Transaction& transaction, const ClusterFormat& format, const Marker& marker) {
   RootHeader header = load_record<RootHeader>(transaction, kRootHeaderKey).value();
+  // This does not depend on the clock of the host that wrote the backup, which may have been ahead.
+  header.epoch += get_wall_time_s() * kMaxEpochsPerSecond;
   header.epoch = skip_used_values(header.epoch, kMaxEpochsPerSecond, marker);
   header.thread_count = format.thread_count;
   header.replica_count = format.replica_count;
   header.is_replica_count_fixed = format.is_replica_count_fixed;
+  header.is_restored = true;
+  header.replaying_shard_ids.clear();
+  for (uint32_t index = 1; index <= format.shard_count; ++index)
+    header.replaying_shard_ids.push_back(ShardId{index});
   transaction.put(kRootHeaderKey, encode(header));
 
   const ClusterMap map = make_initial_map(format, header.cluster_id);
@@ -85,18 +93,20 @@ void complete_shard_restore(Transaction& transaction, const Marker& marker) {
   }
 
   const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
-  if (const auto state = load_record<ChangeLogState>(transaction, change_log_key)) {
-    erase_prefix(transaction, make_key(KeyPrefix::kChangeBatch));
-    const uint64_t sequence = skip_used_values(state->end_sequence, kMaxChangeBatchesPerSecond, marker);
-    transaction.put(change_log_key, encode(ChangeLogState{sequence, sequence, true}));
-  }
+  ChangeLogState log = load_record<ChangeLogState>(transaction, change_log_key).value();
+  erase_prefix(transaction, make_key(KeyPrefix::kChangeBatch));
+  log.restored_end_sequence = log.end_sequence;
+  log.first_sequence = log.end_sequence =
+      skip_used_values(log.end_sequence, kMaxChangeBatchesPerSecond, marker);
+  log.stored_fragment_count = 0;
+  log.follows_restore = log.needs_replay = true;
+  log.newer_blob_retention = marker.newer_blob_retention;
+  transaction.put(change_log_key, encode(log));
 
   erase_prefix(transaction, make_key(FileKey::kOpenGrant));
   FileTotals totals(transaction);
   FileTotals::Record& record = totals.modify();
   record.last_grant_sequence = skip_used_values(record.last_grant_sequence, kMaxGrantsPerSecond, marker);
-  record.restored_grant_sequence = record.last_grant_sequence;
-  record.restored_blob_expiry_time = get_runtime().get_wall_time() + marker.newer_blob_retention;
   totals.flush(transaction);
 }
 
@@ -138,7 +148,7 @@ Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> pos
 }  // namespace
 
 Task<Result<RestorePlan>> plan_restore(RestoreOptions options, ClusterFormat format, uint64_t cluster_id) {
-  RIDGE_CO_ASSIGN(const BackupSummary summary, co_await read_backup(options.backup_path));
+  RIDGE_CO_ASSIGN(const BackupSummary summary, co_await verify_backup(options.backup_path));
   const BackupHeader& header = summary.header;
   if (header.cluster_id != cluster_id) {
     co_return make_error(ErrorCode::kInvalidArgument,

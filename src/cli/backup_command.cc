@@ -2,11 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/cluster_admin.h"
 #include "backup/comparison.h"
 #include "backup/create.h"
 #include "backup/restore.h"
+#include "backup/verification.h"
 #include "cli/commands.h"
 #include "cli/node_config_option.h"
+#include "cli/session.h"
 #include "cli/table.h"
 #include "config/client_config.h"
 #include "config/node_config.h"
@@ -53,14 +56,24 @@ Result<ExitCode> run_create(const GlobalOptions& global, const BackupArguments& 
 }
 
 Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& arguments) {
-  RIDGE_ASSIGN(const BackupSummary summary, RealRuntime().run(read_backup(arguments.restore.backup_path)));
+  RIDGE_ASSIGN(const BackupSummary summary, RealRuntime().run(verify_backup(arguments.restore.backup_path)));
   return print_summary(global, arguments.restore.backup_path, summary);
 }
 
 Task<Status> connect_and_compare(std::string config_path, std::string path, FileChangeVisitor visitor) {
-  RIDGE_CO_ASSIGN(ConnectionOptions options, load_client_config(config_path));
-  RIDGE_CO_ASSIGN(const auto connection, co_await ClusterConnection::connect(std::move(options)));
-  co_return co_await compare_with_change_log(*connection, std::move(path), std::move(visitor));
+  RIDGE_CO_ASSIGN(const auto session, co_await Session::connect(std::move(config_path), std::nullopt));
+  std::vector<InodeId> unreadable_ids;
+  const auto add_file = [&](const LostFile& file) { unreadable_ids.push_back(file.inode_id); };
+  Status listing;
+  // Just after a restore, the shards are still asking the targets for their blobs.
+  for (const TimePoint deadline = get_time() + 30s;; co_await sleep_for(200ms)) {
+    unreadable_ids.clear();
+    listing = co_await list_lost_files(session->get_namespace(), session->get_connection(), add_file);
+    if (!listing.has_error_code(ErrorCode::kBusy) || get_time() >= deadline) break;
+  }
+  RIDGE_CO_TRY(co_await compare_with_change_log(session->get_connection(), std::move(path),
+                                                std::move(unreadable_ids), std::move(visitor)));
+  co_return listing;
 }
 
 Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& arguments) {
@@ -110,7 +123,7 @@ void add_backup_command(CommandLine& command_line) {
   };
   command_line.add_group("backup", "Back up and restore the metadata");
   add_command("backup create", "Write the metadata of the running cluster, as of one instant", run_create);
-  add_command("backup verify", "Check a backup's checksums and describe it", run_verify);
+  add_command("backup verify", "Check that a backup is intact and complete, and describe it", run_verify);
   add_command("backup diff", "List the files that were created, deleted, changed or renamed after a backup",
               run_diff)
       .add_option("NEWER_FILE", arguments->newer_backup_path,

@@ -112,6 +112,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
       if (!header.defers_invalidation_wait)
         co_await leases_.wait_for_invalidation(inode_id, header.session_id);
     }
+    if (is_mutation && acknowledgement_hook_) co_await acknowledgement_hook_();
     if (is_replay || !result) co_return result;
     co_return std::nullopt;
   }

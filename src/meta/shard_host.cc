@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "meta/change_logger.h"
+#include "meta/change_log/replay.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
 
@@ -25,7 +25,6 @@ class ShardService final : public LeaderService {
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
-    service_.add_handler(&change_logger_, &ChangeLogger::start_logging);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
@@ -69,10 +68,25 @@ class ShardService final : public LeaderService {
 
   ShardServiceMap& leaders_;
   Shard shard_;
-  ChangeLogger change_logger_{shard_};
   FileStore files_;
   Namespace namespace_;
   RpcService service_;
+};
+
+// The leader of a restored shard while it replays the change log. It serves no request.
+struct ReplayService final : LeaderService {
+  ReplayService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
+                const ShardOptions& options, const FileOptions& file_options)
+      : shard(leadership, connection, options, server.get_cluster_secret()),
+        files(shard, *BackgroundTransaction(leadership), file_options) {}
+
+  void flush_deferred_writes(Transaction& transaction) override {
+    files.flush(transaction);
+    shard.flush_deferred_writes(transaction);
+  }
+
+  Shard shard;
+  FileState files;
 };
 
 }  // namespace
@@ -87,6 +101,20 @@ class ShardHost::Implementation {
         file_options_(file_options),
         service_(server, kSessionRoute) {
     service_.add_handler(this, &Implementation::handle_keep_alive);
+  }
+
+  Task<> finish_restore(Leadership& leadership, std::unique_ptr<LeaderService>& service) {
+    if (!ChangeQueue(*BackgroundTransaction(leadership)).get_state().needs_replay) co_return;
+    // A session must not end before its locks and open files are loaded.
+    ShardOptions options = options_;
+    options.session_timeout = 365 * 24h;
+    auto replay_service =
+        std::make_unique<ReplayService>(leadership, server_, connection_, options, file_options_);
+    FileState& files = replay_service->files;
+    service = std::move(replay_service);
+    co_await replay_change_log(files);
+    co_await yield_now();
+    service.reset();
   }
 
   std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
@@ -123,6 +151,10 @@ ShardHost::ShardHost(RpcServer& server, ClusterConnection& connection, ShardOpti
     : implementation_(std::make_unique<Implementation>(server, connection, options, file_options)) {}
 
 ShardHost::~ShardHost() = default;
+
+Task<> ShardHost::finish_restore(Leadership& leadership, std::unique_ptr<LeaderService>& service) {
+  return implementation_->finish_restore(leadership, service);
+}
 
 std::unique_ptr<LeaderService> ShardHost::create_service(Leadership& leadership) {
   return implementation_->create_service(leadership);

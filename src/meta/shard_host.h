@@ -21,6 +21,9 @@ class ShardHost {
   // The LeaderServiceFactory of shards 1 to N. The service registers itself at get_route(shard id). Shard 1
   // creates the root directory. Its policy is the default in the cluster's settings.
   std::unique_ptr<LeaderService> create_service(Leadership& leadership);
+  // Call it before create_service(). For a shard that was restored from a backup, it replays the change log,
+  // and keeps the LeaderService of that work in `service` meanwhile.
+  Task<> finish_restore(Leadership& leadership, std::unique_ptr<LeaderService>& service);
 
  private:
   class Implementation;

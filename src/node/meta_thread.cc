@@ -90,6 +90,7 @@ class MetaThread {
                                        thread_.identity_.cluster_id, options.root);
       } else {
         co_await thread_.connected_.wait();
+        co_await thread_.shard_host_->finish_restore(leadership, service_);
         service_ = thread_.shard_host_->create_service(leadership);
       }
       thread_.served_shards_.insert(shard_id_);

@@ -35,7 +35,8 @@ Task<Result<typename Request::Reply>> register_with_root(ClusterConnection& conn
                                                          const Request& request) {
   for (;;) {
     Result<typename Request::Reply> reply = co_await connection.call_shard(kRootShard, request);
-    if (!reply.has_error_code(ErrorCode::kTimeout) && !reply.has_error_code(ErrorCode::kUnreachable))
+    if (!reply.has_error_code(ErrorCode::kTimeout) && !reply.has_error_code(ErrorCode::kUnreachable) &&
+        !reply.has_error_code(ErrorCode::kBusy))
       co_return reply;
     spdlog::warn("cannot register yet: {}", reply.error().message);
   }

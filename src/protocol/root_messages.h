@@ -73,6 +73,20 @@ struct RegisterTargetsRequest {
   uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
 };
 
+// From a restored shard: what its change log says about the targets. The ids up to `target_count` are
+// reserved for the disks that have them. Empty disks get ids only once every shard has finished. Safe to
+// retry.
+struct ReportRestoredTargetsRequest {
+  static constexpr MethodId kMethod = 218;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = MapEpochReply;
+
+  ShardId shard_id{};
+  uint32_t target_count = 0;
+  std::vector<TargetId> evacuated_target_ids;  // They had failed or were draining.
+  bool is_finished = false;
+};
+
 struct RegisterMetaNodeReply {
   uint64_t epoch = 0;
   MetaNodeId id{};
@@ -127,7 +141,9 @@ struct GetClusterStatusRequest {
 // object was accepted after `observed_epoch`. So a delayed copy has no effect. Send it with
 // send_operator_command().
 template <typename Request>
-concept OperatorCommand = requires(Request request) { request.observed_epoch; };
+concept OperatorCommand = requires(Request request) {
+  request.observed_epoch;
+};
 
 // An OperatorCommand. A shard obeys the flag once its connection has the epoch of the reply.
 struct SetResyncPausedRequest {

@@ -17,6 +17,8 @@ struct RootHeader {
   ClusterSettings settings;
   uint64_t pause_command_epoch = 0;  // Of the last accepted SetResyncPausedRequest.
   bool is_replica_count_fixed = false;
+  bool is_restored = false;                  // From a backup, so disks may have ids that the map lacks.
+  std::vector<ShardId> replaying_shard_ids;  // They have not sent their last ReportRestoredTargetsRequest.
 };
 
 struct MetaNodeRecord {

@@ -57,6 +57,7 @@ class RootService final : public LeaderService {
     add_audited_handler(this, &RootService::start_scrub);
     service_.add_handler<RegisterTargetsRequest>(&registry_, &StorageRegistry::register_targets);
     add_audited_handler(&registry_, &StorageRegistry::change_server);
+    service_.add_handler(&registry_, &StorageRegistry::report_restored_targets);
     service_.add_handler<RegisterMetaNodeRequest>(&membership_, &MetaMembership::register_node);
     add_audited_handler(&membership_, &MetaMembership::remove_node);
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);

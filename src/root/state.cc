@@ -70,6 +70,10 @@ void RootState::put_format_version(uint32_t version) {
   has_map_changed_ = true;
 }
 
+void RootState::erase_replaying_shard(ShardId shard_id) {
+  has_map_changed_ |= std::erase(header_.replaying_shard_ids, shard_id) > 0;
+}
+
 void RootState::put_pause_command(bool is_paused) {
   header_.settings.is_resync_paused = is_paused;
   header_.pause_command_epoch = get_next_epoch();

@@ -46,6 +46,7 @@ class RootState {
   void put_record(Record record, bool should_force_new_epoch = false);
   void put_settings(const ClusterSettings& settings);
   void put_format_version(uint32_t version);
+  void erase_replaying_shard(ShardId shard_id);
   // It raises the epoch even if the flag is unchanged, and sets `pause_command_epoch`.
   void put_pause_command(bool is_paused);
   // For a key that is not an entry of the map.

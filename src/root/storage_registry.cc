@@ -10,6 +10,9 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxServerTargetCount = 1024;
+constexpr uint32_t kMaxReservedTargetCount = 65536;
+// The server and failure domain of the reserved target ids.
+constexpr char kUnregisteredName[] = "unregistered";
 
 Status validate_request(const RegisterTargetsRequest& request) {
   RIDGE_TRY(validate_node_name(request.server_name));
@@ -85,6 +88,71 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
   co_return MapEpochReply{co_await state_.commit()};
 }
 
+Task<Result<MapEpochReply>> StorageRegistry::report_restored_targets(const Identity& /*caller*/,
+                                                                     ReportRestoredTargetsRequest request) {
+  if (std::ranges::count(state_.get_header().replaying_shard_ids, request.shard_id) == 0)
+    co_return MapEpochReply{co_await state_.commit()};
+  if (is_unclaimed(TargetId{request.target_count})) reserve_target_ids(request.target_count);
+  if (!request.is_finished) co_return MapEpochReply{co_await state_.commit()};
+
+  std::vector<TargetId>& target_ids = request.evacuated_target_ids;
+  std::erase_if(target_ids,
+                [&](TargetId id) { return id == TargetId{} || id >= state_.get_next_id<TargetRecord>(); });
+  state_.commit_without_waiting();
+  co_await monitor_.refresh_targets(target_ids);
+  for (const TargetId id : target_ids) {
+    TargetRecord target = state_.get_target(id);
+    if (!monitor_.get_report(id).is_reachable) mark_target_failed(target);
+    state_.put_record(std::move(target));
+  }
+  state_.erase_replaying_shard(request.shard_id);
+  co_return MapEpochReply{co_await state_.commit()};
+}
+
+bool StorageRegistry::is_unclaimed(TargetId id) const {
+  if (!state_.get_header().is_restored || id == TargetId{}) return false;
+  const TargetId next_id = state_.get_next_id<TargetRecord>();
+  return id < next_id ? state_.get_target(id).disk_id == 0
+                      : to_integer(id) - to_integer(next_id) < kMaxReservedTargetCount;
+}
+
+void StorageRegistry::reserve_target_ids(uint32_t target_count) {
+  if (state_.get_records<TargetRecord>().size() >= target_count) return;
+  const DomainId domain_id = get_domain_id(kUnregisteredName);
+  if (state_.find_server(kUnregisteredName) == nullptr) {
+    state_.put_record(ServerRecord{{.id = state_.get_next_id<ServerRecord>(),
+                                    .name = kUnregisteredName,
+                                    .domain_id = domain_id,
+                                    .domain_name = kUnregisteredName,
+                                    .max_format_version = kMaxFormatVersion}});
+  }
+  while (state_.get_records<TargetRecord>().size() < target_count) {
+    const TargetId id = state_.get_next_id<TargetRecord>();
+    // A metadata node fails every probe, so the failure delay runs.
+    state_.put_record(
+        TargetRecord{.info = {.id = id,
+                              .server_id = state_.find_server(kUnregisteredName)->info.id,
+                              .domain_id = domain_id,
+                              .address = state_.get_records<MetaNodeRecord>().front().info.address,
+                              .state = TargetState::kDown},
+                     .domain_name = kUnregisteredName});
+    monitor_.watch_target(id);
+  }
+}
+
+// A new server takes over the entry of the reserved ids if that has no other target.
+ServerId StorageRegistry::select_server_id(const RegisterTargetsRequest& request) const {
+  if (const ServerRecord* server = state_.find_server(request.server_name)) return server->info.id;
+  const ServerRecord* server = state_.find_server(kUnregisteredName);
+  const auto stays_reserved = [&](const TargetRecord& target) {
+    return target.info.server_id == server->info.id &&
+           std::ranges::count(request.targets, target.info.id, &TargetRegistration::id) == 0;
+  };
+  if (server == nullptr || std::ranges::any_of(state_.get_records<TargetRecord>(), stays_reserved))
+    return state_.get_next_id<ServerRecord>();
+  return server->info.id;
+}
+
 const TargetRecord* StorageRegistry::find_disk(uint64_t disk_id) const {
   const auto& targets = state_.get_records<TargetRecord>();
   const auto target = std::ranges::find(targets, disk_id, &TargetRecord::disk_id);
@@ -118,6 +186,13 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   }
   for (const TargetRegistration& registration : request.targets) {
     const TargetRecord* target = find_disk(registration.disk_id);
+    if (target == nullptr && is_unclaimed(registration.id)) continue;
+    if (target == nullptr && registration.id == TargetId{} &&
+        !state_.get_header().replaying_shard_ids.empty()) {
+      return make_error(ErrorCode::kBusy,
+                        "{} is empty, and gets a target id only once the restore has finished",
+                        registration.directory);
+    }
     if (registration.id != TargetId{} && (target == nullptr || target->info.id != registration.id)) {
       return make_error(
           ErrorCode::kRefused,
@@ -143,13 +218,16 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
     state_.put_record(std::move(target));
   }
 
-  const ServerRecord* known_server = state_.find_server(request.server_name);
-  const ServerInfo server{
-      .id = known_server != nullptr ? known_server->info.id : state_.get_next_id<ServerRecord>(),
-      .name = request.server_name,
-      .domain_id = get_domain_id(request.domain_name),
-      .domain_name = request.domain_name,
-      .max_format_version = request.max_format_version};
+  // The ids of a disk that was added after a restored backup may follow ids that no disk has claimed yet.
+  const TargetId next_id = state_.get_next_id<TargetRecord>();
+  const TargetId last_id = std::ranges::max(request.targets, {}, &TargetRegistration::id).id;
+  if (last_id > next_id || (last_id == next_id && request.targets.size() > 1))
+    reserve_target_ids(to_integer(last_id));
+  const ServerInfo server{.id = select_server_id(request),
+                          .name = request.server_name,
+                          .domain_id = get_domain_id(request.domain_name),
+                          .domain_name = request.domain_name,
+                          .max_format_version = request.max_format_version};
   state_.put_record(ServerRecord{server});
 
   std::vector<TargetId> ids;
@@ -158,6 +236,7 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
                                  .domain_id = server.domain_id,
                                  .state = TargetState::kDown},
                         .disk_id = registration.disk_id};
+    if (registration.id != TargetId{}) target.info.id = registration.id;
     if (const TargetRecord* known_target = find_disk(registration.disk_id)) target = *known_target;
     target.info.server_id = server.id;
     target.info.address = request.address;

@@ -11,8 +11,15 @@ class StorageRegistry {
 
   Task<Result<RegisterTargetsReply>> register_targets(const Identity& caller, RegisterTargetsRequest request);
   Task<Result<MapEpochReply>> change_server(const Identity& caller, ChangeServerRequest request);
+  Task<Result<MapEpochReply>> report_restored_targets(const Identity& caller,
+                                                      ReportRestoredTargetsRequest request);
 
  private:
+  // True if a disk that was added after the restored backup may have `id`.
+  bool is_unclaimed(TargetId id) const;
+  // Extends the map to `target_count` targets, with entries that await such disks.
+  void reserve_target_ids(uint32_t target_count);
+  ServerId select_server_id(const RegisterTargetsRequest& request) const;
   const TargetRecord* find_disk(uint64_t disk_id) const;
   // Returns the targets that the request moves from another address, or whose directory it takes or omits.
   std::vector<TargetId> find_displaced_targets(const RegisterTargetsRequest& request) const;

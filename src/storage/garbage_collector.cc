@@ -95,7 +95,7 @@ Task<> GarbageCollector::add_audited_grants() {
   for (auto entry = blobs.begin(); entry != blobs.end();) {
     const ShardId shard_id = get_shard_id(entry->first);
     const BlobId last_id = get_last_blob_id(get_last_grant_id(shard_id));
-    co_await add_grants(make_blob_id(get_change_log_grant_id(shard_id, {}), 0), last_id);
+    co_await add_grants(get_first_change_log_blob_id(shard_id), last_id);
     entry = blobs.upper_bound(last_id);
   }
 }

@@ -42,7 +42,6 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
 
     expected_changes = {(name, f"/run/{name}") for name in ("changed", "created", "deleted", "renamed")}
     expected_changes.add(("created", "/run/mirror"))
-    wait_until(lambda: list_changes() == expected_changes, "the change log is on the targets")
     cluster.run_local("wipe", *META_NAMES)
     cluster.run_local("down")
     for name in META_NAMES:
@@ -61,6 +60,37 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
     cluster.write_file("/run/created", contents)
     cluster.wait_for_resync()
     assert cluster.read_file("/run/created") == contents
+    cluster.run("fsck")
+
+
+def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Callable[..., Cluster],
+                                                           tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=4)
+    source_directory = tmp_path / "source"
+    source_directory.mkdir()
+    for index in range(30):
+        (source_directory / str(index)).write_bytes(os.urandom(9 << 20 if index == 0 else 300_000))
+    cluster.run("cp", "-r", source_directory, "ridge:/run")
+    cluster.run("mirror", "create", "-N", 1, "ridge:/single")
+    cluster.write_file("/single", b"one copy")
+    cluster.run("backup", "create", tmp_path / "backup")
+
+    cluster.run("mirror", "convert", "--ec", "2+1", "-r", "ridge:/run")
+    cluster.run_local("up", "--storage", 7)
+    cluster.run("rebalance")
+    wait_until(lambda: cluster.run_json("status")["pending_deletion_count"] == 0, "the old blobs are deleted")
+    [destroyed_server] = cluster.get_layout("/single")["mirrors"][0]["servers"]
+    cluster.run_local("wipe", "meta-0", destroyed_server)
+    cluster.run_local("down")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
+    cluster.run("cp", "-r", "ridge:/run", tmp_path / "restored")
+    for path in source_directory.iterdir():
+        assert (tmp_path / "restored" / path.name).read_bytes() == path.read_bytes()
+    assert cluster.run("backup", "diff", tmp_path / "backup").stdout == b"unreadable ridge:/single\n"
+    cluster.run("rm", "ridge:/single")
     cluster.run("fsck")
 
 

@@ -2,5 +2,5 @@ add_library(ridge_test_support STATIC simulation_test.cc)
 target_include_directories(ridge_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ridge_test_support PUBLIC ridge_simulation GTest::gmock)
 
-add_library(ridge_test_cluster STATIC simulated_cluster.cc)
+add_library(ridge_test_cluster STATIC restored_cluster.cc simulated_cluster.cc)
 target_link_libraries(ridge_test_cluster PUBLIC ridge_node ridge_test_support)

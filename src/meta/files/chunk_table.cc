@@ -179,7 +179,15 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
   }
 }
 
-void ChunkTable::queue_dropped_blobs() {
+void ChunkTable::queue_dropped_blobs(uint64_t change_sequence) {
+  for (DroppedBlob& blob : take_dropped_blobs()) {
+    blob.change_sequence = change_sequence;
+    deletions_.push(blob);
+  }
+}
+
+std::vector<DroppedBlob> ChunkTable::take_dropped_blobs() {
+  std::vector<DroppedBlob> blobs;
   std::ranges::sort(reference_changes_, {}, &ReferenceChange::blob_id);
   for (auto change = reference_changes_.begin(); change != reference_changes_.end();) {
     const DroppedBlob blob{change->target_id, change->blob_id};
@@ -188,9 +196,10 @@ void ChunkTable::queue_dropped_blobs() {
       count += change->count;
     }
     RIDGE_ASSERT(count == 0 || count == -1, "the references of blob {} changed by {}", blob.blob_id, count);
-    if (count == -1) deletions_.push(blob);
+    if (count == -1) blobs.push_back(blob);
   }
   reference_changes_.clear();
+  return blobs;
 }
 
 std::vector<std::pair<ChunkIndex, uint64_t>> ChunkTable::list_overfull_chunks(InodeId inode_id) const {

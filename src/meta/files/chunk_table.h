@@ -53,7 +53,9 @@ class ChunkTable {
   void add_unattached_blob(const BlobRef& blob) {
     reference_changes_.push_back({blob.blob_id, blob.target_id, -1});
   }
-  void queue_dropped_blobs();
+  void queue_dropped_blobs(uint64_t change_sequence = 0);
+  // Returns the blobs that queue_dropped_blobs() would queue, sorted by id.
+  std::vector<DroppedBlob> take_dropped_blobs();
   void flush(Transaction& transaction) { cache_.flush(transaction); }
 
   // The chunks of the file that were at their bounds when they were last stored in this term, with their

@@ -10,6 +10,8 @@ namespace ridge {
 struct DroppedBlob {
   TargetId target_id{};
   BlobId blob_id{};
+  // If not zero, a backup needs the blob until ChangeQueue::is_on_targets() holds for this number.
+  uint64_t change_sequence = 0;
 };
 
 // The blobs that lost their last reference, in numbered batches. A log entry appends whole batches.

@@ -8,6 +8,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kInlineErasedChunkCount = RIDGE_STEP_SIZE(32);
+constexpr size_t kMaxWholeFileChunkCount = RIDGE_STEP_SIZE(64) - 1;
 
 void record_duration(DurationHistogram& histogram, Duration duration) {
   const double duration_ms = std::max(1.0, 1000 * to_seconds(duration));
@@ -40,6 +41,8 @@ std::vector<Chunk> FileEdit::scan_chunks(ChunkIndex first_index, ChunkIndex end_
 
 void FileEdit::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {
   state_.chunks.replace_chunk(transaction_, inode_.id, old_chunk, new_chunk);
+  if (state_.changes.should_log_layout(inode_.contents))
+    logged_chunk_indexes_.insert((new_chunk != nullptr ? new_chunk : old_chunk)->index);
   if (new_chunk != nullptr && new_chunk->index == 0) inode_.contents.first_chunk = *new_chunk;
   if (new_chunk == nullptr && old_chunk->index == 0) inode_.contents.first_chunk.reset();
 }
@@ -65,9 +68,39 @@ std::optional<QueueEntry> FileEdit::make_queue_entry(const QueueUpdate& update) 
   return entry;
 }
 
+uint64_t FileEdit::log_change() {
+  InodeContents& contents = inode_.contents;
+  if (old_layout_version_ == 0 || contents.layout.data_generation != old_data_generation_) {
+    contents.content_sequence = state_.changes.get_content_sequence();
+    contents.layout_change_id = 0;
+    return 0;
+  }
+  if (!has_changed_layout() || !state_.changes.should_log_layout(contents) ||
+      RIDGE_IS_BUG_PLANTED("layout-change-not-logged"))
+    return 0;
+  // The first change of a small file has all chunks, so it also applies to a backup of format version 1.
+  if (contents.layout_change_id == 0 && contents.layout.chunk_counts.total <= kMaxWholeFileChunkCount) {
+    for (const Chunk& chunk : scan_chunks(0, kEndChunkIndex, kMaxWholeFileChunkCount))
+      logged_chunk_indexes_.insert(chunk.index);
+  }
+  LayoutChange change{.inode_id = inode_.id,
+                      .content_sequence = contents.content_sequence,
+                      .previous_id = contents.layout_change_id,
+                      .id = get_runtime().get_random()() | 1,
+                      .previous_layout_version = old_layout_version_,
+                      .layout = contents.layout};
+  contents.layout_change_id = change.id;
+  for (const ChunkIndex index : logged_chunk_indexes_) {
+    if (std::optional<Chunk> chunk = load_chunk(index))
+      change.chunks.push_back(std::move(*chunk));
+    else
+      change.erased_chunk_indexes.push_back(index);
+  }
+  return state_.changes.add_layout_change(std::move(change));
+}
+
 void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id) {
   ++state_.get_edit_count(inode_.id);
-  state_.chunks.queue_dropped_blobs();
   if (new_counts != old_counts_) {
     FileCounts change = new_counts;
     add_file_counts(change, old_counts_, -1);
@@ -93,6 +126,7 @@ bool FileEdit::finish(const QueueUpdate& update) {
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_duration(state_.statistics.exposure, state_.queue.get_age(old_entry->pending_since));
   }
+  state_.chunks.queue_dropped_blobs(log_change());
   update_derived_state(counts, contents.layout.truncating_session_id);
   return has_changed_layout() || contents.queue_entry != old_entry;
 }
@@ -109,6 +143,7 @@ bool FileEdit::erase_file() {
   const std::vector<Chunk> chunks = scan_chunks(0, kEndChunkIndex, kInlineErasedChunkCount);
   for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
+  state_.chunks.queue_dropped_blobs();
   update_derived_state({}, SessionId{});
   return chunks.size() == inode_.contents.layout.chunk_counts.total;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "layout/editor.h"
 #include "meta/files/file_state.h"
 
@@ -37,6 +39,8 @@ class FileEdit final : public ChunkStore {
 
  private:
   std::optional<QueueEntry> make_queue_entry(const QueueUpdate& update);
+  // Returns DroppedBlob::change_sequence for the blobs that the edit dropped.
+  uint64_t log_change();
   void update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id);
 
   FileState& state_;
@@ -47,6 +51,7 @@ class FileEdit final : public ChunkStore {
   uint64_t old_layout_version_;
   Generation old_data_generation_;
   SessionId old_truncating_session_id_;
+  absl::btree_set<ChunkIndex> logged_chunk_indexes_;
 };
 
 }  // namespace ridge

@@ -21,7 +21,8 @@ FileState::FileState(Shard& owner, Transaction& transaction, const FileOptions& 
       connection(owner.get_connection()),
       options(file_options),
       totals(transaction),
-      grants(transaction, owner.get_id(), totals, options.grant_lifetime),
+      changes(transaction),
+      grants(transaction, owner.get_id(), totals, changes.get_state(), options.grant_lifetime),
       deletions(totals),
       target_index(transaction),
       chunks(totals, target_index, deletions, options),
@@ -96,6 +97,7 @@ void FileState::flush(Transaction& transaction) {
   deletions.flush(transaction);
   target_index.flush(transaction);
   totals.flush(transaction);
+  changes.flush(transaction);
 }
 
 }  // namespace ridge

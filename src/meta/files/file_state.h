@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "meta/change_log/change_queue.h"
 #include "meta/files/chunk_table.h"
 #include "meta/files/grant_table.h"
 #include "meta/files/map_tracker.h"
@@ -49,6 +50,7 @@ struct FileState {
   ClusterConnection& connection;
   const FileOptions options;
   FileTotals totals;
+  ChangeQueue changes;
   GrantTable grants;
   DeletionQueue deletions;
   TargetIndex target_index;

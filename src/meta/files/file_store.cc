@@ -1,6 +1,7 @@
 #include "meta/files/file_store.h"
 
 #include "cluster/rebalancing.h"
+#include "meta/change_log/change_logger.h"
 #include "meta/files/admin_service.h"
 #include "meta/files/content_service.h"
 #include "meta/files/file_edit.h"
@@ -21,6 +22,7 @@ class FileStore::Implementation {
   }
 
   std::unique_ptr<FileState> state;
+  ChangeLogger change_logger{*state};
   ChunkResyncer resyncer{*state};
   PassRunner pass_runner{*state, resyncer};
   ResyncScheduler scheduler{*state, pass_runner};
@@ -54,6 +56,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->content_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
+  implementation_->change_logger.add_handlers(service);
   implementation_->wait_service.add_handlers(service);
 }
 

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/simulation_hooks.h"
-#include "protocol/change_log.h"
 #include "protocol/file_messages.h"
 #include "runtime/runtime.h"
 
@@ -29,8 +28,9 @@ void clear_bit(std::string& bitmap, BlobId blob_id) {
 
 }  // namespace
 
-GrantTable::GrantTable(Transaction& transaction, ShardId shard_id, FileTotals& totals, Duration lifetime)
-    : shard_id_(shard_id), totals_(totals), lifetime_(lifetime) {
+GrantTable::GrantTable(Transaction& transaction, ShardId shard_id, FileTotals& totals,
+                       const ChangeLogState& change_log, Duration lifetime)
+    : shard_id_(shard_id), totals_(totals), change_log_(change_log), lifetime_(lifetime) {
   std::vector<std::pair<GrantId, SessionId>> grants;
   scan_key_suffixes(
       transaction, make_key(FileKey::kOpenGrant), {}, [&](std::string_view key, std::string_view value) {
@@ -153,6 +153,13 @@ void GrantTable::mark_live(BlobId blob_id) {
   count_live_change(blob_id, 1);
 }
 
+void GrantTable::mark_live_in_closed_grant(Transaction& transaction, BlobId blob_id) {
+  Record record = load_grant_record(transaction, get_grant_id(blob_id));
+  set_bit(record.live_bitmap, blob_id);
+  store_closed_record(transaction, get_grant_id(blob_id), std::move(record.live_bitmap));
+  count_live_change(blob_id, 1);
+}
+
 void GrantTable::mark_deleted(Transaction& transaction, std::span<const BlobId> blob_ids) {
   for (auto blob_id = blob_ids.begin(); blob_id != blob_ids.end();) {
     const GrantId grant_id = get_grant_id(*blob_id);
@@ -174,19 +181,23 @@ void GrantTable::mark_deleted(Transaction& transaction, std::span<const BlobId> 
 }
 
 GrantState GrantTable::get_grant_state(Transaction& transaction, GrantId grant_id) const {
-  if (get_shard_id(grant_id) == shard_id_ && grant_id >= get_change_log_grant_id(shard_id_, {})) {
+  if (get_shard_id(grant_id) == shard_id_ &&
+      grant_id >= get_grant_id(get_first_change_log_blob_id(shard_id_))) {
     // Targets ask again in each full pass, and so delete the blobs of the change log once they have expired.
-    const bool has_expired =
-        grant_id < get_change_log_grant_id(shard_id_, get_runtime().get_wall_time() - kChangeLogRetention);
-    return {grant_id, true, std::string(has_expired ? 0 : kBlobsPerGrant / 8, '\xff')};
+    const BlobId first_live_id = get_first_page_blob_id(shard_id_, change_log_.first_page_number);
+    std::string bitmap(get_grant_id(first_live_id) > grant_id ? 0 : kBlobsPerGrant / 8, '\xff');
+    if (get_grant_id(first_live_id) == grant_id) {
+      for (uint64_t index = 0; index < get_index_in_grant(first_live_id); ++index)
+        clear_bit(bitmap, make_blob_id(grant_id, index));
+    }
+    return {grant_id, true, std::move(bitmap)};
   }
   if (get_shard_id(grant_id) != shard_id_ || to_integer(grant_id) % kBlobsPerGrant != 0 ||
       grant_id >= get_next_grant_id() || open_grants_.contains(grant_id)) {
     return {.grant_id = grant_id};
   }
-  const FileTotals::Record& totals = totals_.get();
-  if (grant_id <= make_grant_id(shard_id_, totals.restored_grant_sequence) &&
-      get_runtime().get_wall_time() < totals.restored_blob_expiry_time) {
+  if (grant_id <= make_grant_id(shard_id_, totals_.get().restored_grant_sequence) &&
+      change_log_.newer_blob_retention > 0s) {
     return {.grant_id = grant_id};
   }
   // Closing writes this key, so the read waits until the closing is committed.
@@ -199,6 +210,13 @@ bool GrantTable::is_blob_live(Transaction& transaction, BlobId blob_id) const {
   return is_in_bitmap(load_grant_record(transaction, get_grant_id(blob_id)).live_bitmap, blob_id);
 }
 
+Result<uint64_t> GrantTable::count_live_blobs(std::string_view value) {
+  RIDGE_ASSIGN(const auto record, decode<Record>(value));
+  uint64_t blob_count = 0;
+  for (const char byte : record.live_bitmap) blob_count += std::popcount(static_cast<uint8_t>(byte));
+  return blob_count;
+}
+
 bool GrantTable::continue_recount(Transaction& transaction) {
   flush(transaction);
   const GrantId first_grant_id = std::exchange(recount_->end_grant_id, GrantId{UINT64_MAX});
@@ -209,9 +227,7 @@ bool GrantTable::continue_recount(Transaction& transaction) {
                         recount_->end_grant_id = take_key_component<GrantId>(key);
                         return false;
                       }
-                      for (const char byte : decode_record<Record>(value).live_bitmap) {
-                        recount_->live_blob_count += std::popcount(static_cast<uint8_t>(byte));
-                      }
+                      recount_->live_blob_count += expect_value(count_live_blobs(value));
                       return true;
                     });
   return grant_count <= kRecountStepGrantCount;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "meta/files/totals.h"
+#include "protocol/change_log.h"
 #include "protocol/collection_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "runtime/synchronization.h"
@@ -27,7 +28,8 @@ class GrantTable {
   };
 
   // Grants that were open in the previous term stay open for `lifetime`.
-  GrantTable(Transaction& transaction, ShardId shard_id, FileTotals& totals, Duration lifetime);
+  GrantTable(Transaction& transaction, ShardId shard_id, FileTotals& totals, const ChangeLogState& change_log,
+             Duration lifetime);
 
   // The id must not be used before the transaction is committed.
   Result<GrantId> open_grant(Transaction& transaction, SessionId session_id);
@@ -48,12 +50,16 @@ class GrantTable {
   Status check_claim(SessionId session_id, std::span<const BlobRef> blobs) const;
   // The blob passed check_claim() in this transaction.
   void mark_live(BlobId blob_id);
+  // For a blob that was committed after the backup that the shard was restored from.
+  void mark_live_in_closed_grant(Transaction& transaction, BlobId blob_id);
   // `blob_ids` are sorted. Their ids stay used.
   void mark_deleted(Transaction& transaction, std::span<const BlobId> blob_ids);
 
   GrantState get_grant_state(Transaction& transaction, GrantId grant_id) const;
   bool is_blob_live(Transaction& transaction, BlobId blob_id) const;
 
+  // `value` is that of a key with FileKey::kGrant.
+  static Result<uint64_t> count_live_blobs(std::string_view value);
   // Adds the next grants to get_recount(). Returns true once it covers all.
   bool continue_recount(Transaction& transaction);
   std::optional<Recount>& get_recount() { return recount_; }
@@ -85,6 +91,7 @@ class GrantTable {
 
   ShardId shard_id_;
   FileTotals& totals_;
+  const ChangeLogState& change_log_;
   Duration lifetime_;
   absl::btree_map<GrantId, OpenGrant> open_grants_;
   absl::flat_hash_map<SessionId, uint32_t> open_count_by_session_;

@@ -37,6 +37,9 @@ struct InodeContents {
   FileLayout layout;
   std::optional<Chunk> first_chunk;  // Chunk 0, not normalized. The others have their own keys.
   std::optional<QueueEntry> queue_entry;
+  // The position in the change log at which the contents last changed. Zero before the first backup.
+  uint64_t content_sequence = 0;
+  uint64_t layout_change_id = 0;  // Of the last LayoutChange of these contents, or zero.
 };
 
 }  // namespace ridge

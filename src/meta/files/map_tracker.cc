@@ -87,6 +87,12 @@ void MapTracker::repeat_verification(Transaction& transaction, const TargetSet& 
   if (is_changed) store_record(transaction);
 }
 
+void MapTracker::recheck_all_targets(Transaction& transaction) {
+  update_map(transaction);
+  for (TargetMark& mark : record_.marks) mark.needs_recheck = mark.needs_verification = true;
+  store_record(transaction);
+}
+
 bool MapTracker::can_verify(size_t target_index) const {
   return record_.marks[target_index].needs_verification && target_index < map_->targets.size() &&
          map_->targets[target_index].state == TargetState::kUp;

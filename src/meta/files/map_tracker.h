@@ -42,6 +42,9 @@ class MapTracker {
   // Repeats the checks of the present pass for these targets.
   void repeat_verification(Transaction& transaction, const TargetSet& target_ids);
 
+  // Makes the next pass derive all flags again, and ask every target for its blobs.
+  void recheck_all_targets(Transaction& transaction);
+
   // Counts the targets that are in the present pass, or ready for the next.
   uint64_t count_unchecked_targets() const;
   // Returns false if targets are still unchecked at `deadline`.

@@ -155,7 +155,13 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   co_await state_.leadership.commit_transaction();
 
   absl::btree_map<TargetId, std::vector<BlobId>> blob_ids_by_target;
-  for (const DroppedBlob& blob : page.blobs) blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
+  absl::flat_hash_set<BlobId> backed_up_blob_ids;
+  for (const DroppedBlob& blob : page.blobs) {
+    if (state_.changes.is_on_targets(blob.change_sequence))
+      blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
+    else
+      backed_up_blob_ids.insert(blob.blob_id);
+  }
   for (const DroppedBlob& blob : page.blobs) state_.deleting_grant_ids.insert(get_grant_id(blob.blob_id));
   TargetSet failed_target_ids;
   TaskGroup requests;
@@ -171,7 +177,9 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   std::vector<BlobId> deleted_blob_ids;
   absl::btree_map<TargetId, std::vector<DroppedBlob>> parked_blobs;
   for (const DroppedBlob& blob : page.blobs) {
-    if (!failed_target_ids.contains(blob.target_id)) {
+    if (backed_up_blob_ids.contains(blob.blob_id)) {
+      state_.deletions.push(blob);
+    } else if (!failed_target_ids.contains(blob.target_id)) {
       deleted_blob_ids.push_back(blob.blob_id);
     } else if (is_target_down(blob.target_id)) {
       parked_blobs[blob.target_id].push_back(blob);

@@ -21,10 +21,10 @@ class FileTotals {
     uint64_t first_deletion_sequence = 0;
     uint64_t end_deletion_sequence = 0;
     uint64_t last_queue_timestamp = 0;
-    // After a restore from a backup, targets keep the blobs of the grants up to this sequence number until
-    // this time, so that a newer backup can still be restored.
+    // After a restore from a backup, ChangeLogState::newer_blob_retention applies to the grants up to this
+    // one.
     uint64_t restored_grant_sequence = 0;
-    WallTime restored_blob_expiry_time;
+    WallTime restored_blob_expiry_time;  // Only format version 1 used it.
     // The highest ChunkFlags::domain_count since `counts.deferred_bytes` was last zero.
     uint32_t deferred_domain_count = 0;
   };

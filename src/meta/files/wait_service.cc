@@ -6,6 +6,7 @@
 #include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 #include "layout/health.h"
+#include "meta/change_log/change_logger.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/outage_counter.h"
 
@@ -57,9 +58,10 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
         std::min(counts.unprotected_file_count, std::reduce(all_lengths.begin(), all_lengths.end()));
   }
   const bool has_parked_files = reply.unplaceable_file_count + get_length(QueueSection::kLost) > 0;
-  reply.is_finished = reply.pending_file_count == 0 &&
-                      (!has_parked_files || scheduler_.is_retry_finished()) &&
-                      (!request.is_repair_only || state_.map_tracker.count_unchecked_targets() == 0);
+  reply.is_finished =
+      reply.pending_file_count == 0 && (!has_parked_files || scheduler_.is_retry_finished()) &&
+      (!request.is_repair_only || (state_.map_tracker.count_unchecked_targets() == 0 &&
+                                   !has_pages_to_evacuate(state_.changes, state_.shard.get_map())));
   return reply;
 }
 

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import Cluster, parse_json_lines
+from harness import Cluster, parse_json_lines, run_ridge, wait_until
 from stored_files import describe_tree
 
 
@@ -71,3 +71,17 @@ def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
     cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
     cluster.run("lost", "restore", "ridge:/parity/overwritten")
     assert cluster.read_file("/parity/overwritten") == b"overwritten\n" * 12500
+
+
+def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
+    cluster.run("resync", "resume")
+    cluster.wait_for_resync()
+    wait_until(lambda: cluster.run_json("status")["pending_deletion_count"] == 0, "the old blobs are deleted")
+    cluster.run_local("wipe", "meta-0")
+    run_ridge("backup", "restore", cluster.directory / "backup", "--config", cluster.directory / "node.toml",
+              "--name", "meta-0", "--data", cluster.directory / "meta-0")
+    cluster.run_local("up")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
+    assert cluster.run("backup", "diff", cluster.directory / "backup").stdout == b""
+    cluster.run("fsck")

@@ -12,6 +12,7 @@
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
 #include "protocol/change_log.h"
+#include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 
@@ -45,9 +46,6 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
       const auto client,
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
 
-  if (scenario.should_log_changes)
-    CO_ASSERT_OK(co_await call_all_shards(client->get_connection(), StartChangeLogRequest{}));
-
   FileWorkload files(scenario);
   const std::array others = {
       make_mirror_workload(scenario, files), make_append_workload(scenario), make_rename_workload(),
@@ -61,6 +59,8 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
     weighted_workloads.insert(weighted_workloads.end(), weight, workload.get());
   }
   for (Workload* workload : workloads) CO_ASSERT_OK(co_await workload->create_files(*client));
+  BackupCheck backup(cluster, *client);
+  if (scenario.should_log_changes) co_await backup.back_up_files();
   CO_ASSERT_OK(co_await wait_for_resync(client->get_connection()));
   for (SharedFile& file : files.get_files()) CO_ASSERT_OK(co_await record_protection(*client, file));
 
@@ -75,8 +75,12 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
   spdlog::info("the faults have stopped");
   CO_ASSERT_OK(co_await faults.recover_cluster()) << "no convergence";
   co_await clients.wait_for_clients();
+  co_await backup.stop_conversions();
   spdlog::info("the clients have stopped");
   co_await run_final_checks({cluster, *client, faults, files, workloads, scenario.should_delete_all_files});
+  if (scenario.should_log_changes && faults.get_damaged_domain_count() < kChangeLogCopyCount &&
+      !testing::Test::HasFailure())
+    co_await backup.check_restore();
   increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
 }
 

@@ -1,5 +1,4 @@
 #include "base/checksum.h"
-#include "protocol/change_log.h"
 #include "protocol/collection_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/resync_messages.h"
@@ -228,17 +227,6 @@ SIMULATION_TEST_F(Space, ABlobIsNotReportedAsLiveAfterItsLastDeletionWasSent) {
   while ((co_await get_connection().call_target(units[0].target_id, check)).value().missing_blob_ids.empty())
     co_await sleep_for(10ms);
   EXPECT_FALSE((co_await get_connection().call_shard(kShard, query)).value().grants.at(0).is_closed);
-}
-
-SIMULATION_TEST_F(Space, AnExpiredChangeLogIsNotReportedAsALeak) {
-  co_await start_cluster();
-  CO_ASSERT_OK(co_await get_connection().call_shard(kShard, StartChangeLogRequest{}));
-  co_await put_file("file", 0, kOneMirror);
-  co_await sleep_for(2min);
-  CO_ASSERT_NE((co_await get_disk_totals()).blob_count, 0U);
-  for (const std::string& name : cluster->get_meta_names())
-    cluster->get_host(name).get_clock().jump_wall_time(kChangeLogRetention + 48h);
-  co_await expect_clean_check();
 }
 
 }  // namespace

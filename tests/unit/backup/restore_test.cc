@@ -3,12 +3,17 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "admin/cluster_admin.h"
+#include "admin/file_admin.h"
 #include "admin/layout_fetcher.h"
 #include "backup/comparison.h"
 #include "backup/create.h"
+#include "backup/verification.h"
+#include "base/key_encoding.h"
 #include "client/client.h"
-#include "node/meta_directory.h"
+#include "cluster/operator_command.h"
 #include "protocol/change_log.h"
+#include "replica/write_list.h"
+#include "support/restored_cluster.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
 
@@ -20,6 +25,8 @@ using testing::IsEmpty;
 
 class RestoreTest {
  public:
+  explicit RestoreTest(SimulatedClusterOptions options = {}) : cluster(get_simulator(), std::move(options)) {}
+
   Task<> start_cluster() {
     CO_ASSERT_OK(co_await cluster.start());
     CO_ASSERT_OK(co_await get_runtime().get_file_system().create_directories("/backups"));
@@ -45,13 +52,11 @@ class RestoreTest {
   // Destroys every metadata disk and restores them. The storage servers keep running.
   Task<> restore(RestoreOptions options) {
     client.reset();
-    for (const std::string& name : cluster.get_meta_names()) cluster.wipe_node(name);
-    const DiskSnapshot backups = get_simulator().get_host("test").get_disk().take_snapshot("/backups");
-    for (const std::string& name : cluster.get_meta_names()) {
-      cluster.get_host(name).get_disk().restore_snapshot(backups);
-      co_await run_on_host(cluster.get_host(name), [&] { return restore_node(name, options); });
-    }
-    for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+    co_await restore_metadata(cluster, std::move(options));
+    co_await wait_for_restore();
+  }
+
+  Task<> wait_for_restore() {
     CO_ASSERT_OK(co_await cluster.wait_until_ready());
     CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = cluster.get_connection_options()}));
     CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
@@ -68,7 +73,7 @@ class RestoreTest {
   Task<std::vector<std::string>> list_changes(std::string backup_path) {
     std::vector<std::string> lines;
     const Status status =
-        co_await compare_with_change_log(cluster.get_connection(), std::move(backup_path),
+        co_await compare_with_change_log(cluster.get_connection(), std::move(backup_path), {},
                                          [&](const std::string& path, std::string_view change) {
                                            lines.push_back(fmt::format("{} {}", change, path));
                                          });
@@ -83,21 +88,62 @@ class RestoreTest {
     EXPECT_THAT(report.violations, IsEmpty());
   }
 
-  SimulatedCluster cluster{get_simulator()};
-  std::unique_ptr<Client> client;
+  static std::string make_contents(size_t index) { return fmt::format("{:*<40000}", index); }
 
- private:
-  Task<> restore_node(std::string name, RestoreOptions restore_options) {
-    ClusterFormat format{.thread_count = SimulatedClusterOptions().thread_count};
-    for (const std::string& node_name : cluster.get_meta_names()) {
-      format.meta_nodes.push_back({node_name, cluster.get_meta_options(node_name).node.address});
+  // The files are not yet protected when the backup is taken.
+  Task<> back_up_new_files() {
+    co_await start_cluster();
+    CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+    for (size_t index = 0; index < 20; ++index) {
+      CO_ASSERT_ASSIGN(const Attributes file,
+                       co_await put_file(fmt::format("/{}", index), make_contents(index)));
+      inode_ids.push_back(file.inode_id);
     }
-    const MetaNodeOptions& options = cluster.get_meta_options(name);
-    const uint64_t cluster_id = options.node.cluster_secret.cluster_id;
-    EXPECT_ERROR(co_await plan_restore(restore_options, format, cluster_id + 1), ErrorCode::kInvalidArgument);
-    CO_ASSERT_ASSIGN(const RestorePlan plan, co_await plan_restore(restore_options, format, cluster_id));
-    CO_ASSERT_OK(co_await format_meta_directory(options, plan.format, open_memory_store, plan.load_groups));
+    CO_ASSERT_OK(co_await create_backup(cluster.get_connection(), "/backups/1"));
+    CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
   }
+
+  Task<> convert_files(Policy policy) {
+    FileAdmin admin(client->get_shard_caller(), {});
+    for (const InodeId inode_id : inode_ids) EXPECT_OK(co_await admin.convert_mirrors(inode_id, policy));
+  }
+
+  Task<> expect_intact_files() {
+    for (size_t index = 0; index < inode_ids.size(); ++index)
+      EXPECT_TRUE(co_await read_file(fmt::format("/{}", index)) == make_contents(index)) << index;
+    EXPECT_THAT(co_await list_lost_paths(), IsEmpty());
+    co_await expect_consistency();
+  }
+
+  // Moves every blob to four new servers, and destroys the old ones.
+  Task<> replace_all_servers() {
+    const std::vector<std::string> old_names = cluster.get_storage_names();
+    for (const char* name : {"storage-4", "storage-5", "storage-6", "storage-7"}) cluster.start_node(name);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+    for (const std::string& name : old_names)
+      CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(), ChangeServerRequest{name}));
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    for (const std::string& name : old_names) cluster.wipe_node(name);
+    co_await sleep_for(5s);
+  }
+
+  // A target that starts compares all of its blobs with their grants.
+  Task<> collect_garbage() {
+    for (const std::string& name : cluster.get_storage_names()) {
+      cluster.get_host(name).kill();
+      cluster.start_node(name);
+    }
+    co_await sleep_for(30s);
+  }
+
+  void jump_wall_clocks(Duration offset) {
+    for (const std::string& name : cluster.get_meta_names())
+      cluster.get_host(name).get_clock().jump_wall_time(offset);
+  }
+
+  SimulatedCluster cluster;
+  std::unique_ptr<Client> client;
+  std::vector<InodeId> inode_ids;
 };
 
 SIMULATION_TEST_F(RestoreTest, ReportsFilesWhoseContentsAreGone) {
@@ -146,27 +192,133 @@ SIMULATION_TEST_F(RestoreTest, ChangeLogNamesWhatEachRestoreTookBack) {
               ElementsAre("changed /second", "changed /truncated", "created /created", "deleted /deleted"));
 }
 
-SIMULATION_TEST_F(RestoreTest, ExpiredOrUnreachableChangeLogIsReported) {
-  co_await start_cluster();
-  co_await back_up("/backups/1");
-  CO_ASSERT_OK(co_await put_file("/expired", "contents"));
-  co_await sleep_for(1s);
-  for (const std::string& name : cluster.get_meta_names())
-    cluster.get_host(name).get_clock().jump_wall_time(kChangeLogRetention + 48h);
-  // A target that starts compares all of its blobs with their grants.
-  for (const std::string& name : cluster.get_storage_names()) {
-    cluster.get_host(name).kill();
+SIMULATION_TEST_F(RestoreTest, UnchangedFilesSurviveConversionsAndRepeatedRestores) {
+  co_await back_up_new_files();
+  for (const Policy& policy : {Policy{.geometry = {2, 1}}, Policy{.data_mirror_count = 2}}) {
+    co_await convert_files(policy);
+    co_await sleep_for(30s);
+    co_await restore({"/backups/1", 0s});
+    co_await collect_garbage();
+    co_await expect_intact_files();
+    EXPECT_THAT(co_await list_changes("/backups/1"), IsEmpty());
+  }
+}
+
+SIMULATION_TEST_F(RestoreTest, WaitsForServersThatAreNewerThanTheBackup) {
+  co_await back_up_new_files();
+  co_await convert_files({.geometry = {2, 1}});
+  co_await replace_all_servers();
+  client.reset();
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  co_await restore_metadata(cluster, {"/backups/1"});
+  // The first has an empty disk, which must not get the id of a later one.
+  for (const char* name : {"storage-8", "storage-7", "storage-4", "storage-6", "storage-5"}) {
     cluster.start_node(name);
+    co_await sleep_for(10s);
+  }
+  co_await wait_for_restore();
+  co_await expect_intact_files();
+  for (const ServerInfo& server : cluster.get_connection().get_map()->servers)
+    EXPECT_THAT(server.name, testing::StartsWith("storage-"));
+}
+
+SIMULATION_TEST_F(RestoreTest, ReplacedBlobsStayUntilTheirSuccessorsAreLogged) {
+  co_await back_up_new_files();
+  FileAdmin admin(client->get_shard_caller(), {});
+  for (const InodeId inode_id : inode_ids)
+    CO_ASSERT_OK(
+        co_await admin.change_mirrors(inode_id, {.action = MirrorAction::kAddDataMirrors, .count = 1}));
+  co_await sleep_for(30s);
+  // The targets still delete blobs, but take no page.
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_storage_options(name).targets.at(0).capacity_bytes = 600 * kKiB;
+  co_await collect_garbage();
+  for (const InodeId inode_id : inode_ids) {
+    for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}})
+      CO_ASSERT_OK(
+          co_await admin.change_mirrors(inode_id, {.action = MirrorAction::kDelete, .mirror_id = mirror_id}));
   }
   co_await sleep_for(30s);
-  co_await back_up("/backups/2");
-  CO_ASSERT_OK(co_await put_file("/recent", "contents"));
-  co_await sleep_for(30s);
-  const std::string error = describe_error(ErrorCode::kDataUnavailable);
-  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("created /recent", error));
-  EXPECT_THAT(co_await list_changes("/backups/2"), ElementsAre("created /recent"));
-  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
-  EXPECT_THAT(co_await list_changes("/backups/2"), ElementsAre(error));
+  CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(cluster.get_connection()));
+  EXPECT_EQ(status.counts.pending_deletion_count, 2 * inode_ids.size());
+  co_await restore({"/backups/1"});
+  co_await expect_intact_files();
+}
+
+SIMULATION_TEST_F(RestoreTest, DiffNamesTheLastAcknowledgedChangeOrFails) {
+  co_await back_up_new_files();
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "0"));
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("deleted /0"));
+
+  for (int index = 0; index < 100; ++index) CO_ASSERT_OK(co_await put_file("/1", "new"));
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              ElementsAre("changed /1", "deleted /0", describe_error(ErrorCode::kDataUnavailable)));
+}
+
+SIMULATION_TEST_F(RestoreTest, WallClockDoesNotExpireTheChangeLog) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  CO_ASSERT_OK(co_await put_file("/first", "contents"));
+  jump_wall_clocks(-1000h);
+  CO_ASSERT_OK(co_await put_file("/second", "contents"));
+  jump_wall_clocks(2000h);
+  co_await collect_garbage();
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("created /first", "created /second"));
+}
+
+SIMULATION_TEST(Restore, ExpiredOrUnreachableChangeLogIsReported) {
+  SimulatedClusterOptions options;
+  options.meta.files.change_log_retention = 2min;
+  RestoreTest test(options);
+  co_await test.start_cluster();
+  co_await test.back_up("/backups/1");
+  CO_ASSERT_OK(co_await test.put_file("/expired", "contents"));
+  co_await test.back_up("/backups/2");
+  CO_ASSERT_OK(co_await test.put_file("/recent", "contents"));
+  co_await sleep_for(3min);
+  co_await test.expect_consistency();
+  co_await test.collect_garbage();
+  const std::string error = RestoreTest::describe_error(ErrorCode::kDataUnavailable);
+  EXPECT_THAT(co_await test.list_changes("/backups/1"), ElementsAre("created /recent", error));
+  EXPECT_THAT(co_await test.list_changes("/backups/2"), ElementsAre("created /recent"));
+  for (const std::string& name : test.cluster.get_storage_names()) test.cluster.get_host(name).kill();
+  EXPECT_THAT(co_await test.list_changes("/backups/2"), ElementsAre(error));
+}
+
+// Copies the keys of a group, except for the first one that starts with `omitted_prefix`, which it then
+// clears.
+Task<> copy_keys(BackupWriter& writer, bool is_in_root, std::string& omitted_prefix, ShardId shard_id,
+                 Bytes write_list) {
+  std::string copy;
+  EXPECT_OK(visit_writes(write_list.view(), [&](std::string_view key, std::optional<std::string_view> value) {
+    if (!omitted_prefix.empty() && is_in_root == (shard_id == kRootShard) && key.starts_with(omitted_prefix))
+      omitted_prefix.clear();
+    else
+      append_write(copy, key, value);
+  }));
+  EXPECT_OK(co_await writer.write_keys(shard_id, Bytes::take_string(std::move(copy))));
+}
+
+SIMULATION_TEST_F(RestoreTest, BackupWithAMissingKeyFailsVerification) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", std::string(kChunkSize + 1, 'x')));
+  co_await back_up("/backups/1");
+  CO_ASSERT_ASSIGN(const BackupSummary summary, co_await verify_backup("/backups/1"));
+  const std::pair<bool, std::string> omissions[] = {
+      {false, "C"}, {false, "G"}, {false, "K"}, {false, "e"}, {false, make_key('i', file.inode_id)},
+      {false, "z"}, {true, "g"},  {true, "h"},  {true, "s"},  {true, "t"}};
+  for (const auto& [is_in_root, prefix] : omissions) {
+    const std::string path = fmt::format("/backups/without-{}", prefix.front());
+    CO_ASSERT_ASSIGN(BackupWriter writer, co_await BackupWriter::create(path));
+    CO_ASSERT_OK(co_await writer.write_header(summary.header));
+    std::string omitted_prefix = prefix;
+    CO_ASSERT_OK(co_await read_backup(
+        "/backups/1", std::bind_front(copy_keys, std::ref(writer), is_in_root, std::ref(omitted_prefix))));
+    CO_ASSERT_OK(co_await writer.finish());
+    EXPECT_ERROR(co_await verify_backup(path), ErrorCode::kCorrupt) << path;
+  }
 }
 
 SIMULATION_TEST_F(RestoreTest, ReusesNoIdEvenWhenRepeated) {
@@ -188,6 +340,7 @@ SIMULATION_TEST_F(RestoreTest, ReusesNoIdEvenWhenRepeated) {
     for (const SizedBlob& blob : list_blobs(layout.chunks.at(0)))
       EXPECT_TRUE(blob_ids.insert(blob.blob.blob_id).second);
     co_await sleep_for(2s);
+    jump_wall_clocks(-1000h);
     co_await restore({"/backups/1"});
     co_await expect_consistency();
   }
@@ -200,6 +353,7 @@ Task<> restore_older_then_newer_backup(Duration retention, std::string expected_
   CO_ASSERT_OK(co_await test.put_file("/new", "new"));
   co_await test.back_up("/backups/2");
   co_await test.restore({"/backups/1", retention});
+  test.jump_wall_clocks(1000h);
   co_await sleep_for(20min);
   co_await test.restore({"/backups/2"});
   EXPECT_EQ(co_await test.read_file("/new"), expected_contents);

@@ -1,0 +1,67 @@
+#pragma once
+
+// The pages of a shard's change log on the targets. No metadata says where they are, so readers list them.
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "cluster/connection.h"
+#include "protocol/change_log.h"
+
+namespace ridge {
+
+struct StoredPage {
+  ListedBlob blob;
+  std::vector<TargetId> target_ids;
+};
+
+// Lists the intact pages of one shard on all targets that are up, in the order of their ids.
+class PageLister {
+ public:
+  PageLister(ClusterConnection& connection, BlobId first_blob_id);
+
+  // Returns the next pages, and none at the end.
+  Task<std::vector<StoredPage>> list_next_pages();
+  // The targets that are not up, or that failed a request.
+  const absl::btree_set<TargetId>& get_unread_target_ids() const { return unread_target_ids_; }
+
+ private:
+  struct Cursor {
+    TargetId target_id{};
+    ListBlobsRequest request;
+    std::deque<ListedBlob> blobs;
+    bool is_finished = false;
+  };
+
+  Task<> fill_cursor(Cursor& cursor);
+
+  ClusterConnection& connection_;
+  ShardId shard_id_;
+  std::vector<Cursor> cursors_;
+  absl::btree_set<TargetId> unread_target_ids_;
+};
+
+// True if `target_ids` are in enough failure domains to hold every copy of a page.
+bool can_hold_all_copies(const ClusterMap& map, const absl::btree_set<TargetId>& target_ids);
+
+// Returns the failed targets, and the draining ones that are up. Sorted.
+std::vector<TargetId> list_targets_to_evacuate(const ClusterMap& map);
+
+// These two try each copy.
+Task<Result<ByteChain>> read_page_bytes(ClusterConnection& connection, StoredPage page);
+Task<Result<ChangeLogPage>> read_page(ClusterConnection& connection, StoredPage page);
+
+// Reads several pages at a time, and visits them in the order of `lister`.
+using PageVisitor = std::function<Task<>(BlobId blob_id, Result<ChangeLogPage> page)>;
+Task<> visit_pages(ClusterConnection& connection, PageLister& lister, PageVisitor visitor);
+
+// Returns how many copies `page` lacks, of those that the writable failure domains allow.
+uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page);
+
+// Stores the missing copies, if possible on the first `preferred_target_count` targets, and adds their
+// targets to `page`.
+Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, ByteChain data,
+                               uint32_t preferred_target_count);
+
+}  // namespace ridge

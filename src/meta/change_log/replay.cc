@@ -1,0 +1,225 @@
+#include "meta/change_log/replay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "meta/change_log/page_store.h"
+#include "meta/files/file_edit.h"
+#include "meta/namespace/inode_allocator.h"
+
+namespace ridge {
+namespace {
+
+// A page has fewer copies if it was written during an outage, so the replay waits this long for all targets.
+constexpr Duration kAllTargetsTimeout = 8s;
+constexpr Duration kWarningInterval = 30s;
+// More than a shard can use after its last page.
+constexpr uint64_t kSequenceMargin = uint64_t{1} << 38;
+constexpr uint64_t kGrantMargin = uint64_t{1} << 27;
+
+std::vector<BlobRef> list_added_blobs(const std::optional<Chunk>& old_chunk, const Chunk& new_chunk) {
+  const auto get_id = [](const SizedBlob& sized) { return sized.blob.blob_id; };
+  const std::vector<SizedBlob> old_blobs = old_chunk ? list_blobs(*old_chunk) : std::vector<SizedBlob>();
+  std::vector<BlobRef> blobs;
+  for (const SizedBlob& sized : list_blobs(new_chunk)) {
+    if (!std::ranges::binary_search(old_blobs, get_id(sized), {}, get_id)) blobs.push_back(sized.blob);
+  }
+  return blobs;
+}
+
+// A change applies to the layout that it was made from. One that has all chunks applies to any older layout.
+bool is_applicable(const LayoutChange& change, const InodeContents& contents) {
+  const FileLayout& layout = contents.layout;
+  if (change.content_sequence != contents.content_sequence ||
+      change.layout.data_generation != layout.data_generation ||
+      change.layout.layout_version <= layout.layout_version)
+    return false;
+  return change.chunks.size() == change.layout.chunk_counts.total ||
+         (change.previous_id == contents.layout_change_id &&
+          change.previous_layout_version == layout.layout_version);
+}
+
+void apply_change(FileState& state, LayoutChange change) {
+  const BackgroundTransaction transaction(state.leadership);
+  std::optional<Inode> inode = state.find_file(*transaction, change.inode_id);
+  if (!inode || !is_applicable(change, inode->contents)) return;
+  FileEdit edit(state, *transaction, *inode);
+  std::vector<BlobRef> added_blobs;
+  for (const Chunk& chunk : change.chunks)
+    std::ranges::copy(list_added_blobs(edit.load_chunk(chunk.index), chunk), std::back_inserter(added_blobs));
+  // The change may be from after another restore, and name a blob that this backup has in a split-off file.
+  for (const BlobRef& blob : added_blobs) {
+    if (state.grants.is_blob_live(*transaction, blob.blob_id)) return;
+  }
+
+  RIDGE_RECORD_BRANCH("layout change replayed");
+  for (const BlobRef& blob : added_blobs) {
+    state.grants.mark_live_in_closed_grant(*transaction, blob.blob_id);
+    state.chunks.add_unattached_blob(blob);
+  }
+  if (change.chunks.size() == change.layout.chunk_counts.total) {
+    for (const Chunk& chunk : edit.scan_chunks(0, kEndChunkIndex, SIZE_MAX)) {
+      if (!std::ranges::binary_search(change.chunks, chunk.index, {}, &Chunk::index))
+        change.erased_chunk_indexes.push_back(chunk.index);
+    }
+  }
+  for (const ChunkIndex index : change.erased_chunk_indexes) {
+    if (const std::optional<Chunk> old_chunk = edit.load_chunk(index))
+      edit.replace_chunk(&*old_chunk, nullptr);
+  }
+  for (const Chunk& chunk : change.chunks) {
+    const std::optional<Chunk> old_chunk = edit.load_chunk(chunk.index);
+    edit.replace_chunk(old_chunk ? &*old_chunk : nullptr, &chunk);
+  }
+  inode->contents.layout = std::move(change.layout);
+  inode->contents.layout_change_id = change.id;
+  // They are left to garbage collection, because a newer backup may have them in a split-off file.
+  std::vector<BlobId> dropped_ids;
+  for (const DroppedBlob& blob : state.chunks.take_dropped_blobs()) dropped_ids.push_back(blob.blob_id);
+  state.grants.mark_deleted(*transaction, dropped_ids);
+  edit.finish_and_store();
+}
+
+class Replay {
+ public:
+  explicit Replay(FileState& state) : state_(state) {}
+
+  Task<> run() {
+    const TimePoint start_time = get_time();
+    TimePoint warning_time = start_time + kAllTargetsTimeout;
+    for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
+      Status status = co_await find_last_page(get_time() < start_time + kAllTargetsTimeout);
+      if (status) status = co_await apply_pages();
+      if (status) status = co_await report_targets(true);
+      if (status) break;
+      if (get_time() < warning_time) continue;
+      warning_time = get_time() + kWarningInterval;
+      spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, status.error().message);
+    }
+    finish_replay();
+    co_await wait_for_earlier_commits(state_.leadership);
+  }
+
+ private:
+  // Makes the map have every target that the last page counts.
+  Task<Status> report_targets(bool is_finished) {
+    const ReportRestoredTargetsRequest request{shard_id_, last_page_.target_count,
+                                               last_page_.evacuated_target_ids, is_finished};
+    RIDGE_CO_ASSIGN(const MapEpochReply reply, co_await connection_.call_shard(kRootShard, request));
+    co_return co_await connection_.require_map_epoch(reply.epoch);
+  }
+
+  Status check_unread_targets(const PageLister& lister, bool should_require_all) {
+    const ClusterMap& map = state_.shard.get_map();
+    absl::btree_set<TargetId> unread_ids = lister.get_unread_target_ids();
+    for (const TargetId target_id : last_page_.evacuated_target_ids) unread_ids.erase(target_id);
+    may_lack_pages_ = can_hold_all_copies(map, unread_ids);
+    if (!may_lack_pages_ && !should_require_all) return {};
+    absl::btree_set<std::string> names;
+    for (const TargetId target_id : unread_ids) {
+      if (map.find_target(target_id)->state != TargetState::kFailed)
+        names.insert(get_server_name(map, target_id));
+    }
+    if (names.empty()) return {};
+    return make_error(ErrorCode::kUnreachable,
+                      "its change log may continue on {}; start them, or run 'ridge server fail' for each",
+                      fmt::join(names, ", "));
+  }
+
+  Task<Status> find_last_page(bool should_require_all_targets) {
+    const size_t target_count = state_.shard.get_map().targets.size();
+    PageLister lister(connection_, last_blob_id_);
+    std::optional<StoredPage> last_page;
+    for (auto pages = co_await lister.list_next_pages(); !pages.empty();
+         pages = co_await lister.list_next_pages())
+      last_page = std::move(pages.back());
+    if (last_page) {
+      RIDGE_CO_ASSIGN(last_page_, co_await read_page(connection_, *last_page));
+      last_blob_id_ = last_page->blob.blob_id;
+    }
+    if (last_page_.target_count <= target_count)
+      co_return check_unread_targets(lister, should_require_all_targets);
+    RIDGE_CO_TRY(co_await report_targets(false));
+    co_return make_error(ErrorCode::kBusy, "targets were added after the backup");
+  }
+
+  Task<Status> apply_pages() {
+    PageLister lister(connection_, first_blob_id_);
+    page_status_ = {};
+    next_sequence_ = backup_sequence_;
+    fragments_.reset();
+    co_await visit_pages(connection_, lister, std::bind_front(&Replay::apply_page, this));
+    RIDGE_CO_TRY(page_status_);
+    co_return check_unread_targets(lister, false);
+  }
+
+  Task<> apply_page(BlobId blob_id, Result<ChangeLogPage> page) {
+    if (!page) page_status_ = page.error();
+    if (blob_id > last_blob_id_) page_status_ = make_error(ErrorCode::kBusy, "a later page has appeared");
+    if (!page_status_) co_return;
+    uint64_t sequence = page->first_sequence;
+    for (const ChangeBatch& batch : page->batches) {
+      if (sequence > next_sequence_) fragments_.reset();
+      // A new leader writes the batches again that its predecessor had not erased.
+      if (sequence++ < next_sequence_) continue;
+      next_sequence_ = sequence;
+      if (batch.fragment_index == 0) fragments_.emplace();
+      if (!fragments_) continue;
+      *fragments_ += batch.layout_fragment;
+      if (batch.has_next_fragment) continue;
+      auto list = decode_record<LayoutChangeList>(*fragments_);
+      for (LayoutChange& change : list.changes) {
+        co_await state_.leadership.wait_for_capacity();
+        apply_change(state_, std::move(change));
+      }
+    }
+    co_await yield_now();
+  }
+
+  // Raises the counters past those of the last page, which may be from after an earlier restore.
+  void finish_replay() {
+    const BackgroundTransaction transaction(state_.leadership);
+    ChangeLogState& log = state_.changes.modify_state(state_.leadership);
+    log.needs_replay = false;
+    log.has_lost_tail = last_page_.is_unsealed || may_lack_pages_;
+    log.restored_end_sequence = next_sequence_;
+    log.backed_up_sequence = log.first_sequence = log.end_sequence =
+        std::max(log.end_sequence, next_sequence_ + kSequenceMargin);
+    // The random term separates two restores that have read the same pages.
+    log.next_page_number += to_integer(last_blob_id_) - to_integer(first_blob_id_) + kGrantMargin +
+                            get_runtime().get_random()() % kGrantMargin;
+    log.evacuated_target_ids.clear();
+    log.announced_target_count = std::max(log.announced_target_count, last_page_.target_count);
+
+    uint64_t& grant_sequence = state_.totals.modify().last_grant_sequence;
+    grant_sequence = std::max(grant_sequence, last_page_.last_grant_sequence + kGrantMargin);
+    state_.totals.modify().restored_grant_sequence = grant_sequence;
+    const std::string header_key = make_key(KeyPrefix::kShardHeader);
+    if (auto header = load_record<ShardHeader>(*transaction, header_key)) {
+      header->next_run_sequence =
+          std::max(header->next_run_sequence, last_page_.next_inode_sequence + kSequenceMargin);
+      transaction->put(header_key, encode(*header));
+    }
+    state_.map_tracker.recheck_all_targets(*transaction);
+  }
+
+  FileState& state_;
+  ClusterConnection& connection_ = state_.connection;
+  const ShardId shard_id_ = state_.shard.get_id();
+  const uint64_t backup_sequence_ = state_.changes.get_state().restored_end_sequence;
+  const BlobId first_blob_id_ = get_page_blob_id(shard_id_, state_.changes.get_state().next_page_number);
+
+  BlobId last_blob_id_ = first_blob_id_;
+  ChangeLogPage last_page_{.evacuated_target_ids = state_.changes.get_state().evacuated_target_ids};
+  bool may_lack_pages_ = false;
+
+  Status page_status_;
+  uint64_t next_sequence_ = 0;
+  std::optional<std::string> fragments_;  // Empty if the first fragment is missing.
+};
+
+}  // namespace
+
+Task<> replay_change_log(FileState& state) { co_await Replay(state).run(); }
+
+}  // namespace ridge

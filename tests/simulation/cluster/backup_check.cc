@@ -1,0 +1,90 @@
+#include "simulation/cluster/backup_check.h"
+
+#include <fcntl.h>
+
+#include "admin/cluster_admin.h"
+#include "admin/file_admin.h"
+#include "backup/comparison.h"
+#include "backup/create.h"
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/random.h"
+#include "support/restored_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr char kBackupPath[] = "/backups/1";
+
+std::string make_chunk_contents(const std::string& path, ChunkIndex index) {
+  return fmt::format("{} {:*<20000}", path, index);
+}
+
+}  // namespace
+
+Task<> BackupCheck::back_up_files() {
+  for (const uint64_t chunk_count : {1, 1, 2, 5}) {
+    const std::string path = fmt::format("/unchanged-{}", files_.size());
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client_.open_file({}, path, O_WRONLY | O_CREAT));
+    for (ChunkIndex index = 0; index < chunk_count; ++index)
+      CO_ASSERT_OK(
+          co_await file.write(index * kChunkSize, Bytes::take_string(make_chunk_contents(path, index))));
+    CO_ASSERT_OK(co_await file.close());
+    files_.push_back({path, file.get_inode_id(), chunk_count});
+  }
+  CO_ASSERT_OK(co_await client_.put_file({}, "/deleted-last", ByteChain()));
+  CO_ASSERT_OK(co_await get_runtime().get_file_system().create_directories("/backups"));
+  CO_ASSERT_OK(co_await create_backup(client_.get_connection(), kBackupPath));
+  conversions_.spawn(convert_files());
+}
+
+Task<> BackupCheck::convert_files() {
+  FileAdmin admin(client_.get_shard_caller(), {});
+  for (co_await sleep_for(1s); !should_stop_; co_await sleep_for(get_random_duration(0s, 3s))) {
+    const File& file = files_[get_runtime().get_random()() % files_.size()];
+    const Policy policy = draw_boolean(0.5) ? Policy{.data_mirror_count = 2} : Policy{.geometry = {2, 1}};
+    if (co_await admin.convert_mirrors(file.inode_id, policy))
+      increment_counter("operation: convert after a backup");
+  }
+}
+
+Task<> BackupCheck::stop_conversions() {
+  should_stop_ = true;
+  co_await conversions_.join();
+}
+
+Task<Status> BackupCheck::check_contents(Client& client, File file) {
+  for (ChunkIndex index = 0; index < file.chunk_count; ++index) {
+    const std::string expected = make_chunk_contents(file.path, index);
+    const ByteRange range{index * kChunkSize, index * kChunkSize + expected.size()};
+    RIDGE_CO_ASSIGN(const FileContents contents, co_await client.get_file({}, file.path, range));
+    if (contents.data.to_string() != expected)
+      co_return make_error(ErrorCode::kCorrupt, "chunk {} differs", index);
+  }
+  co_return {};
+}
+
+Task<> BackupCheck::check_restore() {
+  std::vector<File> intact_files;
+  for (const File& file : files_) {
+    if (co_await check_contents(client_, file)) intact_files.push_back(file);
+  }
+  CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, kRootInode, "deleted-last"));
+  co_await restore_metadata(cluster_, {kBackupPath});
+  CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore";
+  CO_ASSERT_ASSIGN(const auto client,
+                   co_await Client::connect({.connection = cluster_.get_connection_options()}));
+  for (const File& file : intact_files) {
+    increment_counter("check: unchanged file restored");
+    EXPECT_OK(co_await check_contents(*client, file)) << "data loss by a restore: " << file.path;
+  }
+  bool is_deletion_named = false;
+  const Status status = co_await compare_with_change_log(
+      client->get_connection(), kBackupPath, {}, [&](const std::string& path, std::string_view /*change*/) {
+        is_deletion_named |= path == "/deleted-last";
+      });
+  if (!status) co_return;
+  increment_counter("check: complete backup diff");
+  EXPECT_TRUE(is_deletion_named) << "unsafe answer: backup diff omits a deletion";
+}
+
+}  // namespace ridge

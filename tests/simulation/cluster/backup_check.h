@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/client.h"
+#include "runtime/task_group.h"
+#include "support/simulated_cluster.h"
+
+namespace ridge {
+
+// Backs up files whose contents never change, converts them during the faults, and restores the backup at the
+// end of the run.
+class BackupCheck {
+ public:
+  BackupCheck(SimulatedCluster& cluster, Client& client) : cluster_(cluster), client_(client) {}
+
+  Task<> back_up_files();
+  Task<> stop_conversions();
+  // Each of those files that is readable now must be so afterwards. `backup diff` must name a deletion of the
+  // last moment, or fail.
+  Task<> check_restore();
+
+ private:
+  struct File {
+    std::string path;
+    InodeId inode_id{};
+    uint64_t chunk_count = 0;
+  };
+
+  Task<> convert_files();
+  static Task<Status> check_contents(Client& client, File file);
+
+  SimulatedCluster& cluster_;
+  Client& client_;
+  std::vector<File> files_;
+  bool should_stop_ = false;
+  TaskGroup conversions_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,32 @@
+#include "support/restored_cluster.h"
+
+#include "node/meta_directory.h"
+
+namespace ridge {
+namespace {
+
+Task<> restore_node(SimulatedCluster& cluster, std::string name, RestoreOptions restore_options) {
+  ClusterFormat format{.thread_count = cluster.get_connection().get_map()->meta_thread_count};
+  for (const std::string& node_name : cluster.get_meta_names()) {
+    format.meta_nodes.push_back({node_name, cluster.get_meta_options(node_name).node.address});
+  }
+  const MetaNodeOptions& options = cluster.get_meta_options(name);
+  const uint64_t cluster_id = options.node.cluster_secret.cluster_id;
+  EXPECT_ERROR(co_await plan_restore(restore_options, format, cluster_id + 1), ErrorCode::kInvalidArgument);
+  CO_ASSERT_ASSIGN(const RestorePlan plan, co_await plan_restore(restore_options, format, cluster_id));
+  CO_ASSERT_OK(co_await format_meta_directory(options, plan.format, open_memory_store, plan.load_groups));
+}
+
+}  // namespace
+
+Task<> restore_metadata(SimulatedCluster& cluster, RestoreOptions options) {
+  for (const std::string& name : cluster.get_meta_names()) cluster.wipe_node(name);
+  const DiskSnapshot backups = get_simulator().get_host("test").get_disk().take_snapshot("/backups");
+  for (const std::string& name : cluster.get_meta_names()) {
+    cluster.get_host(name).get_disk().restore_snapshot(backups);
+    co_await run_on_host(cluster.get_host(name), [&] { return restore_node(cluster, name, options); });
+  }
+  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+}
+
+}  // namespace ridge

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "backup/restore.h"
+#include "support/simulated_cluster.h"
+
+namespace ridge {
+
+// Destroys every metadata disk, restores them from a backup in /backups of the host "test", and starts the
+// metadata nodes. It does not wait for them. The storage servers keep running.
+Task<> restore_metadata(SimulatedCluster& cluster, RestoreOptions options);
+
+}  // namespace ridge
