@@ -72,6 +72,8 @@ class Jobs:
     def run_netcdf(self) -> None:
         program = self.program_directory / "parallel_netcdf"
         flags = run_program("pkg-config", "--cflags", "--libs", "netcdf-mpi", "ompi-c").split()
+        # Debian's netcdf-mpi.pc omits the directory of the headers.
+        flags += [f"-I{path}" for path in Path("/usr/lib").glob("*/netcdf/mpi/include")]
         run_program("clang++-19", "-O2", "-DOMPI_SKIP_MPICXX", SOURCE_DIRECTORY / "parallel_netcdf.cc",
                     "-o", program, *flags)
         for mode, directory in (("write", self.input_directory), ("read", self.job_directory)):

@@ -141,9 +141,7 @@ struct GetClusterStatusRequest {
 // object was accepted after `observed_epoch`. So a delayed copy has no effect. Send it with
 // send_operator_command().
 template <typename Request>
-concept OperatorCommand = requires(Request request) {
-  request.observed_epoch;
-};
+concept OperatorCommand = requires(Request request) { request.observed_epoch; };
 
 // An OperatorCommand. A shard obeys the flag once its connection has the epoch of the reply.
 struct SetResyncPausedRequest {

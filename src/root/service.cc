@@ -102,6 +102,12 @@ class RootService final : public LeaderService {
   }
 
   Task<Result<GetMapReply>> get_map(const Identity& caller, GetMapRequest request) {
+    // The server still has the map of an earlier restore, whose clock was ahead of this one's.
+    if (caller.role == Role::kServer && state_.get_header().is_restored &&
+        request.known_epoch > state_.get_header().epoch) {
+      state_.skip_epochs(request.known_epoch);
+      state_.commit_without_waiting();
+    }
     const TimePoint deadline = get_time() + std::clamp(request.max_wait, Duration{}, kMaxLongPollDuration);
     while (state_.get_header().epoch <= request.known_epoch && get_time() < deadline)
       co_await state_.wait_for_new_epoch(deadline);

@@ -74,6 +74,14 @@ void RootState::erase_replaying_shard(ShardId shard_id) {
   has_map_changed_ |= std::erase(header_.replaying_shard_ids, shard_id) > 0;
 }
 
+void RootState::skip_epochs(uint64_t epoch) {
+  header_.epoch = epoch + (uint64_t{1} << 20);
+  const auto put_records = [this](const auto& records) {
+    for (const auto& record : records) put_record(record, true);
+  };
+  std::apply([&](const auto&... tables) { (put_records(tables), ...); }, tables_);
+}
+
 void RootState::put_pause_command(bool is_paused) {
   header_.settings.is_resync_paused = is_paused;
   header_.pause_command_epoch = get_next_epoch();

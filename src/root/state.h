@@ -47,6 +47,8 @@ class RootState {
   void put_settings(const ClusterSettings& settings);
   void put_format_version(uint32_t version);
   void erase_replaying_shard(ShardId shard_id);
+  // Continues far above `epoch`, and marks every entry as changed.
+  void skip_epochs(uint64_t epoch);
   // It raises the epoch even if the flag is unchanged, and sets `pause_command_epoch`.
   void put_pause_command(bool is_paused);
   // For a key that is not an entry of the map.

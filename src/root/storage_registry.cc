@@ -106,6 +106,13 @@ Task<Result<MapEpochReply>> StorageRegistry::report_restored_targets(const Ident
     state_.put_record(std::move(target));
   }
   state_.erase_replaying_shard(request.shard_id);
+  if (state_.get_header().replaying_shard_ids.empty()) {
+    // No registration could replace these, because their servers are unknown. Their disks may still return.
+    for (TargetRecord target : state_.get_records<TargetRecord>()) {
+      if (is_unclaimed(target.info.id)) mark_target_failed(target);
+      state_.put_record(std::move(target));
+    }
+  }
   co_return MapEpochReply{co_await state_.commit()};
 }
 

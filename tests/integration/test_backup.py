@@ -78,7 +78,7 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
     cluster.run("mirror", "convert", "--ec", "2+1", "-r", "ridge:/run")
     cluster.run_local("up", "--storage", 7)
     cluster.run("rebalance")
-    wait_until(lambda: cluster.run_json("status")["pending_deletion_count"] == 0, "the old blobs are deleted")
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
     [destroyed_server] = cluster.get_layout("/single")["mirrors"][0]["servers"]
     cluster.run_local("wipe", "meta-0", destroyed_server)
     cluster.run_local("down")

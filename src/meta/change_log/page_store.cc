@@ -172,7 +172,7 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
     if (missing_count == 0 && !page.target_ids.empty()) co_return {};
     absl::btree_set<DomainId> domain_ids = list_page_domains(*map, page);
     std::vector<const TargetInfo*> targets;
-    std::vector<Task<Result<EmptyReply>>> puts;
+    std::vector<Task<Result<PutBlobRequest::Reply>>> puts;
     for (const TargetInfo* target : candidates) {
       if (targets.size() == missing_count) break;
       if (!domain_ids.insert(target->domain_id).second) continue;
@@ -180,7 +180,7 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
       puts.push_back(connection.call_target(target->id, request, {.timeout = timeout}));
     }
     if (puts.empty()) co_return last_error;
-    const std::vector<Result<EmptyReply>> replies = co_await when_all(std::move(puts));
+    const std::vector<Result<PutBlobRequest::Reply>> replies = co_await when_all(std::move(puts));
     for (size_t index = 0; index < targets.size(); ++index) {
       std::erase(candidates, targets[index]);
       if (replies[index])

@@ -76,7 +76,7 @@ def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
 def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
     cluster.run("resync", "resume")
     cluster.wait_for_resync()
-    wait_until(lambda: cluster.run_json("status")["pending_deletion_count"] == 0, "the old blobs are deleted")
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
     cluster.run_local("wipe", "meta-0")
     run_ridge("backup", "restore", cluster.directory / "backup", "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0")

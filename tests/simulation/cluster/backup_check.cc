@@ -64,6 +64,9 @@ Task<Status> BackupCheck::check_contents(Client& client, File file) {
 }
 
 Task<> BackupCheck::check_restore() {
+  for (const std::string& name : cluster_.get_storage_names()) cluster_.start_node(name);
+  CO_ASSERT_OK(co_await cluster_.wait_until_ready());
+  co_await sleep_for(get_random_duration(0s, 5s));
   std::vector<File> intact_files;
   for (const File& file : files_) {
     if (co_await check_contents(client_, file)) intact_files.push_back(file);

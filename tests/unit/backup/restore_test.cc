@@ -231,8 +231,7 @@ SIMULATION_TEST_F(RestoreTest, ReplacedBlobsStayUntilTheirSuccessorsAreLogged) {
   co_await sleep_for(30s);
   // The targets still delete blobs, but take no page.
   for (const std::string& name : cluster.get_storage_names())
-    cluster.get_storage_options(name).targets.at(0).capacity_bytes = 600 * kKiB;
-  co_await collect_garbage();
+    cluster.get_host(name).get_disk().set_conditions({.write_error_probability = 1});
   for (const InodeId inode_id : inode_ids) {
     for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}})
       CO_ASSERT_OK(
@@ -241,6 +240,10 @@ SIMULATION_TEST_F(RestoreTest, ReplacedBlobsStayUntilTheirSuccessorsAreLogged) {
   co_await sleep_for(30s);
   CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(cluster.get_connection()));
   EXPECT_EQ(status.counts.pending_deletion_count, 2 * inode_ids.size());
+  for (const std::string& name : cluster.get_meta_names()) cluster.wipe_node(name);
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({});
+  co_await collect_garbage();
   co_await restore({"/backups/1"});
   co_await expect_intact_files();
 }
@@ -275,11 +278,11 @@ SIMULATION_TEST(Restore, ExpiredOrUnreachableChangeLogIsReported) {
   co_await test.start_cluster();
   co_await test.back_up("/backups/1");
   CO_ASSERT_OK(co_await test.put_file("/expired", "contents"));
-  co_await test.back_up("/backups/2");
-  CO_ASSERT_OK(co_await test.put_file("/recent", "contents"));
   co_await sleep_for(3min);
   co_await test.expect_consistency();
   co_await test.collect_garbage();
+  co_await test.back_up("/backups/2");
+  CO_ASSERT_OK(co_await test.put_file("/recent", "contents"));
   const std::string error = RestoreTest::describe_error(ErrorCode::kDataUnavailable);
   EXPECT_THAT(co_await test.list_changes("/backups/1"), ElementsAre("created /recent", error));
   EXPECT_THAT(co_await test.list_changes("/backups/2"), ElementsAre("created /recent"));
