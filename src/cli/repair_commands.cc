@@ -44,18 +44,43 @@ Task<Result<ExitCode>> run_lost_list(ClusterContext context) {
   co_return ExitCode::kSuccess;
 }
 
+// Returns the time since the snapshot was last the file's contents, if that was recorded.
+std::optional<Duration> get_snapshot_age(const RetainedSnapshot& snapshot) {
+  if (snapshot.end_time == WallTime()) return std::nullopt;
+  return std::max<Duration>(get_runtime().get_wall_time() - snapshot.end_time, 0s);
+}
+
+std::string describe_rollback(const FileLayout& layout) {
+  const RetainedSnapshot& snapshot = *layout.retained_snapshot;
+  const std::optional<Duration> age = get_snapshot_age(snapshot);
+  return fmt::format(
+      "the last protected contents are {} (generation {} of {}, {}); a restore discards all later saves",
+      age ? format_duration(std::chrono::ceil<std::chrono::seconds>(*age)) + " old" : "of unknown age",
+      snapshot.generation, layout.data_generation, format_size(snapshot.size));
+}
+
 Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
   FileAdmin& admin = batch.get_session().get_file_admin();
   RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(entry.attributes.inode_id));
   const bool is_damaged = report.is_lost || !report.unavailable_ranges.empty();
   if (!is_damaged && batch.get_arguments().is_recursive) co_return {};
+  const std::optional<RetainedSnapshot>& snapshot = report.layout.retained_snapshot;
+  if (is_damaged && snapshot)
+    print_error(fmt::format("{}: {}", get_file_name(entry).text, describe_rollback(report.layout)));
   if (!batch.get_arguments().is_dry_run) {
     RIDGE_CO_TRY(co_await admin.restore_file(entry.attributes.inode_id));
-  } else if (!is_damaged || !report.layout.retained_snapshot) {
+  } else if (!is_damaged || !snapshot) {
     co_return make_error(ErrorCode::kRefused, "{}",
                          is_damaged ? "it has no earlier protected contents" : "no bytes are lost");
   }
-  batch.get_report().add_success(get_file_name(entry), "restored the last protected contents");
+  Json fields = Json::object();
+  if (snapshot) {
+    const std::optional<Duration> age = get_snapshot_age(*snapshot);
+    fields = {{"restored_generation", snapshot->generation},
+              {"discarded_generation_count", report.layout.data_generation - snapshot->generation},
+              {"age_s", age ? Json(to_seconds(*age)) : Json()}};
+  }
+  batch.get_report().add_success(get_file_name(entry), "restored the last protected contents", fields);
   co_return {};
 }
 

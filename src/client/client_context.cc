@@ -1,6 +1,6 @@
 #include "client/client_context.h"
 
-#include "protocol/file_messages.h"
+#include <spdlog/spdlog.h>
 
 namespace ridge {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 // True for the errors of a resync whose source, destination or worker may be restarting.
 bool is_server_outage(ErrorCode code) {
   return code == ErrorCode::kDataUnavailable || code == ErrorCode::kUnreachable ||
-         code == ErrorCode::kTimeout;
+         code == ErrorCode::kTimeout || code == ErrorCode::kRefused;
 }
 
 }  // namespace
@@ -19,10 +19,17 @@ GrantPool& ClientContext::get_grant_pool(ShardId shard_id) {
   return *pool;
 }
 
+Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& credentials, InodeId inode_id) {
+  Result<GetLayoutReply> reply = co_await caller.call_read(
+      get_shard_id(inode_id), GetLayoutRequest{.header = {credentials}, .inode_id = inode_id});
+  if (reply && !reply->layout) co_return Error{ErrorCode::kProtocol, "the reply has no layout"};
+  co_return reply;
+}
+
 Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
   ResyncFileRequest request{.header = {credentials}, .inode_id = inode_id};
   Backoff backoff(50ms, 1s);
-  TimePoint deadline = get_time() + options.unavailable_timeout;
+  TimePoint deadline = get_time() + kStoreRetryPeriod;
   while (true) {
     const auto reply = co_await caller.call_read(get_shard_id(inode_id), request);
     // A file that was deleted meanwhile has no mirror left to update.
@@ -31,10 +38,15 @@ Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId 
       co_await backoff.wait();
       continue;
     }
-    if (!reply) co_return add_context(reply.error(), "the data is saved, but its immediate sync failed");
+    if (!reply) {
+      Error error = add_context(reply.error(), "the data is saved, but its immediate sync failed");
+      // Too few failure domains are no lack of permission.
+      if (error.code == ErrorCode::kRefused) error.code = ErrorCode::kUnreachable;
+      spdlog::error("inode {}: {}", inode_id, error.message);
+      co_return error;
+    }
     if (!reply->next_chunk_index) co_return {};
-    if (*reply->next_chunk_index > request.first_chunk_index)
-      deadline = get_time() + options.unavailable_timeout;
+    if (*reply->next_chunk_index > request.first_chunk_index) deadline = get_time() + kStoreRetryPeriod;
     request.first_chunk_index = *reply->next_chunk_index;
   }
 }

@@ -10,6 +10,7 @@
 #include "client/namespace/namespace_client.h"
 #include "client/space_checker.h"
 #include "client/write_budget.h"
+#include "protocol/file_messages.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/chunk_writer.h"
 
@@ -26,6 +27,8 @@ struct ClientContext {
       : options(std::move(client_options)), connection(std::move(cluster_connection)) {}
 
   GrantPool& get_grant_pool(ShardId shard_id);
+  // The reply has the attributes and the layout, and no chunks.
+  Task<Result<GetLayoutReply>> fetch_layout(const Credentials& credentials, InodeId inode_id);
   // Returns once the mirrors and parity hold everything that was committed before the call.
   Task<Status> resync_file(const Credentials& credentials, InodeId inode_id);
 

@@ -18,7 +18,7 @@ struct ClientOptions {
   // Without a sync, a buffered write is saved after between half of this time and all of it. A chunk that a
   // streaming writer is filling waits until it is full.
   Duration write_back_delay = 1600ms;
-  // How long a read or an immediate sync waits for a server with its bytes to return, before it fails.
+  // How long a read waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
   // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). The mount and the
   // C library turn it on. A client that visits each file once, like a CLI command, gains nothing from it.

@@ -21,6 +21,21 @@ Task<Result<FileLayout>> fetch_directory_layout(NamespaceClient& names, Credenti
   co_return make_checked_layout(reply.attributes.policy);
 }
 
+// Returns the layout that a put to `link` would meet now.
+Task<Result<FileLayout>> fetch_put_layout(ClientContext& context, const Credentials& credentials,
+                                          const Link& link, const PutOptions& options) {
+  if (options.create_mode == CreateMode::kOpenExisting) {
+    const Result<InodeReply> entry =
+        co_await context.names.lookup_entry(credentials, link.directory_id, link.name);
+    if (entry) {
+      if (auto file = co_await context.fetch_layout(credentials, entry->attributes.inode_id))
+        co_return std::move(*file->layout);
+    }
+  }
+  if (options.policy) co_return make_checked_layout(options.policy);
+  co_return co_await fetch_directory_layout(context.names, credentials, link.directory_id);
+}
+
 bool has_same_shape(const FileLayout& left, const FileLayout& right) {
   return left.sync_mode == right.sync_mode &&
          std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::geometry, &Mirror::geometry);
@@ -45,7 +60,7 @@ struct Upload {
     if (!data) status = data.error();
     if (!data || data->empty()) co_return;
     RIDGE_ASSERT(data->size() <= range.size());
-    ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data), true};
+    ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data)};
     Result<ChunkWrite> chunk = co_await writer.write_chunk(layout, std::move(chunk_data), lease);
     if (chunk) {
       write.chunks.push_back(std::move(*chunk));
@@ -106,7 +121,7 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
                   co_await store_and_commit(credentials, link, source, options, *layout));
   if (!reply.layout) co_return Error{ErrorCode::kProtocol, "the reply to a put has no layout"};
   if (reply.is_created && !has_same_shape(*reply.layout, *layout)) hints_.erase(link.directory_id);
-  if (reply.layout->sync_mode == SyncMode::kImmediate && !is_file_synchronized(*reply.layout)) {
+  if (reply.layout->sync_mode == SyncMode::kImmediate && has_stale_mirror(*reply.layout)) {
     RIDGE_CO_TRY(co_await context_.resync_file(credentials, reply.attributes.inode_id));
   }
   co_return std::optional(reply.attributes);
@@ -115,13 +130,15 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
 Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credentials, const Link& link,
                                                       const FileSource& source, const PutOptions& options,
                                                       const FileLayout& layout) {
+  std::optional<FileLayout> fetched_layout;  // Replaces `layout` after a conflict.
   // Set if the name leads to a file on another shard, whose blobs need a grant of that shard.
   std::optional<InodeId> remote_inode_id;
   for (int attempt_count = 1;; ++attempt_count) {
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
     GrantLease lease(context_.get_grant_pool(shard_id));
-    RIDGE_CO_ASSIGN(FileWrite write, co_await store_source(layout, source, lease));
+    RIDGE_CO_ASSIGN(FileWrite write,
+                    co_await store_source(fetched_layout ? *fetched_layout : layout, source, lease));
     auto commit = remote_inode_id ? commit_by_inode(credentials, *remote_inode_id, std::move(write), options)
                                   : commit_by_name(credentials, link, std::move(write), options);
     Result<InodeReply> reply = co_await commit;
@@ -137,7 +154,9 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
       lease.retire_grants();
     } else if (code == ErrorCode::kStaleHandle && remote_inode_id) {
       remote_inode_id.reset();
-    } else if (code != ErrorCode::kConflict) {
+    } else if (code == ErrorCode::kConflict) {
+      RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));
+    } else {
       co_return reply;
     }
   }

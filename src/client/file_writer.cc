@@ -252,6 +252,7 @@ Task<Status> FileWriter::sync(const Caller& caller) {
   const Status invalidation = co_await wait_for_invalidation();
   RIDGE_CO_TRY(report_failure(caller));
   RIDGE_CO_TRY(invalidation);
+  // A commit updates only the mirrors that were in sync, so one that was added may still be stale.
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
   RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));
@@ -312,7 +313,7 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
     attributes.size = attributes_.size;
     attributes.modification_time = attributes_.modification_time;
     attributes.change_time = attributes_.change_time;
-    attributes.stored_chunk_count = attributes_.stored_chunk_count;
+    attributes.allocated_bytes = attributes_.allocated_bytes;
     attributes.data_generation = attributes_.data_generation;
   } else if (!is_commit_in_flight_) {
     attributes_ = attributes;
@@ -323,7 +324,11 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
   attributes.size = std::max(attributes.size, get_projected_size());
   attributes.modification_time = std::max(attributes.modification_time, last_write_time_);
   // Programs such as cp and tar treat a file without blocks as one hole.
-  attributes.stored_chunk_count = std::max<uint64_t>(attributes.stored_chunk_count, 1);
+  uint64_t allocated_bytes =
+      attributes.allocated_bytes + (open_append_ ? open_append_->buffer.get_byte_count() : 0);
+  for (const auto& change : queue_) allocated_bytes += change->buffer.get_byte_count();
+  for (const auto& [index, change] : open_chunks_) allocated_bytes += change->buffer.get_byte_count();
+  attributes.allocated_bytes = std::min(allocated_bytes, attributes.size);
 }
 
 }  // namespace ridge

@@ -21,8 +21,8 @@ size_t count_blobs(const ChunkWrite& chunk) {
   return blob_count;
 }
 
-// Cuts `buffer`, whose offset 0 is at `base_offset` in a file of `file_size` bytes, at chunk boundaries.
-std::vector<ChunkData> cut_chunks(const ExtentBuffer& buffer, uint64_t base_offset, uint64_t file_size) {
+// Cuts `buffer`, whose offset 0 is at `base_offset` in the file, at chunk boundaries.
+std::vector<ChunkData> cut_chunks(const ExtentBuffer& buffer, uint64_t base_offset) {
   const ByteChain data = buffer.get_packed_data();
   RangeList file_ranges = buffer.get_ranges();
   for (ByteRange& range : file_ranges) range = {range.begin + base_offset, range.end + base_offset};
@@ -32,11 +32,9 @@ std::vector<ChunkData> cut_chunks(const ExtentBuffer& buffer, uint64_t base_offs
   for (ChunkIndex index = base_offset / kChunkSize; position < data.size(); ++index) {
     const ByteRange chunk_range = get_chunk_range(index);
     RangeList ranges = intersect_ranges(file_ranges, {chunk_range});
-    const bool is_whole_chunk = ranges.front().begin == chunk_range.begin && ranges.size() == 1 &&
-                                ranges.front().end >= std::min(chunk_range.end, file_size);
     for (ByteRange& range : ranges) range = {range.begin - chunk_range.begin, range.end - chunk_range.begin};
     const uint64_t byte_count = count_bytes(ranges);
-    chunks.push_back({index, std::move(ranges), data.slice(position, byte_count), is_whole_chunk});
+    chunks.push_back({index, std::move(ranges), data.slice(position, byte_count)});
     position += byte_count;
   }
   return chunks;
@@ -105,7 +103,7 @@ void FileWriter::start_storing(Change& change) {
 Task<> FileWriter::store_blobs(Change& change) {
   const std::shared_ptr<const FileLayout> layout = layout_;
   std::vector<Task<Result<ChunkWrite>>> tasks;
-  for (ChunkData& chunk : cut_chunks(change.buffer, change.base_offset, attributes_.size)) {
+  for (ChunkData& chunk : cut_chunks(change.buffer, change.base_offset)) {
     tasks.push_back(context_.chunk_writer.write_chunk(*layout, std::move(chunk), *change.lease));
   }
   change.stored_chunks = collect_values(co_await when_all(std::move(tasks)));
@@ -170,16 +168,17 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
   const int max_attempt_count = first_change.is_append() ? kMaxAppendAttemptCount : kMaxCommitAttemptCount;
   if (++first_change.attempt_count >= max_attempt_count) co_return error;
 
-  if (first_change.is_append()) {
+  if (first_change.is_append() || is_conflict) {
     if (first_change.attempt_count > 1) co_await sleep_for(get_random_duration(0ms, kMaxConflictDelay));
-    RIDGE_CO_ASSIGN(const InodeReply current,
-                    co_await context_.names.get_inode(first_change.credentials, inode_id_));
+    RIDGE_CO_ASSIGN(GetLayoutReply current,
+                    co_await context_.fetch_layout(first_change.credentials, inode_id_));
     // Unlike a write at an offset, an append must not be repeated if it may have been applied.
     if (is_outcome_unknown && current.attributes.data_generation != attributes_.data_generation) {
       co_return add_context(error, "the append may or may not have been applied");
     }
     attributes_ = current.attributes;
-    first_change.base_offset = attributes_.size;
+    layout_ = std::make_shared<FileLayout>(std::move(*current.layout));
+    if (first_change.is_append()) first_change.base_offset = attributes_.size;
   }
   for (size_t index = 0; index < change_count && !is_conflict; ++index) queue_[index]->lease->retire_grants();
   for (size_t index = 0; index < change_count; ++index) start_storing(*queue_[index]);
@@ -194,7 +193,7 @@ void FileWriter::record_reply(ChangeContentsReply reply) {
   attributes_ = reply.attributes;
   // A change of attributes returns no layout.
   if (reply.layout.mirrors.empty()) return;
-  if (is_file_synchronized(reply.layout)) synchronized_generation_ = reply.layout.data_generation;
+  if (!has_stale_mirror(reply.layout)) synchronized_generation_ = reply.layout.data_generation;
   layout_ = std::make_shared<FileLayout>(std::move(reply.layout));
 }
 

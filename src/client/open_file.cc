@@ -159,8 +159,8 @@ Task<Status> OpenFile::check_space(ByteRange range) {
   RIDGE_CO_TRY(check_file_range(range.begin, range.size()));
   const Attributes attributes = get_cached_attributes();
   // An upper bound, because the attributes do not say where the holes are.
-  const uint64_t allocated_bytes = std::min(intersect_range(range, {0, attributes.size}).size(),
-                                            attributes.stored_chunk_count * kChunkSize);
+  const uint64_t allocated_bytes =
+      std::min(intersect_range(range, {0, attributes.size}).size(), attributes.allocated_bytes);
   co_return co_await handle_->context.space_checker.check_space(*handle_->writer->get_layout(),
                                                                 range.size() - allocated_bytes);
 }

@@ -26,7 +26,7 @@ TimeChange to_time_change(const timespec& time, bool is_now) {
 uint64_t count_blocks(const Attributes& attributes) {
   if (attributes.type != FileType::kRegular) return 0;
   // Buffered writes have no chunk yet, and `tar --sparse` takes a file without blocks for one hole.
-  const uint64_t stored_bytes = std::max(attributes.stored_chunk_count * kChunkSize, kStatBlockSize);
+  const uint64_t stored_bytes = std::max(attributes.allocated_bytes, kStatBlockSize);
   return divide_rounding_up(std::min(attributes.size, stored_bytes), kStatBlockSize);
 }
 

@@ -60,7 +60,8 @@ Status check_chunk(const FileLayout& layout, Chunk chunk, const ClusterMap& map)
 
 }  // namespace
 
-void account_chunk(FileLayout& layout, const ChunkFlags& flags, int sign) {
+void account_chunk(FileLayout& layout, const Chunk& chunk, int sign) {
+  const ChunkFlags& flags = chunk.flags;
   const auto update_counter = [sign](uint64_t& counter, bool is_counted) {
     if (is_counted) counter += static_cast<uint64_t>(sign);
   };
@@ -71,6 +72,12 @@ void account_chunk(FileLayout& layout, const ChunkFlags& flags, int sign) {
   update_counter(counts.exposed, flags.is_exposed);
   update_counter(counts.degraded, flags.is_degraded);
   update_counter(counts.lost, flags.is_lost);
+  counts.hole_block_count += static_cast<uint64_t>(sign) * flags.hole_block_count;
+  if (const auto& candidate = layout.candidate_snapshot) {
+    update_counter(layout.unprotected_candidate_chunk_count, chunk.generation <= candidate->generation
+                                                                 ? flags.needs_resync
+                                                                 : flags.is_candidate_unprotected);
+  }
   for (Mirror& mirror : layout.mirrors) {
     update_counter(mirror.current_chunk_count, std::ranges::count(flags.current_mirror_ids, mirror.id) > 0);
   }
@@ -85,12 +92,13 @@ Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> 
   }
   FileLayout recounted_layout = layout;
   recounted_layout.chunk_counts = {};
+  recounted_layout.unprotected_candidate_chunk_count = 0;
   for (Mirror& mirror : recounted_layout.mirrors) mirror.current_chunk_count = 0;
   for (const Chunk& chunk : chunks) {
     if (const Status status = check_chunk(layout, chunk, map); !status) {
       return add_context(status.error(), fmt::format("chunk {}", chunk.index));
     }
-    account_chunk(recounted_layout, chunk.flags, 1);
+    account_chunk(recounted_layout, chunk, 1);
   }
   if (recounted_layout != layout) {
     return make_violation("the counters for {} chunks do not match the {} stored chunks",

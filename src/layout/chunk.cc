@@ -18,6 +18,11 @@ ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id) {
   return const_cast<ChunkCopy*>(find_copy(std::as_const(chunk), mirror_id));
 }
 
+ChunkCopy& get_or_add_copy(Chunk& chunk, MirrorId mirror_id) {
+  ChunkCopy* copy = find_copy(chunk, mirror_id);
+  return copy != nullptr ? *copy : chunk.copies.emplace_back(ChunkCopy{.mirror_id = mirror_id});
+}
+
 uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId blob_id) {
   const auto match = std::ranges::lower_bound(capabilities, blob_id, {}, &ReadCapability::blob_id);
   return match != capabilities.end() && match->blob_id == blob_id ? match->value : 0;
@@ -68,7 +73,9 @@ Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometr
           .units = BlobList(unit_count)};
 }
 
-RangeList get_folded_ranges(const ChunkCopy& copy) { return fill_gaps(copy.data_ranges, 4 * kKiB); }
+RangeList get_folded_ranges(const ChunkCopy& copy) {
+  return fill_gaps(copy.data_ranges, kAllocationBlockSize);
+}
 
 bool is_copy_folded(const ChunkCopy& copy) {
   return copy.layers.empty() ||
@@ -82,19 +89,27 @@ bool is_copy_filled_once(const ChunkCopy& copy) {
   return written_bytes == kChunkSize;
 }
 
-bool is_copy_tiled(const ChunkCopy& copy) {
-  static constexpr size_t kMaxRangesPerTile = 8;
-  // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
-  return copy.layers.size() <= kMaxTileCount && is_copy_filled_once(copy) &&
-         copy.layers.back().generation == copy.generation &&
-         std::ranges::adjacent_find(copy.layers, {}, &Layer::generation) == copy.layers.end() &&
-         std::ranges::all_of(copy.layers,
-                             [](const Layer& layer) { return layer.ranges.size() <= kMaxRangesPerTile; });
+bool has_complete_parity(const ChunkCopy& copy) {
+  return std::ranges::all_of(copy.layers, [](const Layer& layer) { return layer.parity.has_value(); });
 }
 
-bool has_complete_parity(const ChunkCopy& copy) {
-  return std::ranges::all_of(copy.layers, [](const Layer& layer) { return layer.parity.has_value(); }) &&
-         (is_copy_folded(copy) || is_copy_tiled(copy));
+uint32_t count_allocated_blocks(const ChunkCopy& copy) {
+  uint64_t block_count = 0;
+  uint64_t end_block = 0;
+  for (const ByteRange range : copy.data_ranges) {
+    const uint64_t first_block = std::max(end_block, range.begin / kAllocationBlockSize);
+    end_block = divide_rounding_up(range.end, kAllocationBlockSize);
+    block_count += end_block - first_block;
+  }
+  return static_cast<uint32_t>(block_count);
+}
+
+Chunk get_candidate_version(const Chunk& chunk) {
+  return {
+      .index = chunk.index,
+      .generation = std::ranges::max_element(chunk.candidate_copies, {}, &ChunkCopy::generation)->generation,
+      .created_generation = chunk.created_generation,
+      .copies = chunk.candidate_copies};
 }
 
 void prune_layers(ChunkCopy& copy) {

@@ -19,8 +19,8 @@ namespace ridge {
 inline constexpr uint64_t kChunkSize = 8 * kMiB;
 // The most ranges in one layer that a client may commit.
 inline constexpr size_t kMaxLayerRangeCount = 4096;
-// The most layers of a tiled copy.
-inline constexpr size_t kMaxTileCount = 15;
+// Allocation is counted in aligned blocks of this size. A fold stores smaller holes as zeros.
+inline constexpr uint64_t kAllocationBlockSize = 4 * kKiB;
 
 using ChunkIndex = uint64_t;
 // A value of a file's data_generation.
@@ -51,7 +51,7 @@ struct Parity {
 };
 
 // What `ranges` contained at `generation`. Their bytes are concatenated and cut into units of `unit_size`;
-// the last unit may be shorter. A client's write adds a layer, and resync folds a copy into one layer.
+// the last unit may be shorter. A client's write adds a layer, and resync merges layers (merge_rule.h).
 struct Layer {
   Generation generation = 0;
   RangeList ranges;
@@ -76,7 +76,7 @@ struct ChunkCopy {
 // Derived when the chunk is stored, from the layout and the cluster map of that moment. Targets that are only
 // down do not count as damage here.
 struct ChunkFlags {
-  bool needs_resync = false;  // A copy or its parity is out of date, has patches, or is misplaced.
+  bool needs_resync = false;  // A copy or its parity is out of date or misplaced, or a merge is due.
   bool needs_repair = false;  // A blob is missing, or is on a failed or draining target.
   bool is_exposed = false;    // It needs work, and one more server loss could lose bytes.
   bool is_degraded = false;   // A blob is missing, or is on a failed target.
@@ -86,8 +86,10 @@ struct ChunkFlags {
   // then needs. Both are zero if no mirror is stale.
   uint32_t deferred_bytes = 0;
   uint32_t domain_count = 0;
+  uint32_t hole_block_count = 0;  // The blocks without current data. Zero in a record of format version 1.
+  bool is_candidate_unprotected = false;  // `candidate_copies` need resync, or have lost bytes.
 
-  bool needs_work() const { return needs_resync || needs_repair; }
+  bool needs_work() const { return needs_resync || needs_repair || is_candidate_unprotected; }
   bool operator==(const ChunkFlags&) const = default;
 };
 
@@ -110,6 +112,9 @@ struct Chunk {
   ChunkFlags flags;
   // For the blobs of `copies`, sorted by id. Only in a reply to a user key, and never stored.
   std::vector<ReadCapability> capabilities;
+  // Like `retained_copies`, for the candidate snapshot of the file's generation `candidate_generation`.
+  std::vector<ChunkCopy> candidate_copies;
+  Generation candidate_generation = 0;
 
   bool operator==(const Chunk&) const = default;
 };
@@ -120,6 +125,7 @@ inline ByteRange get_chunk_range(ChunkIndex index) { return {index * kChunkSize,
 // Returns null if the mirror has no copy.
 const ChunkCopy* find_copy(const Chunk& chunk, MirrorId mirror_id);
 ChunkCopy* find_copy(Chunk& chunk, MirrorId mirror_id);
+ChunkCopy& get_or_add_copy(Chunk& chunk, MirrorId mirror_id);
 
 // Returns zero if there is none.
 uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId blob_id);
@@ -158,12 +164,14 @@ bool is_copy_folded(const ChunkCopy& copy);
 // True if the chunk is full and each byte is in exactly one layer.
 bool is_copy_filled_once(const ChunkCopy& copy);
 
-// True if the copy is filled once by a few large writes, the last of them at the copy's generation. Each of
-// its layers can then have its own parity, which saves the fold.
-bool is_copy_tiled(const ChunkCopy& copy);
-
-// True if the copy is folded or tiled, and each layer has parity.
+// True if each layer has parity.
 bool has_complete_parity(const ChunkCopy& copy);
+
+// Counts the blocks of kAllocationBlockSize in which the copy has data.
+uint32_t count_allocated_blocks(const ChunkCopy& copy);
+
+// Returns the chunk as it was at the candidate snapshot. `chunk.candidate_copies` is not empty.
+Chunk get_candidate_version(const Chunk& chunk);
 
 // Removes the layers that supply no byte.
 void prune_layers(ChunkCopy& copy);
@@ -184,10 +192,10 @@ void visit_layer_blobs(LayerType& layer, Visitor&& visitor) {
   for (auto& blob : layer.parity->units) visitor(blob, uint64_t{layer.unit_size});
 }
 
-// Calls visitor(layer) for the layers of all copies, retained ones included. `chunk` may be const.
+// Calls visitor(layer) for the layers of all copies, those of snapshots included. `chunk` may be const.
 template <typename ChunkType, typename Visitor>
 void visit_layers(ChunkType& chunk, Visitor&& visitor) {
-  for (auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+  for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     for (auto& copy : *copies) {
       for (auto& layer : copy.layers) visitor(layer);
     }

@@ -33,26 +33,20 @@ std::optional<Chunk> LayoutEditor::load_chunk(ChunkIndex index, Chunk& normalize
 }
 
 void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
-  if (old_chunk != nullptr) account_chunk(layout_, old_chunk->flags, -1);
+  if (old_chunk != nullptr) account_chunk(layout_, *old_chunk, -1);
   if (!has_blobs(chunk)) {
     if (old_chunk != nullptr) store_.replace_chunk(old_chunk, nullptr);
     return;
   }
   chunk.flags = derive_chunk_flags(layout_, chunk, map_);
-  account_chunk(layout_, chunk.flags, 1);
+  account_chunk(layout_, chunk, 1);
   if (old_chunk == nullptr || *old_chunk != chunk) store_.replace_chunk(old_chunk, &chunk);
 }
 
 void LayoutEditor::finish_edit() {
   ++layout_.layout_version;
   RIDGE_ASSERT(get_primary_mirror(layout_).size == layout_.size);
-  if (!layout_.retained_snapshot || layout_.truncating_session_id != SessionId{} ||
-      !is_file_synchronized(layout_) || layout_.chunk_counts.lost > 0) {
-    return;
-  }
-  const RangeList changed_ranges = std::move(layout_.retained_snapshot->changed_ranges);
-  layout_.retained_snapshot.reset();
-  for (const ByteRange range : changed_ranges) start_sweep({.kind = Sweep::Kind::kRelease, .range = range});
+  update_snapshots();
 }
 
 Status LayoutEditor::check_targets(const Layer& layer) const {
@@ -67,7 +61,7 @@ Status LayoutEditor::check_targets(const Layer& layer) const {
   return status;
 }
 
-void LayoutEditor::start_sweep(Sweep sweep) {
+void LayoutEditor::start_sweep(const Sweep& sweep) {
   std::vector<Sweep>& sweeps = layout_.sweeps;
   sweeps.push_back(sweep);
   run_sweep(sweeps.back(), kInlineSweepChunkCount);

@@ -28,9 +28,8 @@ class ChunkStore {
 struct ChunkWrite {
   ChunkIndex index = 0;
   Layer layer;
-  // With immediate sync, the same bytes for each further data mirror without nosync, in id order. They
-  // and any parity are attached if they replace the whole chunk, and are otherwise left to garbage
-  // collection.
+  // The same bytes for each further data mirror without nosync, in id order. Each is attached if its mirror
+  // is current in the chunk or it replaces the whole chunk. Immediate sync requires them, and all parity.
   std::vector<Layer> extra_layers;
 };
 
@@ -68,9 +67,15 @@ class LayoutEditor {
   LayoutEditor(FileLayout& layout, ChunkStore& store, const ClusterMap& map)
       : layout_(layout), store_(store), map_(map) {}
 
-  // Contents. Each change lands on the primary mirror and makes the others stale.
+  // Contents. Each change lands on the primary mirror and makes the others stale. With immediate sync it
+  // lands on all in-sync mirrors.
 
-  // Returns kConflict if an append would move a layer across a chunk boundary; the writer then cuts it again.
+  // Says that resync is working on the present contents, so that a change keeps them as the candidate
+  // snapshot.
+  void mark_resync_running() { is_resync_running_ = true; }
+
+  // Returns kConflict if an append would move a layer across a chunk boundary, or if the file has immediate
+  // sync and the write lacks redundancy. The writer then fetches the layout and stores the bytes again.
   Status apply_write(FileWrite write);
   Status truncate(uint64_t size);
   Status punch_hole(ByteRange range);
@@ -91,6 +96,8 @@ class LayoutEditor {
   // Marks the mirrors in `scope` whose chunks are all current as holding the present generation. It is the
   // whole resync of a change that left no chunk stale, such as a longer size.
   void advance_mirrors(const ResyncScope& scope);
+  // Gives up the candidate snapshot, which resync cannot protect now.
+  void abandon_candidate_snapshot();
   // Derives the chunk's flags again after a target changed state, and records what a target reported.
   void recheck_chunk(ChunkIndex index, std::span<const BlobId> missing_blob_ids = {},
                      std::span<const BlobId> present_blob_ids = {});
@@ -121,16 +128,24 @@ class LayoutEditor {
 
   Status check_write(const FileWrite& write) const;
   Status check_sweep_limit() const;
-  void begin_generation(uint64_t new_size);
+  Status check_redundancy(const ChunkWrite& write) const;
+  void begin_generation(uint64_t new_size, SyncMode sync_mode);
   void zero_range(ByteRange range, uint64_t new_size);
   void write_chunk(ChunkWrite write);
+  void assign_parity_mirror(MirrorId mirror_id, Layer& layer) const;
   void attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer);
   void finish_content_change();
-  void record_changed_range(ByteRange range);
 
-  void start_sweep(Sweep sweep);
+  void take_snapshot();
+  void record_changed_range(ByteRange range);
+  void update_snapshots();
+  void release_snapshot(std::optional<RetainedSnapshot> snapshot);
+  std::optional<RetainedSnapshot> remove_candidate_snapshot();
+  void recheck_all_chunks();
+
+  void start_sweep(const Sweep& sweep);
   size_t run_sweep(Sweep& sweep, size_t chunk_limit);
-  bool apply_copy_result(const FileLayout& snapshot, Chunk& chunk, Generation generation, CopyResult result);
+  void record_mirror_progress(const FileLayout& snapshot, MirrorId mirror_id, Generation generation);
   bool advance_current_mirrors(const ResyncScope& scope);
 
   Mirror& get_mirror(MirrorId mirror_id);
@@ -142,6 +157,7 @@ class LayoutEditor {
   FileLayout& layout_;
   ChunkStore& store_;
   const ClusterMap& map_;
+  bool is_resync_running_ = false;
 };
 
 // Checks every invariant that links a layout and all of its stored chunks. For fsck and tests.

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "base/simulation_hooks.h"
 #include "layout/editor.h"
-#include "layout/health.h"
+#include "layout/placement.h"
 
 namespace ridge {
 namespace {
 
 constexpr size_t kMaxSweepCount = 64;
-constexpr size_t kMaxChangedRangeCount = 16;
 
 Status check_file_size(uint64_t size) {
   if (size <= kMaxFileSize) return {};
@@ -41,23 +41,18 @@ Status shift_append(ChunkWrite& write, uint64_t assumed_size, uint64_t size) {
   return {};
 }
 
-ChunkCopy& get_or_add_copy(Chunk& chunk, MirrorId mirror_id) {
-  ChunkCopy* copy = find_copy(chunk, mirror_id);
-  return copy != nullptr ? *copy : chunk.copies.emplace_back(ChunkCopy{.mirror_id = mirror_id});
-}
-
-// Returns `chunk` with the retained copies of `mirror_ids` as its current contents.
-Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation generation) {
-  chunk.generation = generation;
-  for (const MirrorId mirror_id : mirror_ids) {
-    const auto retained_copy = std::ranges::find(chunk.retained_copies, mirror_id, &ChunkCopy::mirror_id);
-    ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
-    copy = retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id} : *retained_copy;
-    // With a new generation, no copy of the discarded contents counts as a source of these bytes.
-    copy.generation = generation;
-    for (Layer& layer : copy.layers) layer.generation = generation;
+// Calls visitor(mirror, layer) for the extra layers of `write`, which may be const. Returns false if a data
+// mirror without nosync has none.
+template <typename Layout, typename Write, typename Visitor>
+bool visit_extra_layers(Layout& layout, Write& write, Visitor visitor) {
+  const MirrorId primary_id = get_primary_mirror(layout).id;
+  auto layer = write.extra_layers.begin();
+  for (auto& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id) continue;
+    if (layer == write.extra_layers.end()) return false;
+    visitor(mirror, *layer++);
   }
-  return chunk;
+  return true;
 }
 
 }  // namespace
@@ -79,6 +74,7 @@ Status LayoutEditor::check_write(const FileWrite& write) const {
                           chunk_write.index);
       }
     }
+    if (layout_.sync_mode == SyncMode::kImmediate) RIDGE_TRY(check_redundancy(chunk_write));
   }
   return write.should_truncate ? check_sweep_limit() : Status();
 }
@@ -89,38 +85,59 @@ Status LayoutEditor::check_sweep_limit() const {
                     layout_.sweeps.size());
 }
 
-void LayoutEditor::begin_generation(uint64_t new_size) {
-  if (!layout_.retained_snapshot && layout_.chunk_counts.total > 0 && layout_.chunk_counts.lost == 0 &&
-      get_nominal_fault_tolerance(layout_) > 0) {
-    RetainedSnapshot& snapshot = layout_.retained_snapshot.emplace();
-    snapshot = {.generation = layout_.data_generation, .size = layout_.size};
-    for (const Mirror& mirror : layout_.mirrors) {
-      if (mirror.kind == MirrorKind::kData && is_mirror_current(layout_, mirror))
-        snapshot.mirror_ids.push_back(mirror.id);
-    }
-  }
-  Mirror& primary = get_mirror(get_primary_mirror(layout_).id);
-  primary.generation = ++layout_.data_generation;
-  primary.size = layout_.size = new_size;
+// The writer may have used an older layout.
+Status LayoutEditor::check_redundancy(const ChunkWrite& write) const {
+  Chunk chunk;
+  bool has_all_parity = true;
+  const auto add_copy = [&](const Mirror& mirror, Layer layer) {
+    assign_parity_mirror(mirror.id, layer);
+    const Mirror* parity_mirror = find_parity_mirror(layout_, mirror.id);
+    has_all_parity &= layer.parity || parity_mirror == nullptr || parity_mirror->is_nosync;
+    layer.generation = chunk.generation;
+    get_or_add_copy(chunk, mirror.id).layers.push_back(std::move(layer));
+  };
+  add_copy(get_primary_mirror(layout_), write.layer);
+  if (visit_extra_layers(layout_, write, add_copy) && has_all_parity &&
+      find_misplaced_blobs(chunk, {}, map_).empty())
+    return {};
+  RIDGE_RECORD_BRANCH("immediate write without redundancy refused");
+  return make_error(
+      ErrorCode::kConflict,
+      "the file has immediate sync, but chunk {} lacks the copies, parity or placement of layout version {}",
+      write.index, layout_.layout_version);
 }
 
-void LayoutEditor::record_changed_range(ByteRange range) {
-  if (!layout_.retained_snapshot || range.empty()) return;
-  RangeList& ranges = layout_.retained_snapshot->changed_ranges;
-  ranges = unite_ranges(ranges, {{round_down(range.begin, kChunkSize), round_up(range.end, kChunkSize)}});
-  for (uint64_t gap_size = 2 * kChunkSize; ranges.size() > kMaxChangedRangeCount; gap_size *= 2) {
-    ranges = fill_gaps(ranges, gap_size);
+// With SyncMode::kImmediate, the caller applies its change to all in-sync mirrors.
+void LayoutEditor::begin_generation(uint64_t new_size, SyncMode sync_mode) {
+  if (sync_mode == SyncMode::kDelayed || layout_.truncating_session_id != SessionId{}) take_snapshot();
+  const MirrorId primary_id = get_primary_mirror(layout_).id;
+  for (Mirror& mirror : layout_.mirrors) {
+    const bool takes_change = sync_mode == SyncMode::kImmediate
+                                  ? get_mirror_state(layout_, mirror) == MirrorState::kInSync
+                                  : mirror.id == primary_id;
+    if (!takes_change) continue;
+    mirror.generation = layout_.data_generation + 1;
+    mirror.size = new_size;
   }
+  ++layout_.data_generation;
+  layout_.size = new_size;
 }
 
 void LayoutEditor::zero_range(ByteRange range, uint64_t new_size) {
   range = intersect_range(range, {0, layout_.size});
-  begin_generation(new_size);
+  begin_generation(new_size, layout_.sync_mode);
   record_changed_range(range);
-  start_sweep({Sweep::Kind::kZero, range, layout_.data_generation, get_primary_mirror(layout_).id});
+  Sweep sweep{Sweep::Kind::kZero, range, layout_.data_generation, get_primary_mirror(layout_).id};
+  for (const Mirror& mirror : layout_.mirrors) {
+    if (mirror.kind == MirrorKind::kData && mirror.generation == sweep.generation &&
+        mirror.id != sweep.mirror_id)
+      sweep.other_mirror_ids.push_back(mirror.id);
+  }
+  start_sweep(sweep);
 }
 
-void LayoutEditor::attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer) {
+// Drops parity that a writer computed for another geometry.
+void LayoutEditor::assign_parity_mirror(MirrorId mirror_id, Layer& layer) const {
   const Mirror* parity_mirror = find_parity_mirror(layout_, mirror_id);
   if (layer.parity && parity_mirror != nullptr && !parity_mirror->is_nosync &&
       layer.parity->units.size() == parity_mirror->geometry.parity_unit_count &&
@@ -129,6 +146,10 @@ void LayoutEditor::attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer) {
   } else {
     layer.parity.reset();
   }
+}
+
+void LayoutEditor::attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer) {
+  assign_parity_mirror(mirror_id, layer);
   ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
   const bool is_overwrite = !intersect_ranges(copy.data_ranges, layer.ranges).empty();
   copy.generation = layer.generation = chunk.generation;
@@ -142,20 +163,25 @@ void LayoutEditor::write_chunk(ChunkWrite write) {
   const MirrorId primary_id = get_primary_mirror(layout_).id;
   Chunk chunk{.index = write.index, .generation = generation, .created_generation = generation};
   const std::optional<Chunk> old_chunk = load_chunk(write.index, chunk);
+  const Generation old_generation = chunk.generation;
   begin_chunk_change(layout_, chunk, generation);
   record_changed_range(get_chunk_range(write.index));
   attach_layer(chunk, primary_id, std::move(write.layer));
 
-  if (is_copy_folded(*find_copy(chunk, primary_id))) {
-    auto extra_layer = write.extra_layers.begin();
-    for (Mirror& mirror : layout_.mirrors) {
-      if (extra_layer == write.extra_layers.end()) break;
-      if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id) continue;
+  const bool replaces_chunk = is_copy_folded(*find_copy(chunk, primary_id));
+  visit_extra_layers(layout_, write, [&](Mirror& mirror, Layer& layer) {
+    if (replaces_chunk) {
       get_or_add_copy(chunk, mirror.id) = {.mirror_id = mirror.id};
-      attach_layer(chunk, mirror.id, std::move(*extra_layer++));
-      mirror.newest_chunk_generation = generation;
+    } else {
+      const ChunkCopy* copy = find_copy(chunk, mirror.id);
+      if (copy == nullptr ||
+          (copy->generation != old_generation && !RIDGE_IS_BUG_PLANTED("patch-on-stale-copy")))
+        return;
+      RIDGE_RECORD_BRANCH("patch committed with its copy");
     }
-  }
+    attach_layer(chunk, mirror.id, std::move(layer));
+    mirror.newest_chunk_generation = generation;
+  });
   store_chunk(old_chunk ? &*old_chunk : nullptr, std::move(chunk));
 }
 
@@ -175,10 +201,15 @@ Status LayoutEditor::apply_write(FileWrite write) {
   }
   RIDGE_TRY(check_file_size(new_size));
 
+  SyncMode sync_mode = layout_.sync_mode;
+  if (RIDGE_IS_BUG_PLANTED("immediate-patch-with-one-copy") && initial_size > 0) {
+    sync_mode = SyncMode::kDelayed;
+    for (ChunkWrite& chunk_write : write.chunks) chunk_write.extra_layers.clear();
+  }
   const Generation old_generation = layout_.data_generation;
   // The truncation has its own generation, so that its sweep can tell the new chunks from the old ones.
   if (initial_size != layout_.size) zero_range({0, kMaxFileSize}, 0);
-  if (!write.chunks.empty() || new_size != layout_.size) begin_generation(new_size);
+  if (!write.chunks.empty() || new_size != layout_.size) begin_generation(new_size, sync_mode);
   const bool carries_redundancy = std::ranges::any_of(write.chunks, [](const ChunkWrite& chunk_write) {
     return chunk_write.layer.parity || !chunk_write.extra_layers.empty();
   });
@@ -202,64 +233,6 @@ Status LayoutEditor::punch_hole(ByteRange range) {
   if (intersect_range(range, {0, layout_.size}).empty()) return {};
   zero_range(range, layout_.size);
   finish_content_change();
-  return {};
-}
-
-void LayoutEditor::set_truncating_session(SessionId session_id) {
-  if (std::exchange(layout_.truncating_session_id, session_id) != session_id) finish_edit();
-}
-
-Status LayoutEditor::restore_retained_snapshot() {
-  if (!layout_.retained_snapshot) {
-    return make_error(ErrorCode::kRefused,
-                      "no earlier protected contents are retained; overwrite or delete the file");
-  }
-  const RetainedSnapshot snapshot = *layout_.retained_snapshot;
-  std::vector<MirrorId> mirror_ids = snapshot.mirror_ids;
-  std::erase_if(mirror_ids, [&](MirrorId mirror_id) { return get_mirror(mirror_id).is_nosync; });
-  if (mirror_ids.empty()) {
-    return make_error(ErrorCode::kRefused,
-                      "only nosync mirror {} retains generation {}; clear the flag first",
-                      snapshot.mirror_ids.front(), snapshot.generation);
-  }
-
-  const Generation generation = layout_.data_generation + 1;
-  std::vector<std::pair<Chunk, Chunk>> changes;
-  uint64_t changed_lost_count = 0;
-  for (const ByteRange range : snapshot.changed_ranges) {
-    for (Chunk& old_chunk : store_.scan_chunks(range.begin / kChunkSize, range.end / kChunkSize,
-                                               kMaxAtomicChunkCount + 1 - changes.size())) {
-      Chunk chunk = old_chunk;
-      normalize_chunk(layout_, chunk);
-      changed_lost_count += old_chunk.flags.is_lost;
-      if (chunk.generation > snapshot.generation)
-        chunk = restore_chunk(std::move(chunk), mirror_ids, generation);
-      if (const RangeList lost_ranges = find_lost_ranges(chunk, map_); !lost_ranges.empty()) {
-        return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes {} of chunk {}",
-                          snapshot.generation, format_ranges(lost_ranges), chunk.index);
-      }
-      changes.emplace_back(std::move(old_chunk), std::move(chunk));
-    }
-    if (changes.size() > kMaxAtomicChunkCount) {
-      return make_error(ErrorCode::kTooLarge, "a restore may change at most {} chunks", kMaxAtomicChunkCount);
-    }
-  }
-  if (layout_.chunk_counts.lost > changed_lost_count) {
-    return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes in {} unchanged chunks",
-                      snapshot.generation, layout_.chunk_counts.lost - changed_lost_count);
-  }
-
-  layout_.data_generation = generation;
-  layout_.size = snapshot.size;
-  layout_.truncating_session_id = {};
-  std::erase_if(layout_.sweeps, [](const Sweep& sweep) { return sweep.kind == Sweep::Kind::kZero; });
-  for (auto& [old_chunk, chunk] : changes) store_chunk(&old_chunk, std::move(chunk));
-  for (const MirrorId mirror_id : mirror_ids) {
-    get_mirror(mirror_id).generation = generation;
-    get_mirror(mirror_id).size = snapshot.size;
-  }
-  advance_current_mirrors({});
-  finish_edit();
   return {};
 }
 

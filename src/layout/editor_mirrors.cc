@@ -10,8 +10,6 @@
 namespace ridge {
 namespace {
 
-constexpr Sweep kRecheckSweep{.kind = Sweep::Kind::kRecheck, .range = {0, kMaxFileSize}};
-
 void append_mirror(FileLayout& layout, Mirror mirror) {
   mirror.id = MirrorId{layout.next_mirror_id++};
   // It holds no complete generation until its first resync ends.
@@ -58,6 +56,12 @@ Result<const Mirror*> LayoutEditor::require_mirror(MirrorId mirror_id) const {
                     fmt::join(ids, ", "));
 }
 
+// Follows a change of the mirrors that resync maintains.
+void LayoutEditor::recheck_all_chunks() {
+  remove_candidate_snapshot();
+  start_sweep({.kind = Sweep::Kind::kRecheck, .range = {0, kMaxFileSize}});
+}
+
 Status LayoutEditor::change_mirrors(FileLayout changed_layout) {
   const uint32_t required_count = get_required_domain_count(changed_layout);
   if (const uint32_t domain_count = count_usable_domains(map_); required_count > domain_count) {
@@ -66,7 +70,7 @@ Status LayoutEditor::change_mirrors(FileLayout changed_layout) {
                       required_count, domain_count);
   }
   layout_ = std::move(changed_layout);
-  start_sweep(kRecheckSweep);
+  recheck_all_chunks();
   if (layout_.size == 0) advance_current_mirrors({});
   finish_edit();
   return {};
@@ -120,7 +124,7 @@ Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange chang
     RIDGE_TRY(check_remaining_copy(mirror_id, {}));
   const bool changes_scope = mirror.is_nosync != old_mirror->is_nosync;
   get_mirror(mirror_id) = mirror;
-  if (changes_scope) start_sweep(kRecheckSweep);
+  if (changes_scope) recheck_all_chunks();
   finish_edit();
   return {};
 }
@@ -179,7 +183,7 @@ void LayoutEditor::erase_mirror(MirrorId mirror_id) {
 Status LayoutEditor::delete_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) {
   RIDGE_TRY(check_mirror_removal(mirror_id, unconfirmed_mirror_ids));
   erase_mirror(mirror_id);
-  start_sweep(kRecheckSweep);
+  recheck_all_chunks();
   finish_edit();
   return {};
 }
@@ -220,6 +224,7 @@ Result<FileLayout> LayoutEditor::split_mirror(MirrorId mirror_id,
   new_layout.mirrors.front().size = new_layout.size = get_mirror(mirror_id).size;
   LayoutEditor new_editor(new_layout, new_store, map_);
 
+  remove_candidate_snapshot();
   const FileLayout old_layout = layout_;
   erase_mirror(mirror_id);
   for (const Chunk& old_chunk : store_.scan_chunks(0, kMaxFileSize / kChunkSize, kMaxAtomicChunkCount)) {

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
+#include "layout/merge_rule.h"
 
 namespace ridge {
 namespace {
@@ -26,6 +27,7 @@ bool attach_parity(ChunkCopy* copy, Layer source) {
     if (!layer.parity && layer.generation == source.generation && layer.ranges == source.ranges &&
         std::ranges::equal(layer.units, source.units, {}, &BlobRef::checksum, &BlobRef::checksum)) {
       layer.parity = std::move(source.parity);
+      if (&layer != &copy->layers.back()) RIDGE_RECORD_BRANCH("parity added below a newer layer");
       return true;
     }
   }
@@ -33,38 +35,60 @@ bool attach_parity(ChunkCopy* copy, Layer source) {
   return false;
 }
 
-// Replaces the layers of `copy` up to `generation` with `layer`, and keeps the newer ones above it.
-bool fold_layers(ChunkCopy& copy, Generation generation, Layer layer) {
+// Adds `layer`, the new layer of `result`, above the layers of `copy` up to its generation and below the
+// newer ones. A layer states what its ranges held at its generation, so that is right whatever the other
+// layers are.
+bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Layer> layer) {
+  const Generation generation = result.chunk_generation;
   const auto first_newer = std::ranges::upper_bound(copy.layers, generation, {}, &Layer::generation);
-  if (first_newer == copy.layers.begin()) return false;
-  // A late duplicate must not remove the parity that an earlier result added.
-  const Layer& base = copy.layers.front();
-  if (base.generation == generation && base.parity && !layer.parity) return false;
-  if (has_complete_parity(copy) && (!layer.parity || generation < copy.generation)) return false;
-  if (copy.generation == generation) copy.data_ranges = layer.ranges;
-  copy.layers.insert(copy.layers.erase(copy.layers.begin(), first_newer), std::move(layer));
+  if (copy.generation >= generation) {
+    if (first_newer == copy.layers.begin()) return false;
+    // A late result must not remove the parity that an earlier one added.
+    const Layer& replaced_layer = *std::prev(first_newer);
+    const bool has_parity =
+        has_complete_parity(copy) || (replaced_layer.generation == generation && replaced_layer.parity);
+    if (layer && !layer->parity && has_parity && !is_merge_urgent(copy)) return false;
+    if (result.patch) RIDGE_RECORD_BRANCH("patches merged");
+  } else if (result.patch) {
+    if (copy.generation < result.patch->base_generation) return false;
+    RIDGE_RECORD_BRANCH("stale copy patched");
+  }
+
+  const RangeList new_ranges = layer ? layer->ranges : RangeList();
+  RangeList valid_ranges = result.patch ? result.patch->data_ranges : new_ranges;
+  for (const Layer& newer : std::span(first_newer, copy.layers.end()))
+    valid_ranges = unite_ranges(valid_ranges, newer.ranges);
+  if (!result.patch || !RIDGE_IS_BUG_PLANTED("patch-keeps-zeroed-bytes"))
+    copy.data_ranges = intersect_ranges(copy.data_ranges, valid_ranges);
+  if (copy.generation <= generation) copy.data_ranges = unite_ranges(copy.data_ranges, new_ranges);
+  copy.generation = std::max(copy.generation, generation);
+  if (layer) copy.layers.insert(first_newer, std::move(*layer));
   prune_layers(copy);
+  return true;
+}
+
+bool apply_copy_result(Chunk& chunk, const ResyncResult& result, CopyResult copy) {
+  if (!copy.has_new_data)
+    return copy.layer && attach_parity(find_copy(chunk, copy.mirror_id), std::move(*copy.layer));
+  if (result.patch && find_copy(chunk, copy.mirror_id) == nullptr) return false;
+  return insert_layer(get_or_add_copy(chunk, copy.mirror_id), result, std::move(copy.layer));
+}
+
+bool apply_to_candidate(Chunk& chunk, const ResyncResult& result, const CopyResult& copy) {
+  if (chunk.candidate_copies.empty()) return false;
+  Chunk candidate = get_candidate_version(chunk);
+  if (result.chunk_generation > candidate.generation || !apply_copy_result(candidate, result, copy))
+    return false;
+  chunk.candidate_copies = std::move(candidate.copies);
   return true;
 }
 
 }  // namespace
 
-bool LayoutEditor::apply_copy_result(const FileLayout& snapshot, Chunk& chunk, Generation generation,
-                                     CopyResult result) {
-  ChunkCopy* copy = find_copy(chunk, result.mirror_id);
-  if (!result.has_new_data) return result.layer && attach_parity(copy, std::move(*result.layer));
-  if (copy != nullptr && copy->generation >= generation) {
-    return result.layer && fold_layers(*copy, generation, std::move(*result.layer));
-  }
-  if (copy == nullptr) copy = &chunk.copies.emplace_back();
-  *copy = {.mirror_id = result.mirror_id, .generation = generation};
-  if (RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes")) copy->generation = chunk.generation;
-  if (result.layer) {
-    copy->data_ranges = result.layer->ranges;
-    copy->layers.push_back(std::move(*result.layer));
-  }
-
-  Mirror& mirror = get_mirror(result.mirror_id);
+// Follows a result that brought one chunk of the mirror to `generation`.
+void LayoutEditor::record_mirror_progress(const FileLayout& snapshot, MirrorId mirror_id,
+                                          Generation generation) {
+  Mirror& mirror = get_mirror(mirror_id);
   mirror.newest_chunk_generation = std::max(mirror.newest_chunk_generation, generation);
   // If this was the mirror's only stale chunk, it now holds the snapshot in full, even if the file moved on.
   // The present generation is left to advance_current_mirrors().
@@ -75,7 +99,6 @@ bool LayoutEditor::apply_copy_result(const FileLayout& snapshot, Chunk& chunk, G
     mirror.generation = snapshot.data_generation;
     mirror.size = snapshot.size;
   }
-  return true;
 }
 
 Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const ResyncScope& scope,
@@ -83,7 +106,7 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
   for (const CopyResult& copy : result.copies) {
     if (!copy.layer) continue;
     RIDGE_TRY(check_targets(*copy.layer));
-    // The existing layers of a tiled copy are older than their chunk.
+    // A layer that only gets parity may be older than its chunk.
     if (copy.has_new_data && copy.layer->generation != result.chunk_generation) {
       return make_error(ErrorCode::kInvalidArgument, "a resync of generation {} has a layer of generation {}",
                         result.chunk_generation, copy.layer->generation);
@@ -118,7 +141,13 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
       if (parity_mirror == nullptr || parity_mirror->id != copy.layer->parity->mirror_id)
         copy.layer->parity.reset();
     }
-    is_accepted |= apply_copy_result(snapshot, chunk, result.chunk_generation, std::move(copy));
+    is_accepted |= apply_to_candidate(chunk, result, copy);
+    if (!apply_copy_result(chunk, result, std::move(copy))) continue;
+    is_accepted = true;
+    if (!changes_contents) continue;
+    if (RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes"))
+      find_copy(chunk, mirror->id)->generation = chunk.generation;
+    record_mirror_progress(snapshot, mirror->id, result.chunk_generation);
   }
   if (!is_accepted && result.missing_blob_ids.empty()) return false;
   store_chunk(&*old_chunk, std::move(chunk));

@@ -46,7 +46,7 @@ Status LayoutEditor::mark_unsaved(const UnsavedWrite& write) {
   const uint64_t new_size = append_offset + write.appended_byte_count;
   append_range(file_ranges, {append_offset, new_size});
 
-  begin_generation(new_size);
+  begin_generation(new_size, SyncMode::kDelayed);
   for (ChunkWrite& chunk_write : cut_at_chunk_boundaries(file_ranges)) {
     RangeList ranges = std::move(chunk_write.layer.ranges);
     if (Chunk chunk; load_chunk(chunk_write.index, chunk)) {

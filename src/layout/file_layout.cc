@@ -1,6 +1,7 @@
 #include "layout/file_layout.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
@@ -10,6 +11,17 @@ namespace {
 
 bool is_in_snapshot(const RetainedSnapshot& snapshot, MirrorId mirror_id) {
   return std::ranges::count(snapshot.mirror_ids, mirror_id) > 0;
+}
+
+// Applies the promotion or the removal of the snapshot to which the candidate copies belong.
+void resolve_candidate_copies(const FileLayout& layout, Chunk& chunk) {
+  const auto owns_copies = [&](const std::optional<RetainedSnapshot>& snapshot) {
+    return snapshot && snapshot->generation == chunk.candidate_generation;
+  };
+  if (chunk.candidate_generation == 0 || owns_copies(layout.candidate_snapshot)) return;
+  if (owns_copies(layout.retained_snapshot)) chunk.retained_copies = std::move(chunk.candidate_copies);
+  chunk.candidate_copies.clear();
+  chunk.candidate_generation = 0;
 }
 
 void drop_removed_mirrors(const FileLayout& layout, Chunk& chunk) {
@@ -29,15 +41,25 @@ void apply_zero_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk
   const ByteRange overlap = intersect_range(sweep.range, chunk_range);
   // A later write applied the sweep before it changed the chunk.
   if (overlap.empty() || chunk.generation >= sweep.generation) return;
-  ChunkCopy* copy = find_copy(chunk, sweep.mirror_id);
-  RIDGE_ASSERT(copy != nullptr && copy->generation == chunk.generation);
-  RangeList data_ranges = subtract_ranges(
-      copy->data_ranges, {{overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin}});
-  if (data_ranges == copy->data_ranges) return;
+  const RangeList zeroed_ranges{{overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin}};
+  // Some of the mirrors may have been removed since, but not all.
+  auto copies = chunk.copies | std::views::filter([&](const ChunkCopy& copy) {
+                  return copy.mirror_id == sweep.mirror_id ||
+                         std::ranges::count(sweep.other_mirror_ids, copy.mirror_id) > 0;
+                });
+  RIDGE_ASSERT(!copies.empty());
+  bool has_zeroed_data = false;
+  for (const ChunkCopy& copy : copies) {
+    RIDGE_ASSERT(copy.generation == chunk.generation);
+    has_zeroed_data |= !intersect_ranges(copy.data_ranges, zeroed_ranges).empty();
+  }
+  if (!has_zeroed_data) return;
   begin_chunk_change(layout, chunk, sweep.generation);
-  copy->generation = sweep.generation;
-  copy->data_ranges = std::move(data_ranges);
-  prune_layers(*copy);
+  for (ChunkCopy& copy : copies) {
+    copy.generation = sweep.generation;
+    copy.data_ranges = subtract_ranges(copy.data_ranges, zeroed_ranges);
+    prune_layers(copy);
+  }
 }
 
 // Returns the number of domains with which `unit_count` data units always have a placement beside stripes of
@@ -154,8 +176,9 @@ std::optional<QueueClass> get_queue_class(const FileLayout& layout) {
   return std::nullopt;
 }
 
-bool allows_tiled_copies(const FileLayout& layout) {
-  return layout.mirrors.size() == 2 && layout.mirrors.back().kind == MirrorKind::kParity;
+uint64_t get_allocated_bytes(const FileLayout& layout) {
+  const ChunkCounts& counts = layout.chunk_counts;
+  return std::min(layout.size, counts.total * kChunkSize - counts.hole_block_count * kAllocationBlockSize);
 }
 
 uint64_t get_mirror_bytes(const Mirror& mirror, uint64_t byte_count) {
@@ -175,7 +198,7 @@ uint64_t get_redundancy_bytes(const FileLayout& layout, uint64_t byte_count) {
 uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count) {
   uint32_t unit_count = 0;
   for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData) continue;
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync) continue;
     const Geometry geometry = get_mirror_geometry(layout, mirror.id);
     unit_count += get_unit_count(byte_count, geometry) + geometry.parity_unit_count;
   }
@@ -219,10 +242,15 @@ void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation gener
       }
     }
   }
+  if (layout.candidate_snapshot && chunk.generation <= layout.candidate_snapshot->generation) {
+    chunk.candidate_copies = chunk.copies;
+    chunk.candidate_generation = layout.candidate_snapshot->generation;
+  }
   chunk.generation = generation;
 }
 
 void normalize_chunk(const FileLayout& layout, Chunk& chunk) {
+  resolve_candidate_copies(layout, chunk);
   drop_removed_mirrors(layout, chunk);
   for (const Sweep& sweep : layout.sweeps) {
     if (sweep.kind == Sweep::Kind::kZero) apply_zero_sweep(layout, sweep, chunk);

@@ -38,7 +38,7 @@ struct Mirror {
 struct Sweep {
   enum class Kind : uint8_t {
     kRecheck = 0,  // The mirrors changed.
-    kZero,         // `range` became zeros in `mirror_id` at `generation`.
+    kZero,         // `range` became zeros in `mirror_id` and `other_mirror_ids` at `generation`.
     kRelease,      // Retained copies became garbage.
   };
 
@@ -46,16 +46,18 @@ struct Sweep {
   ByteRange range;
   Generation generation = 0;
   MirrorId mirror_id{};
+  std::vector<MirrorId> other_mirror_ids;
 
   bool operator==(const Sweep&) const = default;
 };
 
-// The last protected contents of a file that has changed since.
+// Earlier contents of a file that has changed since.
 struct RetainedSnapshot {
   Generation generation = 0;
   uint64_t size = 0;
   std::vector<MirrorId> mirror_ids;  // The data mirrors that hold it.
   RangeList changed_ranges;          // Covers every chunk that changed since.
+  WallTime end_time;                 // Of the first later change. Zero in a record of format version 1.
 
   bool operator==(const RetainedSnapshot&) const = default;
 };
@@ -68,6 +70,7 @@ struct ChunkCounts {
   uint64_t exposed = 0;
   uint64_t degraded = 0;
   uint64_t lost = 0;
+  uint64_t hole_block_count = 0;  // The sum over all of them.
 
   bool operator==(const ChunkCounts&) const = default;
 };
@@ -81,10 +84,14 @@ struct FileLayout {
   SyncMode sync_mode = SyncMode::kDelayed;
   std::vector<Mirror> mirrors;  // Sorted by id.
   ChunkCounts chunk_counts;
-  std::vector<Sweep> sweeps;  // Oldest first.
-  std::optional<RetainedSnapshot> retained_snapshot;
+  std::vector<Sweep> sweeps;                          // Oldest first.
+  std::optional<RetainedSnapshot> retained_snapshot;  // The last protected contents.
   // The session that truncated the file on open and has not closed it. The snapshot is kept until it does.
   SessionId truncating_session_id{};
+  // The contents that resync was protecting when a write overtook it. They become the retained snapshot once
+  // none of their chunks is unprotected.
+  std::optional<RetainedSnapshot> candidate_snapshot;
+  uint64_t unprotected_candidate_chunk_count = 0;
 
   bool operator==(const FileLayout&) const = default;
 };
@@ -122,8 +129,6 @@ bool has_stale_mirror(const FileLayout& layout);
 // True if the mirrors without nosync, once in sync, survive the loss of a server.
 bool has_redundancy(const FileLayout& layout);
 
-// True for one data mirror with parity. With more data mirrors, the placement rule needs folded copies.
-bool allows_tiled_copies(const FileLayout& layout);
 // True if every mirror without nosync is in sync and correctly placed. `ridge resync wait` waits for this.
 bool is_file_synchronized(const FileLayout& layout);
 // True if the file is synchronized, has no lost bytes, and has redundancy left or no data.
@@ -148,9 +153,12 @@ uint32_t get_required_domain_count(const FileLayout& layout);
 // The same for a chunk of `byte_count` bytes, which may have fewer units.
 uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count);
 
+// Returns the size of the blocks that hold data, at most the file's size.
+uint64_t get_allocated_bytes(const FileLayout& layout);
+
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind);
 
-// Moves `chunk` to `generation`, and saves its copies first if the retained snapshot still needs them.
+// Moves `chunk` to `generation`, and saves its copies first if a snapshot still needs them.
 void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation generation);
 
 // Applies the file's pending changes to a stored chunk. Call it on every chunk that leaves the shard.

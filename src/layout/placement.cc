@@ -4,21 +4,23 @@
 #include <numeric>
 
 #include "layout/health.h"
+#include "layout/sources.h"
 
 namespace ridge {
 namespace {
 
-// Calls visitor(slot, blob, domain_id) for each intact blob of `copy` that `plan` leaves in place.
+// Calls visitor(location, domain_id) for each intact blob of `copy` that `plan` leaves in place.
 template <typename Visitor>
 void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const ClusterMap& map,
                          Visitor visitor) {
   for (const Layer& layer : copy.layers) {
+    if (plan.rewrites_layer(copy.mirror_id, layer)) continue;
     size_t unit_index = 0;
     visit_blobs(layer, [&](const BlobRef& blob) {
       const TargetInfo* target = map.find_target(blob.target_id);
       if (target != nullptr && !is_blob_lost(blob, map) &&
           std::ranges::count(plan.replaced_blob_ids, blob.blob_id) == 0) {
-        visitor(make_unit_slot(copy.mirror_id, layer, unit_index), blob, target->domain_id);
+        visitor(UnitLocation{copy.mirror_id, &layer, unit_index}, target->domain_id);
       }
       ++unit_index;
     });
@@ -77,13 +79,11 @@ UnitSlot make_unit_slot(MirrorId mirror_id, const Layer& layer, size_t unit_inde
 
 ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
   const auto add_copy = [&](const ChunkCopy& copy) {
-    visit_staying_units(copy, plan, map, [&](UnitSlot slot, const BlobRef& /*blob*/, DomainId domain_id) {
-      add_unit(std::move(slot), domain_id);
+    visit_staying_units(copy, plan, map, [&](UnitLocation location, DomainId domain_id) {
+      add_unit(make_unit_slot(location.mirror_id, *location.layer, location.unit_index), domain_id);
     });
   };
-  for (const ChunkCopy& copy : chunk.copies) {
-    if (!plan.rewrites_mirror(copy.mirror_id)) add_copy(copy);
-  }
+  std::ranges::for_each(chunk.copies, add_copy);
   if (plan.copies.empty()) std::ranges::for_each(chunk.retained_copies, add_copy);
 }
 
@@ -113,19 +113,33 @@ std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
 }
 
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
-  std::vector<BlobId> blob_ids;
-  ChunkPlacement placement;
+  // Only units of one generation in one domain can conflict, and usually there are no two.
+  struct Unit {
+    std::pair<Generation, DomainId> group;
+    UnitLocation location;
+  };
+  absl::InlinedVector<Unit, 16> units;
   for (const ChunkCopy& copy : chunk.copies) {
-    if (copy.generation != chunk.generation || !(is_copy_folded(copy) || is_copy_tiled(copy)) ||
-        plan.rewrites_mirror(copy.mirror_id)) {
-      continue;
-    }
-    visit_staying_units(copy, plan, map, [&](UnitSlot slot, const BlobRef& blob, DomainId domain_id) {
-      if (placement.is_allowed(slot, domain_id))
-        placement.add_unit(std::move(slot), domain_id);
-      else
-        blob_ids.push_back(blob.blob_id);
+    const bool awaits_fold =
+        std::ranges::adjacent_find(copy.layers, {}, &Layer::generation) != copy.layers.end();
+    if (copy.generation != chunk.generation || awaits_fold) continue;
+    visit_staying_units(copy, plan, map, [&](UnitLocation location, DomainId domain_id) {
+      units.push_back({{location.layer->generation, domain_id}, location});
     });
+  }
+  std::ranges::stable_sort(units, {}, &Unit::group);
+  std::vector<BlobId> blob_ids;
+  for (const Unit* unit = units.begin();
+       (unit = std::ranges::adjacent_find(unit, units.cend(), {}, &Unit::group)) != units.end();) {
+    ChunkPlacement placement;
+    for (const auto group = unit->group; unit != units.end() && unit->group == group; ++unit) {
+      const auto [mirror_id, layer, unit_index] = unit->location;
+      UnitSlot slot = make_unit_slot(mirror_id, *layer, unit_index);
+      if (placement.is_allowed(slot, group.second))
+        placement.add_unit(std::move(slot), group.second);
+      else
+        blob_ids.push_back(get_unit(*layer, unit_index).blob_id);
+    }
   }
   return blob_ids;
 }

@@ -51,7 +51,7 @@ class ChunkPlacement {
   std::vector<PlacedUnit> units_;
 };
 
-// Returns the blobs of the chunk's current, folded copies that must move to satisfy the rule.
+// Returns the blobs of the chunk's current copies that must move to satisfy the rule.
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
 
 }  // namespace ridge

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "layout/copy_plan.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 #include "layout/sources.h"
@@ -20,54 +21,16 @@ bool has_lost_current_blob(const Chunk& chunk, const ClusterMap& map) {
   });
 }
 
-bool lacks_parity(const Layer& layer) { return !layer.parity; }
-
-bool is_copy_current(const Chunk& chunk, const ChunkCopy* copy) {
-  return copy != nullptr && copy->generation == chunk.generation;
-}
-
 bool is_copy_striped(const ChunkCopy& copy) {
   return !copy.layers.empty() && copy.layers.back().units.size() > 1;
 }
 
-bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
-  if (mirror.kind == MirrorKind::kData) return is_copy_current(chunk, find_copy(chunk, mirror.id));
-  const ChunkCopy* source = find_copy(chunk, mirror.source_mirror_id);
-  return is_copy_current(chunk, source) && has_complete_parity(*source);
-}
-
-// Returns nullopt if the data mirror and its parity need no work, or are out of scope.
-std::optional<CopyPlan> plan_copy(const FileLayout& layout, const Chunk& chunk, const Mirror& mirror,
-                                  const ResyncScope& scope) {
-  const ChunkCopy* copy = find_copy(chunk, mirror.id);
-  const Mirror* parity_mirror = find_parity_mirror(layout, mirror.id);
-  const bool is_parity_in_scope =
-      parity_mirror != nullptr && is_mirror_in_scope(layout, *parity_mirror, scope);
-  if (!is_mirror_in_scope(layout, mirror, scope) && !(is_parity_in_scope && is_copy_current(chunk, copy))) {
-    return std::nullopt;
-  }
-  CopyPlan plan{
-      .mirror_id = mirror.id,
-      .geometry = get_mirror_geometry(layout, mirror.id),
-      .needs_data = !is_copy_current(chunk, copy) ||
-                    !(is_copy_folded(*copy) || (allows_tiled_copies(layout) && is_copy_tiled(*copy)))};
-  if (is_parity_in_scope && !is_current_in_chunk(chunk, *parity_mirror)) {
-    plan.parity_mirror_id = parity_mirror->id;
-    plan.needs_data = plan.needs_data || std::ranges::any_of(copy->layers, [&](const Layer& layer) {
-                        return layer.units.size() != get_unit_count(count_bytes(layer.ranges), plan.geometry);
-                      });
-  } else if (plan.needs_data && parity_mirror != nullptr && is_current_in_chunk(chunk, *parity_mirror)) {
-    // The fold of a tiled copy must keep its parity current.
-    plan.parity_mirror_id = parity_mirror->id;
-  }
-  if (!plan.needs_data && plan.parity_mirror_id == MirrorId{}) return std::nullopt;
-  return plan;
-}
-
 // Adds the blobs of `copy` that must be replaced and whose bytes have a source.
 void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterMap& map,
-                       const ResyncScope& scope, std::vector<BlobId>& blob_ids) {
+                       const ResyncScope& scope, ResyncPlan& plan) {
+  std::vector<BlobId>& blob_ids = plan.replaced_blob_ids;
   for (const Layer& layer : copy.layers) {
+    if (plan.rewrites_layer(copy.mirror_id, layer)) continue;
     std::optional<RangeList> lost_ranges;
     const auto has_source = [&](size_t unit_index) {
       if (!lost_ranges) lost_ranges = find_lost_ranges(isolate_layer(chunk, layer), map);
@@ -92,14 +55,10 @@ void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterM
 void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const ResyncScope& scope,
                            ResyncPlan& plan) {
   plan.replaced_blob_ids.clear();
-  for (const ChunkCopy& copy : chunk.copies) {
-    if (!plan.rewrites_mirror(copy.mirror_id))
-      plan_replacements(chunk, copy, map, scope, plan.replaced_blob_ids);
-  }
+  for (const ChunkCopy& copy : chunk.copies) plan_replacements(chunk, copy, map, scope, plan);
   // Retained copies are about to be released if resync can proceed.
   if (!plan.copies.empty()) return;
-  for (const ChunkCopy& copy : chunk.retained_copies)
-    plan_replacements(chunk, copy, map, scope, plan.replaced_blob_ids);
+  for (const ChunkCopy& copy : chunk.retained_copies) plan_replacements(chunk, copy, map, scope, plan);
 }
 
 void plan_moves_of_misplaced_blobs(const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
@@ -126,8 +85,9 @@ bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& 
   const auto is_planned = [&](const BlobRef& blob) {
     return std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0;
   };
-  if (has_blob(copy, [&](const BlobRef& blob) { return is_blob_lost(blob, map) && !is_planned(blob); })) {
-    return true;
+  const auto stays_lost = [&](const BlobRef& blob) { return is_blob_lost(blob, map) && !is_planned(blob); };
+  for (const Layer& layer : copy.layers) {
+    if (!plan.rewrites_layer(copy.mirror_id, layer) && has_blob(layer, stays_lost)) return true;
   }
   if (!is_copy_folded(copy)) return false;
   const Layer& layer = copy.layers.front();
@@ -143,10 +103,12 @@ bool needs_rewrite(const Chunk& chunk, const ChunkCopy& copy, const ResyncPlan& 
       list_domain_representatives(map, placement.get_unit_count() + all_slots.size(), is_target_usable);
   if (placement.match_targets(replaced_slots, candidates)) return false;
   ResyncPlan rewrite_plan = plan;
+  rewrite_plan.patch.reset();
   rewrite_plan.copies.insert(rewrite_plan.copies.begin(), {.mirror_id = copy.mirror_id, .needs_data = true});
   return ChunkPlacement(chunk, rewrite_plan, map).match_targets(all_slots, candidates).has_value();
 }
 
+// `plan` folds the chunk.
 void add_rewrite(const FileLayout& layout, const ChunkCopy& copy, ResyncPlan& plan) {
   auto copy_plan = std::ranges::find(plan.copies, copy.mirror_id, &CopyPlan::mirror_id);
   if (copy_plan == plan.copies.end())
@@ -155,35 +117,35 @@ void add_rewrite(const FileLayout& layout, const ChunkCopy& copy, ResyncPlan& pl
   if (const auto& parity = copy.layers.front().parity) copy_plan->parity_mirror_id = parity->mirror_id;
 }
 
-// Upgrades the plan for at most one copy, because the verdict for the others depends on its new placement.
-bool plan_rewrite(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
-  for (const ChunkCopy& copy : chunk.copies) {
-    if (copy.generation != chunk.generation || copy.layers.empty() || plan.rewrites_mirror(copy.mirror_id) ||
-        !needs_rewrite(chunk, copy, plan, map)) {
-      continue;
-    }
-    add_rewrite(layout, copy, plan);
-    return true;
-  }
-  return false;
+// Returns at most one copy, because the verdict for the others depends on its new placement.
+const ChunkCopy* find_copy_to_rewrite(const Chunk& chunk, const ClusterMap& map, const ResyncPlan& plan) {
+  const auto match = std::ranges::find_if(chunk.copies, [&](const ChunkCopy& copy) {
+    return copy.generation == chunk.generation && !copy.layers.empty() &&
+           !plan.rewrites_layer(copy.mirror_id, copy.layers.front()) && needs_rewrite(chunk, copy, plan, map);
+  });
+  return match == chunk.copies.end() ? nullptr : &*match;
 }
 
-// Returns the units of the chunk's generation that `plan` moves or creates, in the groups and the order in
-// which a worker places them. New parity is left out: it fits wherever its stripe does.
+bool is_in_current_copy(const Chunk& chunk, BlobId blob_id) {
+  return std::ranges::any_of(chunk.copies, [&](const ChunkCopy& copy) {
+    return copy.generation == chunk.generation &&
+           has_blob(copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; });
+  });
+}
+
+// Returns the units of current copies that `plan` moves or creates, in the groups and the order in which a
+// worker places them. New parity is left out: it fits wherever its stripe does.
 std::vector<std::vector<UnitSlot>> list_planned_slots(const Chunk& chunk, const ResyncPlan& plan) {
   std::vector<std::vector<UnitSlot>> groups;
   for (const BlobId blob_id : plan.replaced_blob_ids) {
     const auto [mirror_id, layer, unit_index] = locate_blob(chunk, blob_id).front();
-    if (layer->generation == chunk.generation)
-      groups.push_back({make_unit_slot(mirror_id, *layer, unit_index)});
+    if (is_in_current_copy(chunk, blob_id)) groups.push_back({make_unit_slot(mirror_id, *layer, unit_index)});
   }
-  for (const CopyPlan& copy : plan.copies) {
-    if (!copy.needs_data) continue;
-    const Layer layer =
-        make_layer_shape(chunk.generation, get_folded_ranges(get_current_copy(chunk)), copy.geometry);
+  for (const CopyResult& copy : list_planned_copies(chunk, plan)) {
+    if (!copy.has_new_data || !copy.layer) continue;
     std::vector<UnitSlot>& slots = groups.emplace_back();
-    for (size_t index = 0; index < layer.units.size(); ++index)
-      slots.push_back(make_unit_slot(copy.mirror_id, layer, index));
+    for (size_t index = 0; index < copy.layer->units.size(); ++index)
+      slots.push_back(make_unit_slot(copy.mirror_id, *copy.layer, index));
   }
   return groups;
 }
@@ -201,7 +163,8 @@ bool is_plan_blocked(const FileLayout& layout, const Chunk& chunk, const Cluster
   ChunkPlacement placement(chunk, plan, map);
   const uint32_t required_count = get_required_domain_count(layout);
   const auto candidates = list_domain_representatives(
-      map, std::max<size_t>(required_count, placement.get_unit_count() + count_planned_blobs(chunk, plan)),
+      map,
+      std::max<size_t>(required_count, placement.get_unit_count() + measure_plan(chunk, plan).blob_count),
       is_target_writable);
   if (candidates.size() < required_count) return false;
   for (const std::vector<UnitSlot>& slots : list_planned_slots(chunk, plan)) {
@@ -224,6 +187,14 @@ void plan_rearrangement(const FileLayout& layout, const Chunk& chunk, ResyncPlan
   plan.is_atomic = true;
 }
 
+bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+  const auto is_stale = [&](const Mirror& mirror) {
+    return !is_mirror_nosync(layout, mirror) && !is_current_in_chunk(chunk, mirror);
+  };
+  return std::ranges::any_of(layout.mirrors, is_stale) || !plan_copies(layout, chunk, map, {}).empty() ||
+         !find_misplaced_blobs(chunk, {}, map).empty();
+}
+
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
 bool is_exposed(const FileLayout& layout, const Chunk& chunk, const ChunkFlags& flags,
                 const ClusterMap& map) {
@@ -234,7 +205,8 @@ bool is_exposed(const FileLayout& layout, const Chunk& chunk, const ChunkFlags& 
 
 }  // namespace
 
-bool ResyncPlan::rewrites_mirror(MirrorId mirror_id) const {
+bool ResyncPlan::rewrites_layer(MirrorId mirror_id, const Layer& layer) const {
+  if (patch && layer.generation <= patch->base_generation) return false;
   return std::ranges::any_of(
       copies, [&](const CopyPlan& copy) { return copy.mirror_id == mirror_id && copy.needs_data; });
 }
@@ -264,24 +236,24 @@ bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const Re
 
 ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                        const ResyncScope& scope) {
-  ResyncPlan plan;
   const bool is_degraded = has_lost_current_blob(chunk, map);
   const bool is_readable = !is_degraded || find_lost_ranges(chunk, map).empty();
-  for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData || !is_readable) continue;
-    if (const auto copy_plan = plan_copy(layout, chunk, mirror, scope)) plan.copies.push_back(*copy_plan);
-  }
+  ResyncPlan plan = is_readable ? plan_copies(layout, chunk, map, scope) : ResyncPlan();
   const auto plan_blobs = [&] {
     plan_all_replacements(chunk, map, scope, plan);
     if (is_readable && !scope.is_repair_only) plan_moves_of_misplaced_blobs(chunk, map, plan);
   };
   plan_blobs();
-  if (is_readable && (is_degraded || !plan.replaced_blob_ids.empty()) &&
-      plan_rewrite(layout, chunk, map, plan)) {
-    plan_blobs();
+  if (is_readable && (is_degraded || !plan.replaced_blob_ids.empty())) {
+    if (const ChunkCopy* copy = find_copy_to_rewrite(chunk, map, plan)) {
+      plan = plan_copies(layout, chunk, map, scope, true);
+      add_rewrite(layout, *copy, plan);
+      plan_blobs();
+    }
   }
   // A rebalance skips a blob that cannot move.
   if (is_readable && scope.evacuated_target_ids.empty() && is_plan_blocked(layout, chunk, map, plan)) {
+    plan = plan_copies(layout, chunk, map, scope, true);
     plan_rearrangement(layout, chunk, plan);
     plan_blobs();
   }
@@ -292,9 +264,8 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   ChunkFlags flags;
   for (const Mirror& mirror : layout.mirrors) {
     if (is_current_in_chunk(chunk, mirror)) flags.current_mirror_ids.push_back(mirror.id);
-    if (mirror.kind == MirrorKind::kData && plan_copy(layout, chunk, mirror, {})) flags.needs_resync = true;
   }
-  flags.needs_resync = flags.needs_resync || !find_misplaced_blobs(chunk, {}, map).empty();
+  flags.needs_resync = needs_resync(layout, chunk, map);
   flags.is_degraded = has_lost_current_blob(chunk, map);
   flags.is_lost = flags.is_degraded && !find_lost_ranges(chunk, map).empty();
   ResyncPlan repair_plan;
@@ -307,39 +278,14 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
       flags.deferred_bytes += get_mirror_bytes(mirror, byte_count);
   }
   if (flags.deferred_bytes > 0) flags.domain_count = get_required_domain_count(layout, byte_count);
+  flags.hole_block_count =
+      kChunkSize / kAllocationBlockSize - count_allocated_blocks(get_current_copy(chunk));
+  if (!chunk.candidate_copies.empty()) {
+    const Chunk candidate = get_candidate_version(chunk);
+    flags.is_candidate_unprotected =
+        needs_resync(layout, candidate, map) || has_lost_current_blob(candidate, map);
+  }
   return flags;
-}
-
-absl::InlinedVector<Layer, 1> list_planned_layers(const Chunk& chunk, const CopyPlan& plan) {
-  absl::InlinedVector<Layer, 1> layers;
-  if (plan.needs_data) {
-    layers.push_back(
-        make_layer_shape(chunk.generation, get_folded_ranges(get_current_copy(chunk)), plan.geometry));
-  } else {
-    std::ranges::copy_if(find_copy(chunk, plan.mirror_id)->layers, std::back_inserter(layers), lacks_parity);
-  }
-  return layers;
-}
-
-uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan) {
-  const uint64_t byte_count = count_bytes(get_folded_ranges(get_current_copy(chunk)));
-  auto blob_count = static_cast<uint32_t>(plan.replaced_blob_ids.size());
-  for (const CopyPlan& copy : plan.copies) {
-    if (copy.needs_data) blob_count += get_unit_count(byte_count, copy.geometry);
-    if (copy.parity_mirror_id == MirrorId{}) continue;
-    const auto layer_count =
-        copy.needs_data ? 1 : std::ranges::count_if(find_copy(chunk, copy.mirror_id)->layers, lacks_parity);
-    blob_count += static_cast<uint32_t>(layer_count) * copy.geometry.parity_unit_count;
-  }
-  return blob_count;
-}
-
-std::optional<ResyncResult> resync_without_data(const Chunk& chunk, const ResyncPlan& plan) {
-  if (plan.copies.empty() || !get_current_copy(chunk).layers.empty()) return std::nullopt;
-  ResyncResult result{.chunk_index = chunk.index, .chunk_generation = chunk.generation};
-  for (const CopyPlan& copy : plan.copies)
-    result.copies.push_back({.mirror_id = copy.mirror_id, .has_new_data = true});
-  return result;
 }
 
 }  // namespace ridge

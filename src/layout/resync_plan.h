@@ -18,6 +18,8 @@ struct ResyncScope {
   std::vector<MirrorId> only_mirror_ids;
   // Blobs on these targets are moved elsewhere, to rebalance.
   std::vector<TargetId> evacuated_target_ids;
+  // Folds the current copies, because writers wait for the chunk's record to shrink.
+  bool should_fold = false;
 };
 
 // Refuses a scope that names an unknown mirror, or parity whose source is out of date and not named too.
@@ -28,9 +30,17 @@ bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const Re
 
 struct CopyPlan {
   MirrorId mirror_id{};
-  Geometry geometry;            // Gives the shape of new data units.
-  bool needs_data = false;      // Write the current contents as one new layer.
-  MirrorId parity_mirror_id{};  // If set, compute parity for each of list_planned_layers().
+  Geometry geometry;        // Gives the shape of new data units.
+  bool needs_data = false;  // Write the plan's new layer.
+  MirrorId
+      parity_mirror_id{};  // If set, compute parity for the new layer, and for those that stay and lack it.
+};
+
+// A new layer that holds only what changed after `base_generation`. The layers up to that generation stay.
+struct Patch {
+  Generation base_generation = 0;
+  RangeList ranges;       // Of the new layer. Empty if the changes only made zeros.
+  RangeList data_ranges;  // All other offsets are zeros.
 };
 
 struct ResyncPlan {
@@ -38,9 +48,12 @@ struct ResyncPlan {
   std::vector<BlobId> replaced_blob_ids;  // Each gets an identical blob on another target.
   // The copies may take each other's domains, so the result must have all of them or none.
   bool is_atomic = false;
+  // With too few failure domains, layers are merged without parity or the placement rule.
+  bool is_urgent = false;
+  std::optional<Patch> patch;  // Without it, the new layer holds the whole contents.
 
   bool empty() const { return copies.empty() && replaced_blob_ids.empty(); }
-  bool rewrites_mirror(MirrorId mirror_id) const;
+  bool rewrites_layer(MirrorId mirror_id, const Layer& layer) const;
 };
 
 // `chunk` is normalized. The plan has only work whose sources are not lost, so it is empty for a chunk that
@@ -50,19 +63,29 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
 
 ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
-// Returns the shape of the plan's new layer, or else the existing layers that have no parity.
-absl::InlinedVector<Layer, 1> list_planned_layers(const Chunk& chunk, const CopyPlan& plan);
-
-// Returns the number of blobs that the plan writes.
-uint32_t count_planned_blobs(const Chunk& chunk, const ResyncPlan& plan);
-
 struct CopyResult {
   MirrorId mirror_id{};
-  // With new data, the whole contents at the result's generation, or nullopt if they are all zeros.
+  // With new data, the whole contents or the patch at the result's generation, or nullopt for no bytes.
   std::optional<Layer> layer;
   // If false, the data units of `layer` are existing ones, and only its parity is new.
   bool has_new_data = false;
 };
+
+// Returns the results that the plan's copies will have, with no new blobs in their layers yet.
+std::vector<CopyResult> list_planned_copies(const Chunk& chunk, const ResyncPlan& plan);
+
+// Returns the index of the first unit of the result's layer that resync writes.
+inline size_t get_first_new_unit(const CopyResult& result) {
+  return result.has_new_data ? 0 : result.layer->units.size();
+}
+
+struct PlanSize {
+  uint32_t blob_count = 0;     // That the plan writes.
+  uint64_t written_bytes = 0;  // Without replaced blobs.
+  uint64_t source_bytes = 0;   // That a worker holds in memory at once.
+};
+
+PlanSize measure_plan(const Chunk& chunk, const ResyncPlan& plan);
 
 struct BlobReplacement {
   BlobId old_blob_id{};
@@ -76,9 +99,10 @@ struct ResyncResult {
   std::vector<CopyResult> copies;
   std::vector<BlobReplacement> replacements;
   std::vector<BlobId> missing_blob_ids;  // Their targets answered that they have no intact blob.
+  std::optional<Patch> patch;            // Of the plan.
 };
 
-// Returns the result of a plan that needs no worker, because the chunk is all zeros.
+// Returns the result of a plan that needs no worker, because its copies need no new bytes.
 std::optional<ResyncResult> resync_without_data(const Chunk& chunk, const ResyncPlan& plan);
 
 }  // namespace ridge

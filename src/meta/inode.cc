@@ -19,7 +19,7 @@ Attributes get_attributes(const Inode& inode) {
       .access_time = inode.access_time,
       .modification_time = inode.modification_time,
       .change_time = inode.change_time,
-      .stored_chunk_count = inode.contents.layout.chunk_counts.total,
+      .allocated_bytes = get_allocated_bytes(inode.contents.layout),
       .data_generation = inode.contents.layout.data_generation,
       .device_number = inode.device_number,
   };

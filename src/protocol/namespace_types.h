@@ -51,12 +51,12 @@ struct Attributes {
   WallTime access_time;  // Reads do not update it.
   WallTime modification_time;
   WallTime change_time;
-  uint64_t stored_chunk_count = 0;  // Regular files: the chunks that are not holes.
-  uint64_t data_generation = 0;     // Regular files.
-  uint64_t device_number = 0;       // Devices.
-  InodeId parent_id{};              // Directories. The root is its own parent.
-  std::optional<Policy> policy;     // Directories.
-  uint32_t partition_count = 0;     // Directories. Zero if all entries are on the directory's shard.
+  uint64_t allocated_bytes = 0;  // Regular files: the blocks that are not holes, at most `size`.
+  uint64_t data_generation = 0;  // Regular files.
+  uint64_t device_number = 0;    // Devices.
+  InodeId parent_id{};           // Directories. The root is its own parent.
+  std::optional<Policy> policy;  // Directories.
+  uint32_t partition_count = 0;  // Directories. Zero if all entries are on the directory's shard.
 };
 
 // Returns the st_mode value, with the type bits.

@@ -7,7 +7,7 @@
 
 namespace ridge {
 
-// The blob ids that a task needs beyond count_planned_blobs(), to fail over to other targets.
+// The blob ids that a task needs beyond PlanSize::blob_count, to fail over to other targets.
 inline constexpr uint32_t kSpareBlobIdCount = 3;
 
 struct ResyncChunkReply {

@@ -6,26 +6,6 @@
 #include "runtime/task_group.h"
 
 namespace ridge {
-namespace {
-
-// With this many layers a copy is folded even if that cannot protect it, so that writers are not held back.
-constexpr size_t kUrgentFoldLayerCount = 16;
-static_assert(kUrgentFoldLayerCount > kMaxTileCount, "an urgent fold would drop the parity of a tiled copy");
-
-// Returns the bytes of `subset`, given the bytes of `ranges`.
-ByteChain extract_ranges(const ByteChain& contents, const RangeList& ranges, const RangeList& subset) {
-  if (subset == ranges) return contents;
-  ByteChain result;
-  for (const ByteRange range : pack_ranges(ranges, subset))
-    result.append(contents.slice(range.begin, range.size()));
-  return result;
-}
-
-size_t get_first_new_unit(const CopyResult& result) {
-  return result.has_new_data ? 0 : result.layer->units.size();
-}
-
-}  // namespace
 
 ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, BlobWriter& blob_writer,
                      const ResyncChunkRequest& request)
@@ -34,7 +14,9 @@ ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, Blob
       reader_(connection, monitor, IoClass::kResync),
       blob_writer_(blob_writer),
       placement_(request.chunk, request.plan, *connection.get_map()),
-      reply_{.result = {.chunk_index = chunk_.index, .chunk_generation = chunk_.generation}} {}
+      reply_{.result = {.chunk_index = chunk_.index,
+                        .chunk_generation = chunk_.generation,
+                        .patch = request.plan.patch}} {}
 
 Task<ResyncChunkReply> ChunkTask::run() {
   // One at a time, because each may read a whole stripe.
@@ -66,20 +48,19 @@ Status ChunkTask::check_placement(const CopyResult& result) {
   return blob_writer_.check_placement(slots, placement_);
 }
 
-std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan, Layer planned_layer) {
-  const ChunkCopy* copy = find_copy(chunk_, plan.mirror_id);
-  CopyJob job{.result = {.mirror_id = plan.mirror_id, .has_new_data = plan.needs_data}};
-  Layer& layer = job.result.layer.emplace(std::move(planned_layer));
-  if (plan.parity_mirror_id != MirrorId{})
-    add_parity_shape(layer, plan.parity_mirror_id, plan.geometry.parity_unit_count);
+std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_copy) {
+  const ChunkCopy* copy = find_copy(chunk_, planned_copy.mirror_id);
+  CopyJob job{std::move(planned_copy)};
+  if (!job.result.layer) return job;
   const Status status = check_placement(job.result);
   if (status) return job;
 
   // Too few domains are writable. The data alone is still of use to a stale copy, or to one with many layers.
   record_failure(status);
-  layer.parity.reset();
+  if (!job.result.has_new_data) return std::nullopt;
+  job.result.layer->parity.reset();
   const bool is_stale = copy == nullptr || copy->generation < chunk_.generation;
-  job.allows_weak_placement = !is_stale && copy->layers.size() >= kUrgentFoldLayerCount;
+  job.allows_weak_placement = !is_stale && request_.plan.is_urgent;
   if (job.allows_weak_placement || (is_stale && check_placement(job.result))) return job;
   return std::nullopt;
 }
@@ -88,37 +69,53 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(const CopyPlan& plan, 
 // for the others. So a fold that adds no parity is worthwhile only if the other mirrors catch up too.
 bool ChunkTask::is_optional_fold(const CopyResult& result) const {
   const ChunkCopy* copy = find_copy(chunk_, result.mirror_id);
-  return !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation &&
-         !is_copy_folded(*copy) && copy->layers.size() < kUrgentFoldLayerCount;
+  return result.layer && !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation &&
+         !is_copy_folded(*copy) && !request_.plan.is_urgent;
 }
 
 Task<> ChunkTask::write_copies() {
   std::vector<CopyJob> jobs;
-  for (const CopyPlan& plan : request_.plan.copies) {
-    for (Layer& layer : list_planned_layers(chunk_, plan)) {
-      if (std::optional<CopyJob> job = prepare_copy(plan, std::move(layer))) jobs.push_back(std::move(*job));
-    }
+  for (CopyResult& planned_copy : list_planned_copies(chunk_, request_.plan)) {
+    if (std::optional<CopyJob> job = prepare_copy(std::move(planned_copy))) jobs.push_back(std::move(*job));
   }
   if (!reply_.failure_reason.empty())
     std::erase_if(
         jobs, [&](const CopyJob& job) { return request_.plan.is_atomic || is_optional_fold(job.result); });
-  if (jobs.empty()) co_return;
 
-  RangeList ranges;
-  for (const CopyJob& job : jobs) ranges = unite_ranges(ranges, job.result.layer->ranges);
-  const Result<ByteChain> contents = co_await reader_.read_ranges(chunk_, ranges);
-  if (!contents) co_return record_failure(contents.error());
   TaskGroup writes;
+  std::vector<CopyJob> new_layer_jobs;
   for (CopyJob& job : jobs) {
-    ByteChain layer_contents = extract_ranges(*contents, ranges, job.result.layer->ranges);
-    writes.spawn(write_copy(std::move(job), std::move(layer_contents)));
+    if (!job.result.layer)
+      reply_.result.copies.push_back(std::move(job.result));
+    else if (job.result.has_new_data)
+      new_layer_jobs.push_back(std::move(job));
+    else
+      writes.spawn(write_parity(std::move(job)));
   }
+  if (!new_layer_jobs.empty()) co_await write_new_layers(std::move(new_layer_jobs));
   co_await writes.join();
   if (!reply_.failure_reason.empty()) {
     std::erase_if(reply_.result.copies, [&](const CopyResult& result) {
       return request_.plan.is_atomic || is_optional_fold(result);
     });
   }
+}
+
+// The layers of `jobs` have the same ranges.
+Task<> ChunkTask::write_new_layers(std::vector<CopyJob> jobs) {
+  const Result<ByteChain> contents = co_await reader_.read_ranges(chunk_, jobs.front().result.layer->ranges);
+  if (!contents) co_return record_failure(contents.error());
+  TaskGroup writes;
+  for (CopyJob& job : jobs) writes.spawn(write_copy(std::move(job), *contents));
+  co_await writes.join();
+}
+
+// Parity also covers the bytes of its layer that newer layers hide.
+Task<> ChunkTask::write_parity(CopyJob job) {
+  const Chunk source = isolate_layer(chunk_, *job.result.layer);
+  Result<ByteChain> contents = co_await reader_.read_ranges(source, job.result.layer->ranges);
+  if (!contents) co_return record_failure(contents.error());
+  co_await write_copy(std::move(job), std::move(*contents));
 }
 
 Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {

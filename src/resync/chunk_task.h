@@ -23,10 +23,12 @@ class ChunkTask : private BlobIdSource {
 
   Task<Result<BlobId>> allocate_blob_id() override;
 
-  std::optional<CopyJob> prepare_copy(const CopyPlan& plan, Layer planned_layer);
+  std::optional<CopyJob> prepare_copy(CopyResult planned_copy);
   Status check_placement(const CopyResult& result);
   bool is_optional_fold(const CopyResult& result) const;
   Task<> write_copies();
+  Task<> write_new_layers(std::vector<CopyJob> jobs);
+  Task<> write_parity(CopyJob job);
   Task<> write_copy(CopyJob job, ByteChain contents);
   Task<Status> replace_blob(BlobId blob_id);
   Task<Result<ByteChain>> rebuild_unit(const Layer& layer, size_t unit_index);

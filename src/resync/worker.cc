@@ -13,8 +13,8 @@ constexpr uint64_t kMemoryBudgetBytes = 32 * kMiB;
 
 // Small chunks may fill only a sixteenth of the budget. That makes large batches already, and more would only
 // grow the buffers of their destinations.
-uint64_t get_charged_bytes(const Chunk& chunk) {
-  const uint64_t byte_count = count_bytes(get_current_copy(chunk).data_ranges);
+uint64_t get_charged_bytes(const ResyncChunkRequest& request) {
+  const uint64_t byte_count = measure_plan(request.chunk, request.plan).source_bytes;
   return std::max(byte_count, std::min(16 * byte_count, kMiB));
 }
 
@@ -30,12 +30,16 @@ Status validate_request(const ResyncChunkRequest& request) {
   });
   for (const CopyPlan& plan : request.plan.copies) {
     RIDGE_TRY(validate_geometry(plan.geometry));
-    const ChunkCopy* copy = find_copy(chunk, plan.mirror_id);
-    if (!plan.needs_data && (copy == nullptr || copy->layers.empty() || copy->layers.size() > kMaxTileCount ||
-                             !plan.geometry.has_parity())) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "mirror {} has no folded or tiled copy to compute parity for", plan.mirror_id);
+    if (plan.parity_mirror_id != MirrorId{} && !plan.geometry.has_parity()) {
+      return make_error(ErrorCode::kInvalidArgument, "parity mirror {} has no geometry",
+                        plan.parity_mirror_id);
     }
+  }
+  if (const auto& patch = request.plan.patch;
+      patch && (!is_valid_range_list(patch->ranges) ||
+                (!patch->ranges.empty() && patch->ranges.back().end > kChunkSize))) {
+    return make_error(ErrorCode::kInvalidArgument, "patch ranges {} are not sorted, separate ranges below {}",
+                      format_ranges(patch->ranges), kChunkSize);
   }
   return status;
 }
@@ -62,7 +66,7 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
                          request.first_blob_id);
   }
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
-  const auto permit = co_await memory_budget_.acquire(get_charged_bytes(request.chunk));
+  const auto permit = co_await memory_budget_.acquire(get_charged_bytes(request));
   ResyncChunkReply reply = co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
   reply.writer_idle_time = get_writer_idle_time_();
   co_return reply;

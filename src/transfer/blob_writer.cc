@@ -225,8 +225,8 @@ Task<Result<PutBlobReply>> BlobWriter::store_first_copy(std::vector<PendingUnit>
       if (stripe.has_busy_target || (co_await get_space_activity()).is_deleting)
         co_return Error{ErrorCode::kBusy, error.message};
     }
-    if ((error.code != ErrorCode::kRefused && !is_target_failure(error.code)) || get_time() >= deadline)
-      co_return error;
+    const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
+    if ((!has_no_target && !is_target_failure(error.code)) || get_time() >= deadline) co_return error;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target) continue;
     if (!may_gain_space) co_return error;
     const GetSpaceActivityReply activity = co_await get_space_activity();

@@ -10,8 +10,7 @@ constexpr uint64_t kMaxBufferedStreamBytes = 4 * kChunkSize;
 class StoreSourceFile final : public SourceFile {
  public:
   StoreSourceFile(OpenFile file, const Attributes& attributes)
-      : SourceFile(attributes.size,
-                   attributes.stored_chunk_count < divide_rounding_up(attributes.size, kChunkSize)),
+      : SourceFile(attributes.size, attributes.allocated_bytes < attributes.size),
         file_(std::move(file)),
         generation_(attributes.data_generation) {}
 

@@ -57,16 +57,13 @@ std::vector<BlobRef> list_new_blobs(const ResyncChunkRequest& request, const Res
   return blobs;
 }
 
-// Leaves out replaced blobs, because repair is not paced.
-uint64_t estimate_written_bytes(const Chunk& chunk, const ResyncPlan& plan) {
-  const uint64_t data_bytes = count_bytes(get_current_copy(chunk).data_ranges);
-  uint64_t byte_count = 0;
-  for (const CopyPlan& copy : plan.copies) {
-    if (copy.needs_data) byte_count += data_bytes;
-    if (copy.parity_mirror_id == MirrorId{} || data_bytes == 0) continue;
-    byte_count += data_bytes / get_unit_count(data_bytes, copy.geometry) * copy.geometry.parity_unit_count;
-  }
-  return byte_count;
+bool is_whole_scope(const ResyncScope& scope) {
+  return !scope.is_repair_only && scope.only_mirror_ids.empty();
+}
+
+bool has_unprotected_candidate(const std::optional<ChunkSnapshot>& snapshot) {
+  return snapshot && snapshot->chunk.flags.is_candidate_unprotected &&
+         !snapshot->chunk.candidate_copies.empty();
 }
 
 uint64_t count_replaced_bytes(const Chunk& chunk, const ResyncResult& result) {
@@ -146,8 +143,8 @@ std::optional<ChunkFailure> ChunkResyncer::explain_empty_plan(const ChunkAssignm
                         make_error(ErrorCode::kDataUnavailable,
                                    "chunk {} has lost bytes; see 'ridge lost list'", task.index)};
   }
-  const bool is_whole_scope = !task.scope.is_repair_only && task.scope.only_mirror_ids.empty();
-  if (!is_whole_scope || !chunk->flags.needs_work()) return std::nullopt;
+  if (!is_whole_scope(task.scope) || !(chunk->flags.needs_resync || chunk->flags.needs_repair))
+    return std::nullopt;
   return make_retry(make_error(ErrorCode::kDataUnavailable, "chunk {} cannot be improved now", task.index));
 }
 
@@ -215,27 +212,29 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     co_await state_.leadership.wait_for_capacity();
     co_return commit_result(task, snapshot.layout, {}, {std::move(*result)}, outcome);
   }
-  const ResyncPacer::Charge charge(state_.pacer, estimate_written_bytes(snapshot.chunk, plan));
+  PlanSize size = measure_plan(snapshot.chunk, plan);
+  const ResyncPacer::Charge charge(state_.pacer, size.written_bytes);
   const auto get_versions = [&] {
     return std::pair(state_.get_edit_count(task.inode_id), state_.map_tracker.get_placement_version());
   };
   const auto snapshot_versions = get_versions();
-  const Result<WorkerPool::Slot> slot = co_await workers_.acquire_slot(snapshot.chunk);
+  const Result<WorkerPool::Slot> slot = co_await workers_.acquire_slot(snapshot.chunk, size.source_bytes);
   if (!slot) co_return Attempt{make_retry(slot.error())};
   if (task.is_pausable && state_.is_resync_paused()) co_return Attempt{make_pause_failure()};
-  if (get_versions() != snapshot_versions) {
+  if (get_versions() != snapshot_versions && !snapshot.is_candidate) {
     std::optional<ChunkSnapshot> new_snapshot = read_snapshot(task.inode_id, task.index);
     if (!new_snapshot) co_return Attempt();
     snapshot = std::move(*new_snapshot);
     plan = make_plan(task, snapshot);
     if (plan.empty() || resync_without_data(snapshot.chunk, plan)) co_return Attempt();
+    size = measure_plan(snapshot.chunk, plan);
   }
 
   ResyncChunkRequest request{.map_epoch = state_.shard.get_map().epoch,
                              .chunk = std::move(snapshot.chunk),
                              .plan = std::move(plan),
                              .excluded_target_ids = task.excluded_target_ids};
-  request.blob_id_count = count_planned_blobs(request.chunk, request.plan) + kSpareBlobIdCount;
+  request.blob_id_count = size.blob_count + kSpareBlobIdCount;
   request.first_blob_id = co_await workers_.allocate_blob_ids(request.blob_id_count);
   const GrantPin pin(state_.grants, get_grant_id(request.first_blob_id));
   Result<ResyncChunkReply> reply = co_await workers_.call_worker(*slot, request);
@@ -249,6 +248,28 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
   co_return commit_result(task, snapshot.layout, request, std::move(*reply), outcome);
 }
 
+// Resyncs the chunk as it was at the file's candidate snapshot, or else gives that snapshot up.
+Task<> ChunkResyncer::protect_candidate(const ChunkAssignment& task) {
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    std::optional<ChunkSnapshot> snapshot = read_snapshot(task.inode_id, task.index);
+    if (!has_unprotected_candidate(snapshot)) co_return;
+    snapshot->chunk = get_candidate_version(snapshot->chunk);
+    snapshot->is_candidate = true;
+    // The result completes no generation of a mirror.
+    snapshot->layout.data_generation = 0;
+    ResyncPlan plan = make_plan(task, *snapshot);
+    if (plan.empty() || check_sources(*snapshot, plan)) break;
+    ChunkOutcome outcome;
+    if ((co_await run_plan(task, std::move(*snapshot), std::move(plan), outcome)).failure) break;
+  }
+  const BackgroundTransaction transaction(state_.leadership);
+  std::optional<Inode> inode = state_.find_file(*transaction, task.inode_id);
+  if (!inode) co_return;
+  FileEdit edit(state_, *transaction, *inode);
+  edit.get_editor().abandon_candidate_snapshot();
+  edit.finish_and_store();
+}
+
 Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::optional<ChunkSnapshot> snapshot) {
   while (locked_chunks_.contains({task.inode_id, task.index})) {
     snapshot.reset();
@@ -256,6 +277,10 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
   }
   const ChunkLock lock(*this, {task.inode_id, task.index});
   if (!snapshot) snapshot = read_snapshot(task.inode_id, task.index);
+  if (is_whole_scope(task.scope) && has_unprotected_candidate(snapshot)) {
+    co_await protect_candidate(task);
+    snapshot = read_snapshot(task.inode_id, task.index);
+  }
   const Generation first_generation = snapshot ? snapshot->chunk.generation : 0;
   ChunkOutcome outcome;
   int failed_count = 0;

@@ -8,7 +8,8 @@ namespace ridge {
 
 struct ChunkSnapshot {
   FileLayout layout;
-  Chunk chunk;  // Normalized.
+  Chunk chunk;                // Normalized.
+  bool is_candidate = false;  // `chunk` is the version of the file's candidate snapshot.
 };
 
 // Why a chunk still needs work.
@@ -58,6 +59,7 @@ class ChunkResyncer {
   ResyncPlan make_plan(const ChunkAssignment& task, const ChunkSnapshot& snapshot) const;
   std::optional<ChunkFailure> explain_empty_plan(const ChunkAssignment& task);
   std::optional<ChunkFailure> check_sources(const ChunkSnapshot& snapshot, const ResyncPlan& plan) const;
+  Task<> protect_candidate(const ChunkAssignment& task);
   Task<Attempt> run_plan(const ChunkAssignment& task, ChunkSnapshot snapshot, ResyncPlan plan,
                          ChunkOutcome& outcome);
   Attempt commit_result(const ChunkAssignment& task, const FileLayout& snapshot,

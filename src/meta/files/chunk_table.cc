@@ -23,7 +23,7 @@ uint64_t estimate_record_size(const Chunk& chunk) {
   constexpr uint64_t kBlobBytes = 28;
   constexpr uint64_t kLayerBytes = 40;
   uint64_t size_bytes = 0;
-  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     for (const ChunkCopy& copy : *copies) size_bytes += kRangeBytes * copy.data_ranges.size();
   }
   visit_layers(chunk, [&](const Layer& layer) {

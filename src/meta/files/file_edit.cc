@@ -29,7 +29,9 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
                                                         : count_file(inode.contents, !inode.links.empty())),
       old_layout_version_(inode.contents.layout.layout_version),
       old_data_generation_(inode.contents.layout.data_generation),
-      old_truncating_session_id_(inode.contents.layout.truncating_session_id) {}
+      old_truncating_session_id_(inode.contents.layout.truncating_session_id) {
+  if (state.resyncing_inode_ids.contains(inode.id)) editor_.mark_resync_running();
+}
 
 std::optional<Chunk> FileEdit::load_chunk(ChunkIndex index) {
   return state_.chunks.load_chunk(transaction_, inode_, index);
@@ -120,6 +122,10 @@ bool FileEdit::finish(const QueueUpdate& update) {
   // A new file has no layout before the edit.
   if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0)
     state_.shard.get_leases().recall_content_leases(inode_.id);
+  for (auto* snapshot : {&contents.layout.retained_snapshot, &contents.layout.candidate_snapshot}) {
+    if (*snapshot && (*snapshot)->generation >= old_data_generation_)
+      (*snapshot)->end_time = get_runtime().get_wall_time();
+  }
   const std::optional<QueueEntry> old_entry = contents.queue_entry;
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
   const FileCounts counts = count_file(contents, !inode_.links.empty());

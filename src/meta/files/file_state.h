@@ -60,6 +60,8 @@ struct FileState {
   ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;
+  // A background pass is expected to protect all of their present contents.
+  absl::flat_hash_set<InodeId> resyncing_inode_ids;
   // They have blobs that still count as live, although their last deletion may have been sent or skipped.
   absl::flat_hash_set<GrantId> deleting_grant_ids;
 

@@ -90,8 +90,9 @@ Task<> PassRunner::run_chunk(InodeId inode_id, ChunkSnapshot snapshot, const Pas
 }
 
 Task<> PassRunner::fold_chunk(const Inode& inode, ChunkIndex index) {
-  const MirrorId primary_id = get_primary_mirror(inode.contents.layout).id;
-  co_await resyncer_.resync_chunk({inode.id, index, {.only_mirror_ids = {primary_id}}});
+  ChunkAssignment task{inode.id, index, {.should_fold = true}, !state_.is_resync_paused()};
+  if (!task.is_pausable) task.scope.only_mirror_ids = {get_primary_mirror(inode.contents.layout).id};
+  co_await resyncer_.resync_chunk(std::move(task));
 }
 
 Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {

@@ -40,7 +40,7 @@ class PassRunner {
 
   // Visits each chunk that needs work once. `inode` is a result of finish_sweeps().
   Task<PassResult> run_pass(Inode inode, const PassOptions& options);
-  // Folds the patches of one chunk of the primary mirror, if it can.
+  // Folds the current copies of one chunk, if it can. While resync is paused, no mirror's state changes.
   Task<> fold_chunk(const Inode& inode, ChunkIndex index);
 
  private:

@@ -43,7 +43,8 @@ struct ResyncScheduler::Job {
 
   ResyncScheduler& scheduler;
   InodeId inode_id;
-  bool is_retrying = false;  // Its file was parked when the present pass began.
+  bool is_retrying = false;          // Its file was parked when the present pass began.
+  bool has_deferred_chunks = false;  // In its last pass.
   uint64_t expedited_before = 0;
   // The file's generation at the end of the last pass, and since when it has had it.
   std::optional<Generation> last_generation;
@@ -207,7 +208,7 @@ ResyncScheduler::PassContext ResyncScheduler::begin_pass(Job& job, const Inode& 
   return pass;
 }
 
-// Folding the primary changes no mirror's state, so a pause need not block the file's writers.
+// A fold changes no mirror's state, so a pause need not block the file's writers.
 Task<> ResyncScheduler::fold_overfull_chunks(InodeId inode_id) {
   for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(inode_id)) {
     const std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(inode_id);
@@ -237,6 +238,7 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
   FileEdit edit(state_, *transaction, *inode);
   const bool is_paused = state_.is_resync_paused();
   if (!is_paused) edit.get_editor().advance_mirrors({});
+  if (is_paused || result.failure) edit.get_editor().abandon_candidate_snapshot();
 
   QueueUpdate update;
   bool should_continue = true;
@@ -276,7 +278,7 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
     co_await jobs_expedited_.wait_until(start_time);
   }
   while (true) {
-    if (state_.is_resync_paused()) co_await fold_overfull_chunks(inode_id);
+    co_await fold_overfull_chunks(inode_id);
     std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(inode_id);
     if (!inode || !inode->contents.queue_entry) break;
     if (!is_expedited && !job.last_generation) {
@@ -285,7 +287,11 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
     const PassContext pass = begin_pass(job, *inode);
     PassResult result;
     if (pass.options.is_pausable || inode->contents.layout.chunk_counts.needing_repair > 0) {
+      if (pass.options.is_pausable && !(pass.options.deferral_rule && job.has_deferred_chunks))
+        state_.resyncing_inode_ids.insert(inode_id);
       result = co_await pass_runner_.run_pass(std::move(*inode), pass.options);
+      state_.resyncing_inode_ids.erase(inode_id);
+      job.has_deferred_chunks = result.has_deferred_chunks;
       get_recent_pass(inode_id) = {inode_id, get_time()};
     }
     if (result.is_file_dequeued || !end_pass(job, pass, result)) break;

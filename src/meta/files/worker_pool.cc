@@ -67,9 +67,8 @@ uint64_t WorkerPool::get_window_bytes() const {
                   state_.options.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
 }
 
-Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk) {
+Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, uint64_t byte_count) {
   const FileOptions& options = state_.options;
-  const uint64_t byte_count = count_bytes(get_current_copy(chunk).data_ranges);
   const auto get_share = [byte_count](uint64_t max_task_count, uint64_t max_bytes) {
     return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
   };

@@ -28,7 +28,7 @@ class WorkerPool {
 
   // Waits for a slot at a worker that holds the chunk's data, or else at any. Fails if no target is up, or if
   // the worker is slow and so many tasks wait for it that they would keep other workers idle.
-  Task<Result<Slot>> acquire_slot(const Chunk& chunk);
+  Task<Result<Slot>> acquire_slot(const Chunk& chunk, uint64_t byte_count);
   // Returns the first of `count` consecutive ids of a committed grant of kLeaderSession.
   Task<BlobId> allocate_blob_ids(uint32_t count);
   // A worker that fails a call is avoided for some seconds.

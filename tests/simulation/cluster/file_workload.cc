@@ -179,6 +179,18 @@ Task<Status> read_open_file(Client& client, SharedFile& file, Duration max_inter
   co_return {};
 }
 
+// No change may leave a mirror stale, even before its writer's call returns.
+Task<Status> check_immediate_sync(Client& client, SharedFile& file) {
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name,
+                                                         {.access = kReadAccess}));
+  // The mark of a failed save has no bytes to copy.
+  if (!get_hooks().counters.contains("branch: failed save marked as lost"))
+    EXPECT_FALSE(has_stale_mirror(reply.layout.value()))
+        << "exposed immediate file: " << file.model.get_path();
+  co_return {};
+}
+
 // The bytes that a loss did not reach must still be right.
 Task<> check_lost_file(Client& client, SharedFile& file) {
   for (uint32_t cell = 0; cell < kCellCount; ++cell) {
@@ -226,8 +238,8 @@ Task<Status> FileWorkload::create_files(Client& client) {
   const uint32_t files_per_directory = draw_value({1, 2, 4});
   for (uint32_t directory_index = 0; directory_index < 3; ++directory_index) {
     const std::string directory_name = fmt::format("files-{}", directory_index);
-    RIDGE_CO_ASSIGN(const InodeId directory_id,
-                    co_await create_directory(client, directory_name, draw_policy(scenario_)));
+    const Policy policy = draw_policy(scenario_);
+    RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, directory_name, policy));
     for (uint32_t index = 0; index < files_per_directory; ++index) {
       const std::string name = fmt::format("file-{}", files_.size());
       const uint64_t cell_size =
@@ -240,6 +252,8 @@ Task<Status> FileWorkload::create_files(Client& client) {
           FileModel(fmt::format("/{}/{}", directory_name, name), cell_size, cells_per_chunk),
           Link{directory_id, name}, draw_boolean(0.6),
           get_simulator().get_scheduler().get_time() + active_time);
+      if (policy.sync_mode == SyncMode::kImmediate && file.has_fixed_inode && draw_boolean(0.7))
+        file.immediate_tolerance = std::max(policy.data_mirror_count - 1, policy.geometry.parity_unit_count);
       RIDGE_CO_TRY(co_await put_file(client, file));
     }
   }
@@ -264,6 +278,8 @@ Task<> FileWorkload::run_operation(Client& client) {
     if (is_observed) request_reads(file);
   } else if (file.is_frozen() && draw_boolean(0.3)) {
     record_outcome("describe layout", co_await record_protection(client, file));
+  } else if (file.immediate_tolerance > 0 && draw_boolean(0.3)) {
+    record_outcome("check immediate sync", co_await check_immediate_sync(client, file));
   } else if (file.has_fixed_inode && draw_boolean(0.1)) {
     record_outcome("read open file", co_await read_open_file(client, file, scenario_.max_think_time / 4));
   } else {

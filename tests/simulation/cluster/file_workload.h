@@ -26,6 +26,9 @@ struct SharedFile {
   uint64_t pending_mirror_change_count = 0;  // Includes those whose outcome is unknown.
   uint64_t started_mirror_change_count = 0;
   std::optional<ProtectionClaim> claim;  // Since the last mirror change.
+  // If not zero, the file has immediate sync and fixed mirrors, and survives the loss of this many domains at
+  // any time.
+  uint32_t immediate_tolerance = 0;
 
   bool is_frozen() const { return get_simulator().get_scheduler().get_time() >= freeze_time; }
 };

@@ -85,8 +85,15 @@ class FinalChecker {
       // Its only lost bytes are those of a save that was never acknowledged.
       if (file.reason.ends_with(", and their writer failed to save them")) continue;
       EXPECT_GT(damaged_count, 0) << "data loss without damage: " << file.path << ": " << file.reason;
+      for (const SharedFile& shared_file : run_.files.get_files()) {
+        if (shared_file.model.get_path() == file.path && shared_file.immediate_tolerance > 0)
+          EXPECT_GT(damaged_count, shared_file.immediate_tolerance)
+              << "data loss of an immediate file: " << file.path;
+      }
     }
     for (const SharedFile& file : run_.files.get_files()) {
+      if (damaged_count > 0 && damaged_count <= file.immediate_tolerance)
+        increment_counter("check: immediate file met damage");
       if (damaged_count == 0 || !file.claim || file.claim->fault_tolerance < damaged_count) continue;
       const Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, file.claim->inode_id);
       if (!reply || reply->attributes.data_generation != file.claim->generation) continue;

@@ -12,6 +12,11 @@ namespace {
 
 constexpr uint64_t kCellsPerChunk = kChunkSize / kCellSize;
 
+void add_parity(Layer& layer, MirrorId mirror_id, size_t unit_count) {
+  layer.parity = {mirror_id, get_unit_set_id(layer),
+                  BlobList(unit_count, {.checksum = layer.units.front().checksum})};
+}
+
 }  // namespace
 
 ClusterMap make_test_map(uint32_t target_count) {
@@ -31,11 +36,38 @@ std::vector<const TargetInfo*> FakeDisks::list_candidates() {
   return targets;
 }
 
-Layer FakeDisks::make_layer(Generation generation, RangeList ranges, Geometry geometry, const Cells& cells) {
-  Layer layer = make_layer_shape(generation, std::move(ranges), geometry);
+void FakeDisks::fill_layer(Layer& layer, const Cells& cells) {
   for (BlobRef& unit : layer.units) unit.checksum = static_cast<uint32_t>(contents_.size());
   contents_.push_back(cells);
-  return layer;
+}
+
+bool FakeDisks::place_units(ChunkPlacement& placement, MirrorId mirror_id, Layer& layer, size_t first_index,
+                            size_t end_index) {
+  std::vector<UnitSlot> slots;
+  for (size_t index = first_index; index < end_index; ++index)
+    slots.push_back(make_unit_slot(mirror_id, layer, index));
+  const auto targets = placement.match_targets(slots, list_candidates());
+  for (size_t index = 0; targets && index < slots.size(); ++index) {
+    auto& blob = const_cast<BlobRef&>(get_unit(layer, first_index + index));
+    blob = {(*targets)[index]->id, allocate_blob_id(), blob.checksum};
+    placement.add_unit(slots[index], (*targets)[index]->domain_id);
+  }
+  return targets.has_value();
+}
+
+bool FakeDisks::add_redundancy(const FileLayout& layout, ChunkWrite& write) {
+  ChunkPlacement placement;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync) continue;
+    const Geometry geometry = get_mirror_geometry(layout, mirror.id);
+    Layer layer = make_layer_shape(0, write.layer.ranges, geometry);
+    for (BlobRef& unit : layer.units) unit.checksum = write.layer.units.front().checksum;
+    if (geometry.has_parity()) add_parity(layer, {}, geometry.parity_unit_count);
+    if (!place_units(placement, mirror.id, layer, 0, get_stripe_width(layer))) return false;
+    (mirror.id == get_primary_mirror(layout).id ? write.layer : write.extra_layers.emplace_back()) =
+        std::move(layer);
+  }
+  return true;
 }
 
 ChunkWrite FakeDisks::make_write(const Cells& cells, Geometry geometry) {
@@ -43,7 +75,8 @@ ChunkWrite FakeDisks::make_write(const Cells& cells, Geometry geometry) {
   for (const auto& [cell, value] : cells) {
     append_range(ranges, {cell % kCellsPerChunk * kCellSize, (cell % kCellsPerChunk + 1) * kCellSize});
   }
-  Layer layer = make_layer(0, ranges, geometry, cells);
+  Layer layer = make_layer_shape(0, ranges, geometry);
+  fill_layer(layer, cells);
   const std::vector<const TargetInfo*> candidates = list_candidates();
   for (size_t index = 0; index < layer.units.size(); ++index) {
     layer.units[index].target_id = candidates[index % candidates.size()]->id;
@@ -54,43 +87,30 @@ ChunkWrite FakeDisks::make_write(const Cells& cells, Geometry geometry) {
 
 ResyncResult FakeDisks::run_plan(const Chunk& chunk, const ResyncPlan& plan) {
   if (auto result = resync_without_data(chunk, plan)) return *result;
-  ResyncResult result{.chunk_index = chunk.index, .chunk_generation = chunk.generation};
+  ResyncResult result{.chunk_index = chunk.index, .chunk_generation = chunk.generation, .patch = plan.patch};
   ChunkPlacement placement(chunk, plan, map);
-  const auto place_units = [&](MirrorId mirror_id, Layer& layer, size_t first_index, size_t end_index) {
-    std::vector<UnitSlot> slots;
-    for (size_t index = first_index; index < end_index; ++index)
-      slots.push_back(make_unit_slot(mirror_id, layer, index));
-    const auto targets = placement.match_targets(slots, list_candidates());
-    for (size_t index = 0; targets && index < slots.size(); ++index) {
-      auto& blob = const_cast<BlobRef&>(get_unit(layer, first_index + index));
-      blob = {(*targets)[index]->id, allocate_blob_id(), blob.checksum};
-      placement.add_unit(slots[index], (*targets)[index]->domain_id);
-    }
-    return targets.has_value();
-  };
 
   for (const BlobId blob_id : plan.replaced_blob_ids) {
     auto [mirror_id, layer, unit_index] = locate_blob(chunk, blob_id).front();
     Layer moved_layer = *layer;
-    if (place_units(mirror_id, moved_layer, unit_index, unit_index + 1)) {
+    if (place_units(placement, mirror_id, moved_layer, unit_index, unit_index + 1)) {
       result.replacements.push_back({blob_id, get_unit(moved_layer, unit_index)});
     }
   }
   const ChunkCopy& source = get_current_copy(chunk);
-  for (const CopyPlan& copy : plan.copies) {
-    for (Layer& layer : list_planned_layers(chunk, copy)) {
-      if (copy.needs_data)
-        layer = make_layer(layer.generation, layer.ranges, copy.geometry, read_copy(chunk.index, source));
-      if (copy.parity_mirror_id != MirrorId{}) {
-        layer.parity = {
-            copy.parity_mirror_id, get_unit_set_id(layer),
-            BlobList(copy.geometry.parity_unit_count, {.checksum = layer.units.front().checksum})};
-      }
-      if (place_units(copy.mirror_id, layer, copy.needs_data ? 0 : layer.units.size(),
-                      get_stripe_width(layer))) {
-        result.copies.push_back({copy.mirror_id, std::move(layer), copy.needs_data});
+  for (CopyResult& copy : list_planned_copies(chunk, plan)) {
+    if (copy.layer) {
+      Layer& layer = *copy.layer;
+      const std::optional<Parity> shape = layer.parity;
+      if (copy.has_new_data) fill_layer(layer, read_copy(chunk.index, source));
+      if (shape) add_parity(layer, shape->mirror_id, shape->units.size());
+      if (!place_units(placement, copy.mirror_id, layer, get_first_new_unit(copy), get_stripe_width(layer))) {
+        if (!plan.is_atomic) continue;
+        result.copies.clear();
+        break;
       }
     }
+    result.copies.push_back(std::move(copy));
   }
   return result;
 }
@@ -112,13 +132,15 @@ bool FakeDisks::has_matching_parity(const Layer& layer) const {
          contents_[layer.parity->units.front().checksum] == contents_[layer.units.front().checksum];
 }
 
-Status FakeFile::write(const Cells& cells, bool should_truncate) {
+Status FakeFile::write(const Cells& cells, bool should_truncate, bool has_redundancy) {
   std::map<ChunkIndex, Cells> cells_by_chunk;
   for (const auto& [cell, value] : cells) cells_by_chunk[cell / kCellsPerChunk][cell] = value;
   FileWrite file_write{.should_truncate = should_truncate};
   for (const auto& [index, chunk_cells] : cells_by_chunk) {
     file_write.chunks.push_back(
         disks.make_write(chunk_cells, get_mirror_geometry(layout, get_primary_mirror(layout).id)));
+    if (has_redundancy && !disks.add_redundancy(layout, file_write.chunks.back()))
+      return Error{ErrorCode::kRefused, "too few failure domains"};
   }
   return edit().apply_write(std::move(file_write));
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "layout/editor.h"
+#include "layout/placement.h"
 #include "support/memory_chunk_store.h"
 
 namespace ridge {
@@ -25,6 +26,8 @@ class FakeDisks {
 
   // `cells` are of one chunk.
   ChunkWrite make_write(const Cells& cells, Geometry geometry);
+  // Returns false if the writable targets cannot take the copies and parity.
+  bool add_redundancy(const FileLayout& layout, ChunkWrite& write);
   ResyncResult run_plan(const Chunk& chunk, const ResyncPlan& plan);
   // Returns the cells of `ranges` as `copy` holds them.
   Cells read_copy(ChunkIndex index, const ChunkCopy& copy, const RangeList& ranges = {{0, kChunkSize}}) const;
@@ -35,7 +38,9 @@ class FakeDisks {
   std::mt19937_64 random;
 
  private:
-  Layer make_layer(Generation generation, RangeList ranges, Geometry geometry, const Cells& cells);
+  void fill_layer(Layer& layer, const Cells& cells);
+  bool place_units(ChunkPlacement& placement, MirrorId mirror_id, Layer& layer, size_t first_index,
+                   size_t end_index);
   std::vector<const TargetInfo*> list_candidates();
   BlobId allocate_blob_id() { return BlobId{++last_blob_id_}; }
 
@@ -47,8 +52,12 @@ class FakeDisks {
 struct FakeFile {
   FakeFile(FakeDisks& owner, const Policy& policy) : disks(owner), layout(make_file_layout(policy)) {}
 
-  LayoutEditor edit() { return {layout, store, disks.map}; }
-  Status write(const Cells& cells, bool should_truncate = false);
+  LayoutEditor edit() {
+    LayoutEditor editor(layout, store, disks.map);
+    if (is_resync_running) editor.mark_resync_running();
+    return editor;
+  }
+  Status write(const Cells& cells, bool should_truncate = false, bool has_redundancy = false);
   std::vector<Chunk> get_normalized_chunks() const;
   Cells read_mirror(MirrorId mirror_id) const;
   // Runs all background work in `scope` to its end.
@@ -60,6 +69,7 @@ struct FakeFile {
   FakeDisks& disks;
   FileLayout layout;
   MemoryChunkStore store;
+  bool is_resync_running = false;
 };
 
 }  // namespace ridge

@@ -39,13 +39,17 @@ class ModelRun {
  public:
   explicit ModelRun(uint64_t seed)
       : disks_(kTargetCount, seed),
-        file_(disks_, {.data_mirror_count = 1 + draw_index(3), .geometry = draw_geometry()}),
+        file_(disks_, {.data_mirror_count = 1 + draw_index(3),
+                       .geometry = draw_geometry(),
+                       .sync_mode = seed % 3 == 0 ? SyncMode::kImmediate : SyncMode::kDelayed}),
         // The largest files have more chunks than one transaction sweeps.
         cell_count_(seed % 16 == 0 ? 640 : 8 + draw_index(16)) {}
 
   void run() {
     for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
+      const FileLayout old_layout = file_.layout;
       run_step();
+      check_immediate_sync(old_layout);
       history_[file_.layout.data_generation] = current_;
       check_file();
     }
@@ -58,6 +62,7 @@ class ModelRun {
   MirrorId draw_mirror_id() { return file_.layout.mirrors[draw_index(file_.layout.mirrors.size())].id; }
 
   void run_step() {
+    file_.is_resync_running = draw_index(2) == 0;
     const uint32_t choice = draw_index(100);
     if (choice < 4) return write_tiles();
     if (choice < 22) return write_cells();
@@ -77,7 +82,6 @@ class ModelRun {
 
   void write_cells() {
     const bool should_truncate = draw_index(8) == 0;
-    if (should_truncate) current_ = {};
     Cells cells;
     const uint32_t first_cell = draw_index(cell_count_);
     for (uint32_t count = draw_index(4) == 0 ? cell_count_ : 1 + draw_index(3); count > 0; --count) {
@@ -86,7 +90,7 @@ class ModelRun {
     apply_write(cells, should_truncate);
   }
 
-  // Leaves chunk 0 tiled, with resync results of its earlier states pending.
+  // Fills chunk 0 with separate layers, with resync results of its earlier states pending.
   void write_tiles() {
     for (uint64_t cell = 0; cell < kChunkSize / kCellSize; ++cell) {
       apply_write({{cell, ++last_value_}}, false);
@@ -96,7 +100,11 @@ class ModelRun {
   }
 
   void apply_write(const Cells& cells, bool should_truncate) {
-    ASSERT_TRUE(file_.write(cells, should_truncate));
+    const bool is_immediate = file_.layout.sync_mode == SyncMode::kImmediate;
+    const Status status = file_.write(cells, should_truncate, is_immediate || draw_index(4) == 0);
+    if (status.has_error_code(ErrorCode::kRefused)) return;
+    ASSERT_TRUE(status);
+    if (should_truncate) current_ = {};
     for (const auto& [cell, value] : cells) current_.cells[cell] = value;
     current_.size = std::max(current_.size, (cells.rbegin()->first + 1) * kCellSize);
   }
@@ -119,9 +127,14 @@ class ModelRun {
     ResyncScope scope{.is_repair_only = draw_index(8) == 0};
     if (draw_index(4) == 0) scope.only_mirror_ids = {draw_mirror_id()};
     if (chunks.empty() || !validate_resync_scope(file_.layout, scope)) return;
-    const Chunk& chunk = chunks[draw_index(chunks.size())];
+    Chunk chunk = chunks[draw_index(chunks.size())];
+    FileLayout snapshot = file_.layout;
+    if (!chunk.candidate_copies.empty() && draw_index(2) == 0) {
+      chunk = get_candidate_version(chunk);
+      snapshot.data_generation = 0;
+    }
     const ResyncPlan plan = plan_resync(file_.layout, chunk, disks_.map, scope);
-    if (!plan.empty()) pending_.push_back({file_.layout, scope, disks_.run_plan(chunk, plan)});
+    if (!plan.empty()) pending_.push_back({snapshot, scope, disks_.run_plan(chunk, plan)});
   }
 
   void commit_resync() {
@@ -186,8 +199,34 @@ class ModelRun {
     }
   }
 
+  void check_immediate_sync(const FileLayout& old_layout) const {
+    for (const Mirror& mirror : file_.layout.mirrors) {
+      const Mirror* old_mirror = find_mirror(old_layout, mirror.id);
+      if (old_layout.sync_mode == SyncMode::kImmediate && old_mirror != nullptr &&
+          get_mirror_state(old_layout, *old_mirror) == MirrorState::kInSync) {
+        EXPECT_NE(get_mirror_state(file_.layout, mirror), MirrorState::kStale);
+      }
+    }
+  }
+
+  void check_retained_snapshot() const {
+    const std::optional<RetainedSnapshot>& snapshot = file_.layout.retained_snapshot;
+    if (!snapshot) return;
+    for (const MirrorId mirror_id : snapshot->mirror_ids) {
+      Cells cells;
+      for (Chunk& chunk : file_.get_normalized_chunks()) {
+        if (chunk.generation > snapshot->generation) chunk.copies = chunk.retained_copies;
+        if (const ChunkCopy* copy = find_copy(chunk, mirror_id))
+          cells.merge(disks_.read_copy(chunk.index, *copy));
+      }
+      EXPECT_EQ(cells, history_.at(snapshot->generation).cells)
+          << "retained mirror " << to_integer(mirror_id);
+    }
+  }
+
   void check_file() {
     check_structure(file_);
+    check_retained_snapshot();
     EXPECT_EQ(file_.layout.size, current_.size);
     for (const Mirror& mirror : file_.layout.mirrors) {
       if (mirror.kind != MirrorKind::kData || mirror.newest_chunk_generation > mirror.generation) continue;
@@ -231,7 +270,8 @@ class ModelRun {
     EXPECT_TRUE(is_file_synchronized(file_.layout));
     EXPECT_EQ(get_queue_class(file_.layout), std::nullopt);
     EXPECT_GE(file_.get_fault_tolerance(), has_redundancy(file_.layout) ? 1 : 0);
-    for (const auto& [index, chunk] : file_.store.chunks) EXPECT_TRUE(chunk.retained_copies.empty());
+    for (const auto& [index, chunk] : file_.store.chunks)
+      EXPECT_TRUE(chunk.retained_copies.empty() && chunk.candidate_copies.empty());
   }
 
   FakeDisks disks_;

@@ -39,20 +39,18 @@ class Transfer : public BlobIdSource {
 
   Task<> write(uint64_t offset, uint64_t size) {
     const std::string text = make_random_text(size);
-    const bool is_whole_chunk = offset == 0 && size >= contents.size();
     contents.resize(std::max(contents.size(), offset + size));
     contents.replace(offset, size, text);
-    CO_ASSERT_ASSIGN(
-        ChunkWrite chunk_write,
-        co_await writer->write_chunk(
-            layout, {0, {{offset, offset + size}}, Bytes::take_string(text), is_whole_chunk}, *this));
+    CO_ASSERT_ASSIGN(ChunkWrite chunk_write,
+                     co_await writer->write_chunk(
+                         layout, {0, {{offset, offset + size}}, Bytes::take_string(text)}, *this));
     EXPECT_OK(LayoutEditor(layout, store, get_map()).apply_write({.chunks = {std::move(chunk_write)}}));
   }
 
   // Runs one task on a server that is up, and commits its result.
   Task<Result<ResyncChunkReply>> resync() {
     const ResyncPlan plan = plan_resync(layout, get_chunk(), get_map(), {});
-    const uint32_t id_count = count_planned_blobs(get_chunk(), plan) + kSpareBlobIdCount;
+    const uint32_t id_count = measure_plan(get_chunk(), plan).blob_count + kSpareBlobIdCount;
     const ResyncChunkRequest request{get_map().epoch, get_chunk(), plan,
                                      BlobId{std::exchange(next_blob_id, next_blob_id + id_count)}, id_count};
     const Address address =

@@ -1,0 +1,177 @@
+#include "layout/copy_plan.h"
+
+#include <algorithm>
+
+#include "layout/health.h"
+#include "layout/merge_rule.h"
+
+namespace ridge {
+namespace {
+
+// A data mirror that the plan may write.
+struct Participant {
+  MirrorId mirror_id{};
+  const ChunkCopy* copy = nullptr;
+  bool is_current = false;
+  const Mirror* parity_mirror = nullptr;  // Set if its new layers get parity.
+};
+
+using Participants = absl::InlinedVector<Participant, 4>;
+
+// A merge changes no mirror's state, so a current copy takes part even if it is out of scope.
+Participants list_participants(const FileLayout& layout, const Chunk& chunk, const ResyncScope& scope) {
+  Participants participants;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData) continue;
+    const bool is_current = is_current_in_chunk(chunk, mirror);
+    const Mirror* parity = find_parity_mirror(layout, mirror.id);
+    const bool is_parity_in_scope = parity != nullptr && is_mirror_in_scope(layout, *parity, scope);
+    if (!is_mirror_in_scope(layout, mirror, scope) &&
+        !(is_current && (!mirror.is_nosync || is_parity_in_scope)))
+      continue;
+    const bool has_parity = is_parity_in_scope || (parity != nullptr && is_current_in_chunk(chunk, *parity));
+    participants.push_back(
+        {mirror.id, find_copy(chunk, mirror.id), is_current, has_parity ? parity : nullptr});
+  }
+  return participants;
+}
+
+// Counts the oldest layers of `source` that `stale_copy` has too, on targets that are up.
+size_t count_shared_layers(const ChunkCopy& source, const ChunkCopy* stale_copy, const ClusterMap& map) {
+  if (stale_copy == nullptr) return 0;
+  const auto is_shared = [&](const Layer& layer) {
+    const auto match = std::ranges::find(stale_copy->layers, layer.generation, &Layer::generation);
+    return match != stale_copy->layers.end() &&
+           !has_blob(*match, [&](const BlobRef& blob) { return !is_blob_available(blob, map); });
+  };
+  return std::ranges::find_if_not(source.layers, is_shared) - source.layers.begin();
+}
+
+// Returns how many of the oldest layers of `source` can stay in the participant's copy.
+size_t count_reusable_layers(const ChunkCopy& source, const Participant& participant, const ClusterMap& map) {
+  if (!participant.is_current) return count_shared_layers(source, participant.copy, map);
+  const ChunkCopy& copy = *participant.copy;
+  if (!std::ranges::equal(copy.layers, source.layers, {}, &Layer::generation, &Layer::generation)) return 0;
+  const size_t stable_count = count_stable_layers(copy);
+  if (participant.parity_mirror == nullptr) return stable_count;
+  return std::min(stable_count, count_encodable_layers(copy, participant.parity_mirror->geometry));
+}
+
+// Returns nullopt if the layers above the `kept_count` oldest have too many ranges for one layer.
+std::optional<Patch> make_patch(const ChunkCopy& source, size_t kept_count) {
+  RangeList ranges;
+  for (const Layer& layer : std::span(source.layers).subspan(kept_count))
+    ranges = unite_ranges(ranges, layer.ranges);
+  ranges = intersect_ranges(ranges, source.data_ranges);
+  if (ranges.size() > kMaxLayerRangeCount) return std::nullopt;
+  return Patch{source.layers[kept_count - 1].generation, std::move(ranges), source.data_ranges};
+}
+
+// False if the layers above the `kept_count` oldest are already what the plan would write.
+bool needs_new_layer(const Participant& participant, size_t kept_count) {
+  if (!participant.is_current) return true;
+  const ChunkCopy& copy = *participant.copy;
+  if (copy.layers.size() == kept_count) return false;
+  return copy.layers.size() > kept_count + 1 || copy.layers.back().generation != copy.generation ||
+         (participant.parity_mirror != nullptr &&
+          count_encodable_layers(copy, participant.parity_mirror->geometry) == kept_count);
+}
+
+}  // namespace
+
+bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
+  const bool is_data = mirror.kind == MirrorKind::kData;
+  const ChunkCopy* copy = find_copy(chunk, is_data ? mirror.id : mirror.source_mirror_id);
+  return copy != nullptr && copy->generation == chunk.generation && (is_data || has_complete_parity(*copy));
+}
+
+ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                       const ResyncScope& scope, bool should_fold) {
+  ResyncPlan plan;
+  should_fold |= scope.should_fold;
+  if (scope.is_repair_only && !should_fold) return plan;
+  const Participants participants = list_participants(layout, chunk, scope);
+  const auto* first_current = std::ranges::find_if(participants, &Participant::is_current);
+  const ChunkCopy& source =
+      first_current != participants.end() ? *first_current->copy : get_current_copy(chunk);
+  size_t kept_count = should_fold ? 0 : source.layers.size();
+  for (const Participant& participant : participants)
+    kept_count = std::min(kept_count, count_reusable_layers(source, participant, map));
+  if (kept_count > 0) plan.patch = make_patch(source, kept_count);
+  if (!plan.patch) kept_count = 0;
+
+  size_t merge_count = 0;
+  for (const Participant& participant : participants) {
+    CopyPlan copy{.mirror_id = participant.mirror_id,
+                  .geometry = get_mirror_geometry(layout, participant.mirror_id),
+                  .needs_data = needs_new_layer(participant, kept_count)};
+    if (participant.parity_mirror != nullptr && (copy.needs_data || !has_complete_parity(*participant.copy)))
+      copy.parity_mirror_id = participant.parity_mirror->id;
+    if (copy.needs_data || copy.parity_mirror_id != MirrorId{}) plan.copies.push_back(copy);
+    merge_count += copy.needs_data && participant.is_current;
+  }
+  plan.is_urgent = layout.sync_mode == SyncMode::kDelayed && (scope.should_fold || is_merge_urgent(source));
+  plan.is_atomic = merge_count > 1 && !plan.is_urgent;
+  return plan;
+}
+
+std::vector<CopyResult> list_planned_copies(const Chunk& chunk, const ResyncPlan& plan) {
+  std::vector<CopyResult> results;
+  const RangeList ranges = plan.patch ? plan.patch->ranges : get_folded_ranges(get_current_copy(chunk));
+  for (const CopyPlan& copy_plan : plan.copies) {
+    const bool has_parity = copy_plan.parity_mirror_id != MirrorId{};
+    const auto add_layer = [&](Layer layer, bool has_new_data) {
+      if (has_parity) {
+        layer.parity = {.mirror_id = copy_plan.parity_mirror_id,
+                        .units = BlobList(copy_plan.geometry.parity_unit_count)};
+      }
+      results.push_back({copy_plan.mirror_id, std::move(layer), has_new_data});
+    };
+    const ChunkCopy* copy = find_copy(chunk, copy_plan.mirror_id);
+    if (has_parity && copy != nullptr && copy->generation == chunk.generation) {
+      for (const Layer& layer : copy->layers) {
+        if (!layer.parity && !plan.rewrites_layer(copy_plan.mirror_id, layer)) add_layer(layer, false);
+      }
+    }
+    if (!copy_plan.needs_data) continue;
+    if (ranges.empty())
+      results.push_back({.mirror_id = copy_plan.mirror_id, .has_new_data = true});
+    else
+      add_layer(make_layer_shape(chunk.generation, ranges, copy_plan.geometry), true);
+  }
+  return results;
+}
+
+PlanSize measure_plan(const Chunk& chunk, const ResyncPlan& plan) {
+  PlanSize size{.blob_count = static_cast<uint32_t>(plan.replaced_blob_ids.size())};
+  uint64_t new_layer_bytes = 0;  // All mirrors share one read of them.
+  for (const CopyResult& result : list_planned_copies(chunk, plan)) {
+    if (!result.layer) continue;
+    for (size_t index = get_first_new_unit(result); index < get_stripe_width(*result.layer); ++index) {
+      ++size.blob_count;
+      size.written_bytes += get_unit_size(*result.layer, index);
+    }
+    if (result.has_new_data)
+      new_layer_bytes = count_bytes(result.layer->ranges);
+    else
+      size.source_bytes += count_bytes(result.layer->ranges);
+  }
+  size.source_bytes += new_layer_bytes;
+  if (!plan.replaced_blob_ids.empty())
+    size.source_bytes = std::max(size.source_bytes, count_bytes(get_current_copy(chunk).data_ranges));
+  return size;
+}
+
+std::optional<ResyncResult> resync_without_data(const Chunk& chunk, const ResyncPlan& plan) {
+  if (plan.copies.empty() || !(plan.patch ? plan.patch->ranges : get_current_copy(chunk).data_ranges).empty())
+    return std::nullopt;
+  std::vector<CopyResult> copies = list_planned_copies(chunk, plan);
+  if (std::ranges::any_of(copies, [](const CopyResult& copy) { return copy.layer.has_value(); }))
+    return std::nullopt;
+  return ResyncResult{.chunk_index = chunk.index,
+                      .chunk_generation = chunk.generation,
+                      .copies = std::move(copies),
+                      .patch = plan.patch};
+}
+
+}  // namespace ridge

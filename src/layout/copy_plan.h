@@ -1,0 +1,20 @@
+#pragma once
+
+// The part of a resync plan that writes layers and parity.
+//
+// The placement rule compares layers of one generation. So the current copies of a chunk are kept aligned:
+// their layers have the same generations, and a merge covers the same layers in each.
+
+#include "layout/resync_plan.h"
+
+namespace ridge {
+
+// True if the data mirror has a current copy, or the parity mirror covers each layer of one.
+bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror);
+
+// Returns a plan without replacements. It rewrites as few layers as the stale copies and the merge rule
+// allow, or all if `should_fold` is set.
+ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                       const ResyncScope& scope, bool should_fold = false);
+
+}  // namespace ridge

@@ -1,0 +1,66 @@
+#include "layout/merge_rule.h"
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxStableLayerCount = 2 * size_t{RIDGE_STEP_SIZE(16)};
+constexpr size_t kUrgentLayerCount = 4 * kMaxStableLayerCount;
+constexpr size_t kMaxStableRangeCount = 2 * kMaxLayerRangeCount;
+// A layer joins a merge only if the layers above it have this multiple of its bytes.
+constexpr uint64_t kMergeSizeRatio = 4;
+// A copy may hide a third as many bytes as it shows. A small one may hide as many as it shows, up to this
+// size.
+constexpr uint64_t kSmallCopyHiddenBytes = 64 * kKiB;
+// Smaller layers are narrow stripes, whose separate parity is larger than their merge.
+constexpr uint64_t kMinSeparatelyEncodedBytes = RIDGE_STEP_SIZE(64) * kKiB;
+
+}  // namespace
+
+size_t count_stable_layers(const ChunkCopy& copy) {
+  const std::vector<Layer>& layers = copy.layers;
+  if (is_copy_folded(copy)) return layers.size();
+  uint64_t stored_bytes = 0;
+  size_t range_count = 0;
+  for (const Layer& layer : layers) {
+    stored_bytes += count_bytes(layer.ranges);
+    range_count += layer.ranges.size();
+  }
+  const uint64_t visible_bytes = count_bytes(copy.data_ranges);
+  // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
+  if (stored_bytes - visible_bytes >
+          std::max(visible_bytes / 3, std::min(visible_bytes, kSmallCopyHiddenBytes)) ||
+      std::max(range_count, copy.data_ranges.size()) > kMaxStableRangeCount ||
+      std::ranges::adjacent_find(layers, {}, &Layer::generation) != layers.end()) {
+    return 0;
+  }
+  if (layers.size() <= kMaxStableLayerCount) return layers.size();
+  size_t stable_count = 0;
+  for (uint64_t newer_bytes = stored_bytes; stable_count + 2 < layers.size(); ++stable_count) {
+    const uint64_t layer_bytes = count_bytes(layers[stable_count].ranges);
+    newer_bytes -= layer_bytes;
+    if (kMergeSizeRatio * layer_bytes <= newer_bytes) break;
+  }
+  return std::min(stable_count, kMaxStableLayerCount - 1);
+}
+
+size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry) {
+  const std::vector<Layer>& layers = copy.layers;
+  const auto first_misshapen = std::ranges::find_if(layers, [&](const Layer& layer) {
+    return !layer.parity && layer.units.size() != get_unit_count(count_bytes(layer.ranges), geometry);
+  });
+  const auto shaped_count = static_cast<size_t>(first_misshapen - layers.begin());
+  size_t new_count = 0;
+  uint64_t new_bytes = 0;
+  for (auto layer = layers.rbegin(); layer != layers.rend() && !layer->parity; ++layer, ++new_count)
+    new_bytes += count_bytes(layer->ranges);
+  const bool are_new_layers_small = new_count > 1 && new_bytes < new_count * kMinSeparatelyEncodedBytes;
+  return std::min(shaped_count, layers.size() - (are_new_layers_small ? new_count : 0));
+}
+
+bool is_merge_urgent(const ChunkCopy& copy) { return copy.layers.size() >= kUrgentLayerCount; }
+
+}  // namespace ridge

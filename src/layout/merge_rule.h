@@ -1,0 +1,21 @@
+#pragma once
+
+// When resync merges the layers of a copy. A merge replaces the newest layers with one, and a fold is a merge
+// of all layers. The rule bounds the layers, ranges and hidden bytes of a copy, and rewrites each changed
+// byte only a few times (journal/240-patches-with-redundancy.md).
+
+#include "layout/chunk.h"
+
+namespace ridge {
+
+// Returns how many of the oldest layers need no merge. That is all of them unless the copy is past a bound.
+size_t count_stable_layers(const ChunkCopy& copy);
+
+// Returns how many of the oldest layers have parity, or can get it for `geometry` more cheaply than by a
+// merge.
+size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry);
+
+// True if the copy has so many layers that they are merged even if that loses redundancy.
+bool is_merge_urgent(const ChunkCopy& copy);
+
+}  // namespace ridge

@@ -1,0 +1,61 @@
+// Files that are saved more often than one resync takes.
+
+#include "runtime/task_group.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr std::array kRecordOffsets{uint64_t{0}, kChunkSize, 2 * kChunkSize};
+
+std::string make_record(Generation generation) { return fmt::format("{:0100}", generation); }
+
+class BusyFile : public FileCluster {
+ protected:
+  // Each save writes its generation to three chunks of the empty file.
+  Task<> save_continuously(std::string name) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, Link{kRootInode, name}, O_WRONLY));
+    for (save_times = {get_time()}; !is_stopping; save_times.push_back(get_time())) {
+      for (const uint64_t offset : kRecordOffsets)
+        CO_ASSERT_OK(co_await handle.write(offset, Bytes::take_string(make_record(save_times.size()))));
+      CO_ASSERT_OK(co_await handle.sync());
+    }
+  }
+
+  std::vector<TimePoint> save_times;  // By generation.
+  bool is_stopping = false;
+};
+
+SIMULATION_TEST_F(BusyFile, RestoreGoesBackOnlyAFewSeconds) {
+  co_await start_cluster({.storage_count = 6});
+  for (const Policy policy : {kTwoMirrors, kParityPolicy}) {
+    const TestFile file = co_await put_file("file", 0, policy);
+    co_await set_paused(false);
+    is_stopping = false;
+    TaskGroup writer;
+    writer.spawn(save_continuously(file.name));
+    co_await sleep_for(12s);
+    co_await set_paused(true);
+    co_await sleep_for(100ms);
+    is_stopping = true;
+    co_await writer.join();
+
+    const std::optional<RetainedSnapshot> snapshot =
+        (co_await describe_layout(file)).layout.retained_snapshot;
+    CO_ASSERT_TRUE(snapshot);
+    EXPECT_LT(save_times.back() - save_times.at(snapshot->generation), FileOptions().max_deferral + 1s);
+    co_await destroy_server(co_await get_server(file, 1));
+    CO_ASSERT_OK(co_await admin->restore_file(file.id));
+    for (const uint64_t offset : kRecordOffsets) {
+      CO_ASSERT_ASSIGN(const FileContents contents,
+                       co_await client->get_file({}, Link{kRootInode, file.name}, {offset, offset + 100}));
+      EXPECT_EQ(contents.data.to_string(), make_record(snapshot->generation));
+    }
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+    co_await expect_clean_check();
+    co_await remove_file(file);
+  }
+}
+
+}  // namespace
+}  // namespace ridge

@@ -1,0 +1,72 @@
+#include "runtime/task_group.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr Policy kImmediateMirrors{.data_mirror_count = 3, .sync_mode = SyncMode::kImmediate};
+constexpr Policy kImmediateParity{.geometry = {4, 2}, .sync_mode = SyncMode::kImmediate};
+
+class ImmediateSync : public FileCluster {
+ protected:
+  Task<> change_file(TestFile& file) {
+    for (uint64_t index = 0; index < 50; ++index) {
+      co_await write_range(file, index * 1700, 5000);
+      if (index % 10 == 3) co_await punch_hole(file, {index * 1000, index * 1100});
+      if (index % 10 == 5) co_await write_range(file, file.contents.size(), 30'000);
+      if (index % 10 == 7) co_await truncate_file(file, file.contents.size() - 10'000);
+    }
+  }
+
+  Task<> restart_servers_later() {
+    co_await sleep_for(20s);
+    for (const char* name : {"storage-1", "storage-2"}) cluster->start_node(name);
+  }
+};
+
+SIMULATION_TEST_F(ImmediateSync, NoChangeLowersTheFaultTolerance) {
+  co_await start_cluster({.storage_count = 7});
+  for (const Policy policy : {kImmediateMirrors, kImmediateParity}) {
+    TestFile file = co_await put_file("file", 120'000, policy);
+    TaskGroup writer;
+    writer.spawn(change_file(file));
+    while (writer.size() > 0) CO_ASSERT_EQ((co_await describe_layout(file)).fault_tolerance, 2);
+    co_await expect_contents(file);
+    co_await remove_file(file);
+  }
+}
+
+SIMULATION_TEST_F(ImmediateSync, WriterWithAnOldLayoutStoresTheRedundancyToo) {
+  co_await start_cluster();
+  TestFile file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, Link{kRootInode, file.name}, O_WRONLY));
+  CO_ASSERT_OK(co_await admin->convert_mirrors(file.id, kImmediateMirrors));
+  const uint64_t resynced_bytes = (co_await get_status()).statistics.written_bytes;
+  CO_ASSERT_OK(co_await handle.write(10, Bytes::copy_from("patch")));
+  CO_ASSERT_OK(co_await handle.close());
+  // A put assumes the policy of the directory.
+  CO_ASSERT_OK(co_await client->put_file({}, Link{kRootInode, file.name}, Bytes::copy_from("new contents")));
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync in-sync");
+  EXPECT_EQ((co_await get_status()).statistics.written_bytes, resynced_bytes);
+}
+
+SIMULATION_TEST_F(ImmediateSync, WaitsForServersAndThenFailsWithoutAChange) {
+  co_await start_cluster({.storage_count = 7});
+  TestFile file = co_await put_file("file", 200'000, kImmediateParity);
+  for (const char* name : {"storage-1", "storage-2"}) cluster->get_host(name).kill();
+  {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, Link{kRootInode, file.name}, O_WRONLY));
+    CO_ASSERT_OK(co_await handle.write(10, Bytes::take_string(make_random_bytes(100'000))));
+    const Status status = co_await handle.close();
+    CO_ASSERT_TRUE(status.has_error_code(ErrorCode::kUnreachable));
+    EXPECT_THAT(status.error().message, testing::HasSubstr("6 failure domains: only 5"));
+  }
+  co_await expect_contents(file);
+  TaskGroup restart;
+  restart.spawn(restart_servers_later());
+  co_await write_range(file, 10, 100'000);
+  co_await expect_contents(file);
+}
+
+}  // namespace
+}  // namespace ridge
