@@ -90,7 +90,7 @@ ByteChain encode_response(HttpResponse response) {
   return bytes;
 }
 
-Task<> serve_connection(std::unique_ptr<Stream> stream, const HttpHandler& handler) {
+Task<> serve_connection(std::unique_ptr<RawStream> stream, const HttpHandler& handler) {
   const std::optional<Result<RequestMessage>> request =
       co_await with_timeout(kTransferTimeout, read_request(*stream));
   if (!request) co_return;
@@ -113,7 +113,7 @@ std::string HttpRequest::get_parameter(std::string_view name) const {
 Task<> serve_http(Listener& listener, HttpHandler handler) {
   TaskGroup connections;
   for (;; co_await connections.join(kMaxConnectionCount - 1)) {
-    Result<std::unique_ptr<Stream>> stream = co_await listener.accept();
+    Result<std::unique_ptr<RawStream>> stream = co_await listener.accept();
     if (stream) {
       connections.spawn(serve_connection(std::move(*stream), handler));
     } else {

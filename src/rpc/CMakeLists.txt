@@ -1,1 +1,5 @@
 ridge_add_library(rpc ridge_runtime absl::node_hash_map absl::cleanup)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(ipsec_mb IPSec_MB REQUIRED)
+  target_link_libraries(ridge_rpc PRIVATE ${ipsec_mb})
+endif()

@@ -10,10 +10,16 @@
 namespace ridge {
 namespace {
 
-// Past this count, a new connection replaces the one that has been idle longest.
-constexpr size_t kMaxConnectionCount = 1024;
-// A connection closes when it has had no new call for one to two of these intervals.
-constexpr Duration kIdleInterval = 60s;
+// Longer than the interval between checkpoints, so that a burst finds its connections open.
+constexpr Duration kIdleTimeout = 100min;
+constexpr Duration kIdleCheckInterval = 60s;
+// At the connection limit, one more connection is retired for each such interval in which none closes.
+constexpr Duration kRetirementInterval = 20ms;
+
+TimePoint get_deadline(Duration timeout) {
+  const TimePoint now = get_time();
+  return now + std::min(timeout, TimePoint::max() - std::max(now, TimePoint()));
+}
 
 ReceivedMessage convert_to_received(EncodedMessage message) {
   return {Bytes::take_string(std::move(message.fields)), message.attachments.flatten()};
@@ -31,7 +37,17 @@ class RpcClient::Implementation {
     if (const auto entry = local_dispatchers_.find(address); entry != local_dispatchers_.end()) {
       co_return co_await call_local(entry->second, route, method, std::move(request), options.timeout);
     }
-    co_return co_await ClientConnection::call(get_connection(address), route, method, std::move(request),
+    std::shared_ptr<ClientConnection> connection = find_connection(address);
+    if (!connection && connections_.size() >= get_connection_limit()) {
+      if (!co_await wait_for_capacity(address, get_deadline(options.timeout))) {
+        co_return make_error(ErrorCode::kTimeout,
+                             "{}: all {} connections stayed busy for {:g} s; raise the descriptor limit",
+                             format_address(address), connections_.size(), to_seconds(options.timeout));
+      }
+      connection = find_connection(address);
+    }
+    if (!connection) connection = open_connection(address);
+    co_return co_await ClientConnection::call(std::move(connection), route, method, std::move(request),
                                               options);
   }
 
@@ -48,9 +64,7 @@ class RpcClient::Implementation {
     co_await yield_now();
     const auto origin = std::make_shared<LocalOrigin>(key_.identity);
     dispatcher->dispatch({origin, 0, route, method, convert_to_received(std::move(request))});
-    const TimePoint now = get_time();
-    co_await origin->replied.wait_until(now +
-                                        std::min(timeout, TimePoint::max() - std::max(now, TimePoint())));
+    co_await origin->replied.wait_until(get_deadline(timeout));
     if (!origin->reply) {
       co_return make_error(ErrorCode::kTimeout, "local method {} timed out after {:g} s", method,
                            to_seconds(timeout));
@@ -59,10 +73,25 @@ class RpcClient::Implementation {
     co_return convert_to_received(std::move(reply));
   }
 
-  std::shared_ptr<ClientConnection> get_connection(const Address& address) {
+  static size_t get_connection_limit() { return get_runtime().get_network().get_connection_limit(); }
+
+  std::shared_ptr<ClientConnection> find_connection(const Address& address) {
     const auto entry = connections_by_address_.find(address);
-    if (entry != connections_by_address_.end() && entry->second->is_usable()) return entry->second;
-    if (connections_.size() >= kMaxConnectionCount) retire_longest_idle_connection();
+    return entry != connections_by_address_.end() && entry->second->is_usable() ? entry->second : nullptr;
+  }
+
+  // Returns false at `deadline`. Otherwise `address` has a connection, or the pool has room for one.
+  Task<bool> wait_for_capacity(const Address& address, TimePoint deadline) {
+    const Semaphore::Permit turn = co_await capacity_waiters_.acquire();
+    while (!find_connection(address) && connections_.size() >= get_connection_limit()) {
+      if (get_time() >= deadline) co_return false;
+      retire_least_recently_used_connection();
+      co_await connection_closed_.wait_for(kRetirementInterval);
+    }
+    co_return true;
+  }
+
+  std::shared_ptr<ClientConnection> open_connection(const Address& address) {
     auto connection = std::make_shared<ClientConnection>(address);
     connections_by_address_[address] = connection;
     tasks_.spawn(run_connection(connection));
@@ -74,27 +103,28 @@ class RpcClient::Implementation {
     const auto position = connections_.insert(connections_.end(), connection.get());
     co_await connection->run(key_, options_);
     connections_.erase(position);
+    connection_closed_.notify_all();
     const auto entry = connections_by_address_.find(connection->get_address());
     if (entry != connections_by_address_.end() && entry->second == connection)
       connections_by_address_.erase(entry);
   }
 
-  void retire_longest_idle_connection() {
-    ClientConnection* oldest = nullptr;
-    for (ClientConnection* connection : connections_) {
-      if (!connection->is_usable() || !connection->is_idle()) continue;
-      if (oldest == nullptr || connection->get_last_call_time() < oldest->get_last_call_time())
-        oldest = connection;
-    }
-    if (oldest != nullptr) oldest->retire();
+  // Prefers an idle one. A busy one closes when its calls have ended.
+  void retire_least_recently_used_connection() {
+    std::ranges::min(connections_, {}, [](const ClientConnection* connection) {
+      return std::tuple(!connection->is_usable(), !connection->is_idle(), connection->get_last_call_time());
+    })->retire();
   }
 
+  // The limit falls when the process starts more runtimes.
   Task<> retire_idle_connections() {
     while (!connections_.empty()) {
-      const TimePoint start_time = get_time();
-      co_await sleep_for(kIdleInterval);
+      co_await sleep_for(kIdleCheckInterval);
+      for (size_t count = connections_.size(); count > get_connection_limit(); --count)
+        retire_least_recently_used_connection();
       for (ClientConnection* connection : connections_) {
-        if (connection->is_idle() && connection->get_last_call_time() < start_time) connection->retire();
+        if (connection->is_idle() && get_time() - connection->get_last_call_time() >= kIdleTimeout)
+          connection->retire();
       }
     }
   }
@@ -105,6 +135,8 @@ class RpcClient::Implementation {
   absl::flat_hash_map<Address, std::shared_ptr<ClientConnection>> connections_by_address_;
   // Every open connection, retired ones included, in a deterministic order.
   std::list<ClientConnection*> connections_;
+  Semaphore capacity_waiters_{1};
+  Condition connection_closed_;
   TaskGroup tasks_;
   TaskGroup idle_timer_;
 };

@@ -63,7 +63,7 @@ void ClientConnection::retire() {
 Task<> ClientConnection::connect_and_read(const Key& key, TransportOptions options) {
   // The call that opened the connection registers first, so that it gets an immediate error too.
   co_await yield_now();
-  Result<std::unique_ptr<Stream>> stream = co_await get_runtime().get_network().connect(address_);
+  Result<std::unique_ptr<RawStream>> stream = co_await get_runtime().get_network().connect(address_);
   if (!stream) co_return fail(stream.error());
   Channel channel(std::move(*stream));
   if (const Status status = co_await run_client_handshake(channel, key, options); !status) {

@@ -83,8 +83,9 @@ class FrameReader {
   // For the few bytes that precede the first frame.
   Task<Result<std::string>> read_raw(size_t length);
 
- private:
   size_t get_buffered_size() const { return end_ - begin_; }
+
+ private:
   void take_buffered(void* destination, size_t length);
   // Moves the buffered bytes to the start of a buffer of `capacity` bytes.
   void resize_buffer(size_t capacity);

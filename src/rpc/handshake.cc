@@ -3,7 +3,6 @@
 #include <openssl/crypto.h>
 
 #include "base/key_encoding.h"
-#include "rpc/tls_stream.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -39,7 +38,7 @@ Secret generate_nonce() {
   return nonce;
 }
 
-bool is_tls_required(const Stream& stream, TransportOptions options) {
+bool is_tls_required(const RawStream& stream, TransportOptions options) {
   return options.is_tls_enabled && (options.is_tls_on_loopback_enabled || !stream.is_loopback());
 }
 
@@ -54,11 +53,15 @@ std::string make_transcript(std::string_view encoded_hello, const Challenge& cha
 }
 
 // The first frame in each direction follows a preamble, whose form is the same in every version.
-Task<Status> send_frame(Channel& channel, FrameType type, std::string_view fields, bool has_preamble) {
+std::string encode_frame(FrameType type, std::string_view fields, bool has_preamble) {
   FrameBatch batch;
   if (has_preamble) batch.append_raw(make_key(kMagic, kWireVersion));
   batch.append({.type = type}, fields);
-  return channel.stream->write_all(batch.take());
+  return batch.take().to_string();
+}
+
+Task<Status> send_plaintext(Channel& channel, std::string bytes) {
+  return channel.socket->write_all(Bytes::take_string(std::move(bytes)));
 }
 
 Task<Status> receive_preamble(Channel& channel, std::string_view peer_description) {
@@ -88,12 +91,18 @@ Task<Result<Bytes>> receive_frame(Channel& channel, FrameType expected_type) {
   co_return std::move(message.fields);
 }
 
-// A new reader drops any buffered plaintext, which must not pass for decrypted input.
-Task<Status> start_tls(Channel& channel, TlsRole role, Secret pre_shared_key) {
-  auto tls_stream = std::make_unique<TlsStream>(std::move(channel.stream), role, pre_shared_key);
-  Task<Status> handshake = tls_stream->run_handshake();
-  channel = Channel(std::move(tls_stream));
-  return handshake;
+// The key covers Hello, so TLS authenticates the identity too.
+void create_tls_stream(Channel& channel, TlsRole role, const Secret& secret, std::string_view encoded_hello) {
+  channel.tls_stream = std::make_unique<TlsStream>(
+      *channel.socket, role, compute_hmac(secret, kTlsKeyPurpose, make_key(kWireVersion, encoded_hello)));
+}
+
+// The reader's buffered bytes go to TLS, so that no plaintext passes for decrypted input.
+Task<Status> switch_to_tls(Channel& channel, std::string unsent_plaintext) {
+  RIDGE_CO_ASSIGN(std::string input, co_await channel.reader.read_raw(channel.reader.get_buffered_size()));
+  channel.stream = channel.tls_stream.get();
+  channel.reader = FrameReader(*channel.stream);
+  co_return co_await channel.tls_stream->run_handshake(std::move(input), std::move(unsent_plaintext));
 }
 
 Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret& cluster_secret,
@@ -106,16 +115,18 @@ Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret
   RIDGE_CO_TRY(check_not_revoked(hello.identity, revoked_key_ids));
 
   Challenge challenge{.nonce = generate_nonce(),
-                      .uses_tls = hello.requires_tls || is_tls_required(*channel.stream, options)};
+                      .uses_tls = hello.requires_tls || is_tls_required(*channel.socket, options)};
   const std::string transcript = make_transcript(encoded_hello.view(), challenge);
   challenge.server_proof = compute_hmac(secret, kServerProofPurpose, transcript);
   has_sent_preamble = true;
-  RIDGE_CO_TRY(co_await send_frame(channel, FrameType::kChallenge, encode(challenge), true));
+  std::string output = encode_frame(FrameType::kChallenge, encode(challenge), true);
   if (challenge.uses_tls) {
-    RIDGE_CO_TRY(
-        co_await start_tls(channel, TlsRole::kServer, compute_hmac(secret, kTlsKeyPurpose, transcript)));
+    create_tls_stream(channel, TlsRole::kServer, secret, encoded_hello.view());
+    RIDGE_CO_TRY(co_await switch_to_tls(channel, std::move(output)));
+    co_return std::move(hello.identity);
   }
 
+  RIDGE_CO_TRY(co_await send_plaintext(channel, std::move(output)));
   RIDGE_CO_ASSIGN(const Bytes encoded_proof, co_await receive_frame(channel, FrameType::kProof));
   RIDGE_CO_ASSIGN(const Proof proof, decode<Proof>(encoded_proof.view()));
   if (!are_equal(proof.client_proof, compute_hmac(secret, kClientProofPurpose, transcript))) {
@@ -127,9 +138,14 @@ Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret
 }  // namespace
 
 Task<Status> run_client_handshake(Channel& channel, const Key& key, TransportOptions options) {
-  const Hello hello{generate_nonce(), key.identity, is_tls_required(*channel.stream, options)};
+  const Hello hello{generate_nonce(), key.identity, is_tls_required(*channel.socket, options)};
   const std::string encoded_hello = encode(hello);
-  RIDGE_CO_TRY(co_await send_frame(channel, FrameType::kHello, encoded_hello, true));
+  std::string output = encode_frame(FrameType::kHello, encoded_hello, true);
+  if (hello.requires_tls) {
+    create_tls_stream(channel, TlsRole::kClient, key.secret, encoded_hello);
+    RIDGE_CO_TRY(channel.tls_stream->append_client_hello(output));
+  }
+  RIDGE_CO_TRY(co_await send_plaintext(channel, std::move(output)));
 
   RIDGE_CO_TRY(co_await receive_preamble(channel, "server"));
   RIDGE_CO_ASSIGN(const Bytes encoded_challenge, co_await receive_frame(channel, FrameType::kChallenge));
@@ -141,13 +157,12 @@ Task<Status> run_client_handshake(Channel& channel, const Key& key, TransportOpt
                          key.identity.name);
   }
   if (challenge.uses_tls) {
-    RIDGE_CO_TRY(
-        co_await start_tls(channel, TlsRole::kClient, compute_hmac(key.secret, kTlsKeyPurpose, transcript)));
-  } else if (hello.requires_tls) {
-    co_return make_error(ErrorCode::kProtocol, "the server refused TLS");
+    if (!hello.requires_tls) create_tls_stream(channel, TlsRole::kClient, key.secret, encoded_hello);
+    co_return co_await switch_to_tls(channel, {});
   }
+  if (hello.requires_tls) co_return make_error(ErrorCode::kProtocol, "the server refused TLS");
   const Proof proof{compute_hmac(key.secret, kClientProofPurpose, transcript)};
-  co_return co_await send_frame(channel, FrameType::kProof, encode(proof), false);
+  co_return co_await send_plaintext(channel, encode_frame(FrameType::kProof, encode(proof), false));
 }
 
 Task<Result<Identity>> run_server_handshake(Channel& channel, const ClusterSecret& cluster_secret,
@@ -157,8 +172,8 @@ Task<Result<Identity>> run_server_handshake(Channel& channel, const ClusterSecre
   Result<Identity> identity =
       co_await authenticate_client(channel, cluster_secret, revoked_key_ids, options, has_sent_preamble);
   if (!identity && !identity.has_error_code(ErrorCode::kUnreachable)) {
-    std::ignore =
-        co_await send_frame(channel, FrameType::kClose, encode(identity.error()), !has_sent_preamble);
+    std::ignore = co_await send_plaintext(
+        channel, encode_frame(FrameType::kClose, encode(identity.error()), !has_sent_preamble));
     co_await sleep_for(kCloseDelay);
   }
   co_return identity;

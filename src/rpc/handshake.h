@@ -8,6 +8,7 @@
 
 #include "rpc/client.h"
 #include "rpc/frame.h"
+#include "rpc/tls_stream.h"
 
 namespace ridge {
 
@@ -17,10 +18,12 @@ inline constexpr Duration kCloseDelay = 100ms;
 
 // A stream and its reader, which may hold bytes that arrived with the end of the handshake.
 struct Channel {
-  explicit Channel(std::unique_ptr<Stream> connected_stream)
-      : stream(std::move(connected_stream)), reader(*stream) {}
+  explicit Channel(std::unique_ptr<RawStream> connected_socket)
+      : socket(std::move(connected_socket)), reader(*socket) {}
 
-  std::unique_ptr<Stream> stream;
+  std::unique_ptr<RawStream> socket;
+  std::unique_ptr<TlsStream> tls_stream;
+  Stream* stream = socket.get();  // One of the two above.
   FrameReader reader;
 };
 

@@ -67,7 +67,7 @@ class RpcServer::Implementation {
     // The owner adds its services before the first request is read.
     co_await yield_now();
     while (true) {
-      Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+      Result<std::unique_ptr<RawStream>> stream = co_await listener_->accept();
       if (!stream) {
         log_warning(get_local_address(), stream.error());
         co_await sleep_for(kAcceptRetryDelay);
@@ -87,7 +87,7 @@ class RpcServer::Implementation {
     co_await handshake_removed_.wait_until(is_evicted ? TimePoint::max() : eviction_time);
   }
 
-  Task<> run_connection(std::unique_ptr<Stream> stream) {
+  Task<> run_connection(std::unique_ptr<RawStream> stream) {
     Channel channel(std::move(stream));
     Result<Identity> identity = co_await authenticate(channel);
     if (!identity) co_return log_closure(channel, identity.error());
@@ -119,7 +119,7 @@ class RpcServer::Implementation {
 
   void log_closure(const Channel& channel, const Error& reason) {
     if (reason.code == ErrorCode::kUnreachable) return;
-    log_warning(channel.stream->get_remote_address(), add_context(reason, "connection closed"));
+    log_warning(channel.socket->get_remote_address(), add_context(reason, "connection closed"));
   }
 
   // Rate-limited and escaped, because unauthenticated peers cause these messages.

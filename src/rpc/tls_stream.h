@@ -1,46 +1,37 @@
 #pragma once
 
-#include <openssl/types.h>
-
-#include <memory>
-
-#include "rpc/identity.h"
+#include "rpc/tls_session.h"
 #include "runtime/network.h"
 
 namespace ridge {
 
-enum class TlsRole : uint8_t { kClient, kServer };
-
-// TLS 1.3 over another stream, with an ephemeral key exchange that a pre-shared key authenticates. There are
-// no certificates.
+// A TlsSession over a socket, which must outlive it. An idle stream holds no buffer.
 class TlsStream final : public Stream {
  public:
-  TlsStream(std::unique_ptr<Stream> transport, TlsRole role, const Secret& pre_shared_key);
-  TlsStream(const TlsStream&) = delete;
-  ~TlsStream() override;
+  TlsStream(RawStream& socket, TlsRole role, const Secret& pre_shared_key)
+      : socket_(socket), session_(role, pre_shared_key) {}
 
-  // Must succeed before the first read or write.
-  Task<Status> run_handshake();
+  // Lets a client send its first handshake message together with other bytes.
+  Status append_client_hello(std::string& output);
+  // Must succeed before the first read or write. `input` has already been read from the socket, and `output`
+  // is sent before the handshake's own bytes.
+  Task<Status> run_handshake(std::string input, std::string output);
 
   Task<Result<size_t>> read_some(std::span<char> output) override;
   Task<Status> write_all(ByteChain data) override;
-  Address get_remote_address() const override { return transport_->get_remote_address(); }
-  bool is_loopback() const override { return transport_->is_loopback(); }
 
  private:
-  struct Callbacks;
+  class RecordSource;
 
-  Task<Status> receive_ciphertext();
-  Task<Status> send_ciphertext();
-  Status encrypt(std::string_view plaintext);
+  // These two do not wait, and may run on another thread.
+  Result<size_t> receive_available(std::span<char> output);
+  // Returns the ciphertext that the socket did not take.
+  Result<Bytes> send_until_blocked(RecordSource& records);
 
-  std::unique_ptr<Stream> transport_;
-  Secret pre_shared_key_;
-  SSL* session_;
+  RawStream& socket_;
+  TlsSession session_;
   Buffer input_buffer_;
-  std::span<char> input_;  // The part of `input_buffer_` that OpenSSL has not consumed.
-  bool has_more_input_ = false;
-  std::string output_;
+  std::string_view input_;  // The part of `input_buffer_` that the session has not consumed.
 };
 
 }  // namespace ridge

@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "runtime/runtime.h"
+
 namespace ridge {
 
 std::string format_address(const Address& address) {
@@ -23,6 +25,15 @@ Result<Address> parse_address(std::string_view text) {
   std::string_view host = text.substr(0, colon_index);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   return Address{std::string(host), static_cast<uint16_t>(port)};
+}
+
+Task<Result<size_t>> RawStream::read_some(std::span<char> output) {
+  Result<size_t> length = 0;
+  while (length && *length == 0) {
+    co_await wait_readable();
+    co_await run_bulk_work(output.size(), [&] { length = try_read(output); });
+  }
+  co_return length;
 }
 
 }  // namespace ridge

@@ -37,6 +37,18 @@ class Stream {
   // Reads at least one byte. The end of the stream is a kUnreachable error.
   virtual Task<Result<size_t>> read_some(std::span<char> output) = 0;
   virtual Task<Status> write_all(ByteChain data) = 0;
+};
+
+// A stream that is one TCP connection. The functions that do not wait may run inside run_bulk_work().
+class RawStream : public Stream {
+ public:
+  Task<Result<size_t>> read_some(std::span<char> output) final;
+  // It may return spuriously.
+  virtual Task<> wait_readable() = 0;
+  // These two return 0 instead of waiting.
+  virtual Result<size_t> try_read(std::span<char> output) = 0;
+  // With `is_more_pending`, the bytes need not leave before the next write.
+  virtual Result<size_t> try_write(std::string_view data, bool is_more_pending) = 0;
   virtual Address get_remote_address() const = 0;
   virtual bool is_loopback() const = 0;
 };
@@ -45,7 +57,7 @@ class Listener {
  public:
   virtual ~Listener() = default;
 
-  virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
+  virtual Task<Result<std::unique_ptr<RawStream>>> accept() = 0;
   virtual Address get_local_address() const = 0;
 };
 
@@ -56,7 +68,9 @@ class Network {
   // Port 0 selects a free port.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
   // Has no timeout of its own.
-  virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address) = 0;
+  virtual Task<Result<std::unique_ptr<RawStream>>> connect(Address address) = 0;
+  // Returns how many outgoing connections one pool on this runtime may keep open.
+  virtual size_t get_connection_limit() const = 0;
 };
 
 }  // namespace ridge

@@ -32,6 +32,11 @@ Runtime::Scope::Scope(Runtime& runtime) : previous_(std::exchange(current_runtim
 
 Runtime::Scope::~Scope() { current_runtime = previous_; }
 
+Task<> Runtime::run_bulk_work(size_t /*byte_count*/, absl::FunctionRef<void()> function) {
+  function();
+  co_return;
+}
+
 void Runtime::expire_timers() {
   const TimePoint now = get_time();
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {

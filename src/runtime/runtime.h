@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
@@ -8,6 +10,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "runtime/task.h"
 
 namespace ridge {
 
@@ -65,6 +68,8 @@ class Runtime {
   virtual FileSystem& get_file_system() = 0;
   // For keys and nonces.
   virtual void fill_secure_random(std::span<char> output) = 0;
+  // See the free function.
+  virtual Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function);
   // For placement, jitter and ids. Not for secrets.
   std::mt19937_64& get_random() { return random_; }
 
@@ -88,6 +93,13 @@ class Runtime {
 Runtime& get_runtime();
 
 inline TimePoint get_time() { return get_runtime().get_time(); }
+
+// Calls `function`, which copies, encrypts or encodes up to `byte_count` bytes and never waits. While the
+// loop is short of CPU time, it runs on another thread, so it may touch only what no other coroutine uses.
+// Cancellation waits for it, so it may borrow the caller's variables.
+inline Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function) {
+  return get_runtime().run_bulk_work(byte_count, function);
+}
 
 // Returns a uniformly distributed duration in [minimum, maximum].
 Duration get_random_duration(Duration minimum, Duration maximum);

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kWindowBytes = 4 * kMiB;
 constexpr size_t kMaxSegmentBytes = 256 * kKiB;
 constexpr uint64_t kHandshakeWriteCount = 2;
+constexpr size_t kConnectionLimit = 1024;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 constexpr Duration kConnectRetryInterval = 500ms;
 
@@ -44,7 +45,7 @@ struct SimulatedNetwork::Pipe {
   Condition changed;
 };
 
-class SimulatedNetwork::Socket final : public Stream {
+class SimulatedNetwork::Socket final : public RawStream {
  public:
   Socket(SimulatedNetwork& network, std::shared_ptr<Pipe> input, std::shared_ptr<Pipe> output,
          uint16_t remote_port)
@@ -58,12 +59,17 @@ class SimulatedNetwork::Socket final : public Stream {
     if (!network_.hosts_without_power_.contains(output_->source_host)) network_.send_segment(output_, {});
   }
 
-  Task<Result<size_t>> read_some(std::span<char> output) override {
-    std::deque<Bytes>& slices = input_->received_slices;
-    while (slices.empty()) {
-      if (input_->has_ended || input_->is_reset) co_return make_reset_error(remote_address_);
+  Task<> wait_readable() override {
+    while (input_->received_slices.empty() && !input_->has_ended && !input_->is_reset)
       co_await input_->changed.wait();
-    }
+  }
+
+  // Leaves all bytes to write_all().
+  Result<size_t> try_write(std::string_view /*data*/, bool /*is_more_pending*/) override { return 0; }
+
+  Result<size_t> try_read(std::span<char> output) override {
+    std::deque<Bytes>& slices = input_->received_slices;
+    if (slices.empty() && (input_->has_ended || input_->is_reset)) return make_reset_error(remote_address_);
     size_t size = 0;
     while (size < output.size() && !slices.empty()) {
       const size_t length = slices.front().view().copy(output.data() + size, output.size() - size);
@@ -73,7 +79,7 @@ class SimulatedNetwork::Socket final : public Stream {
     }
     input_->unread_bytes -= size;
     input_->changed.notify_all();
-    co_return size;
+    return size;
   }
 
   Task<Status> write_all(ByteChain data) override {
@@ -121,15 +127,15 @@ class SimulatedNetwork::ListeningSocket final : public Listener {
   }
   ~ListeningSocket() override { network_.listeners_.erase(address_); }
 
-  Task<Result<std::unique_ptr<Stream>>> accept() override {
+  Task<Result<std::unique_ptr<RawStream>>> accept() override {
     while (backlog_.empty()) co_await backlog_changed_.wait();
-    std::unique_ptr<Stream> stream = std::move(backlog_.front());
+    std::unique_ptr<RawStream> stream = std::move(backlog_.front());
     backlog_.pop_front();
     co_return stream;
   }
   Address get_local_address() const override { return address_; }
 
-  void add_to_backlog(std::unique_ptr<Stream> stream) {
+  void add_to_backlog(std::unique_ptr<RawStream> stream) {
     backlog_.push_back(std::move(stream));
     backlog_changed_.notify_all();
   }
@@ -137,7 +143,7 @@ class SimulatedNetwork::ListeningSocket final : public Listener {
  private:
   SimulatedNetwork& network_;
   Address address_;
-  std::deque<std::unique_ptr<Stream>> backlog_;
+  std::deque<std::unique_ptr<RawStream>> backlog_;
   Condition backlog_changed_;
 };
 
@@ -157,7 +163,7 @@ class SimulatedNetwork::Interface final : public Network {
     return std::make_unique<ListeningSocket>(network_, std::move(bound_address));
   }
 
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override {
+  Task<Result<std::unique_ptr<RawStream>>> connect(Address address) override {
     if (address.host == "127.0.0.1" || address.host == "localhost") address.host = host_name_;
     co_await sleep_for(2 * network_.scheduler_.draw_latency(network_.latency_));
     while (network_.is_blocked(host_name_, address.host) || network_.is_blocked(address.host, host_name_) ||
@@ -176,6 +182,8 @@ class SimulatedNetwork::Interface final : public Network {
     listener->second->add_to_backlog(std::make_unique<Socket>(network_, output, input, kFirstEphemeralPort));
     co_return std::make_unique<Socket>(network_, input, output, address.port);
   }
+
+  size_t get_connection_limit() const override { return kConnectionLimit; }
 
  private:
   SimulatedNetwork& network_;

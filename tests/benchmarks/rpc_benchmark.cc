@@ -1,6 +1,7 @@
-// Measures the CPU time of a call over loopback, with one client thread and one server thread.
+// Measures the CPU time of a call over loopback, with one event loop for the client and one for the server.
 
 #include <ctime>
+#include <deque>
 #include <future>
 
 #include "rpc/server.h"
@@ -29,11 +30,12 @@ struct StoreRequest {
 struct Workload {
   size_t concurrent_call_count;
   size_t attachment_bytes;
+  size_t connection_count = 1;  // Zero opens a connection for each call.
 };
 
-double get_thread_cpu_time_us() {
+double get_process_cpu_time_us() {
   timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
   return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
 }
 
@@ -49,21 +51,28 @@ Task<> serve(std::promise<Address>& address, Event& stopped) {
   co_await stopped.wait();
 }
 
-Task<> call_repeatedly(RpcClient& client, Address address, Bytes data, uint64_t& call_count) {
+Task<> call_repeatedly(RpcClient* shared_client, TransportOptions options, Address address, Bytes data,
+                       uint64_t& call_count) {
   for (StoreRequest request{.name = "checkpoint-rank-000123.nc", .data = data};; ++call_count) {
     ++request.id;
+    std::optional<RpcClient> new_client;
+    RpcClient& client =
+        shared_client != nullptr ? *shared_client : new_client.emplace(derive_key(kSecret, {}), options);
     const auto reply = co_await client.call(address, kNodeRoute, request);
     RIDGE_ASSERT(reply && reply->id == request.id);
   }
 }
 
 Task<uint64_t> count_calls(Address address, Workload workload, bool uses_tls) {
-  RpcClient client(derive_key(kSecret, {}), {.is_tls_on_loopback_enabled = uses_tls});
+  const TransportOptions options{.is_tls_on_loopback_enabled = uses_tls};
+  std::deque<RpcClient> clients;
+  while (clients.size() < workload.connection_count) clients.emplace_back(derive_key(kSecret, {}), options);
   const Bytes data = Bytes::take_string(std::string(workload.attachment_bytes, 'x'));
   uint64_t call_count = 0;
   TaskGroup group;
   while (group.size() < workload.concurrent_call_count)
-    group.spawn(call_repeatedly(client, address, data, call_count));
+    group.spawn(call_repeatedly(clients.empty() ? nullptr : &clients[group.size() % clients.size()], options,
+                                address, data, call_count));
   co_await sleep_for(kRunTime);
   co_return call_count;
 }
@@ -72,18 +81,14 @@ void measure_workload(Workload workload, bool uses_tls) {
   RealRuntime server_runtime;
   std::promise<Address> address;
   Event stopped;
-  auto server_time_us = std::async(std::launch::async, [&] {
-    server_runtime.run(serve(address, stopped));
-    return get_thread_cpu_time_us();
-  });
-  const double start_time_us = get_thread_cpu_time_us();
+  const std::jthread server([&] { server_runtime.run(serve(address, stopped)); });
+  const double start_time_us = get_process_cpu_time_us();
   const auto call_count =
       static_cast<double>(RealRuntime().run(count_calls(address.get_future().get(), workload, uses_tls)));
-  const double client_time_us = get_thread_cpu_time_us() - start_time_us;
   server_runtime.post([&stopped] { stopped.set(); });
-  fmt::print("{:5} {:10} {:10} {:10.0f} {:10.2f} {:10.2f}\n", uses_tls, workload.concurrent_call_count,
-             workload.attachment_bytes, call_count / to_seconds(kRunTime), client_time_us / call_count,
-             server_time_us.get() / call_count);
+  fmt::print("{:5} {:10} {:10} {:11} {:10.0f} {:10.2f}\n", uses_tls, workload.concurrent_call_count,
+             workload.attachment_bytes, workload.connection_count, call_count / to_seconds(kRunTime),
+             (get_process_cpu_time_us() - start_time_us) / call_count);
 }
 
 }  // namespace
@@ -92,10 +97,15 @@ void measure_workload(Workload workload, bool uses_tls) {
 int main() {
   using ridge::kKiB;
   using ridge::Workload;
-  fmt::print("tls   concurrent      bytes    calls/s  client_us  server_us\n");
+  fmt::print("tls   concurrent      bytes connections    calls/s     cpu_us\n");
   for (const bool uses_tls : {false, true}) {
-    for (const Workload workload :
-         {Workload{1, 0}, {256, 0}, {1, 32 * kKiB}, {64, 32 * kKiB}, {8, 1024 * kKiB}}) {
+    for (const Workload workload : {Workload{1, 0},
+                                    {256, 0},
+                                    {1, 32 * kKiB},
+                                    {64, 32 * kKiB},
+                                    {8, 1024 * kKiB},
+                                    {32, 512 * kKiB, 16},
+                                    {1, 0, 0}}) {
       ridge::measure_workload(workload, uses_tls);
     }
   }

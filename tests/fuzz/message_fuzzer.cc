@@ -25,8 +25,6 @@ class MemoryStream final : public Stream {
     co_return size;
   }
   Task<Status> write_all(ByteChain /*data*/) override { co_return {}; }
-  Address get_remote_address() const override { return {}; }
-  bool is_loopback() const override { return true; }
 
  private:
   std::string_view input_;

@@ -4,8 +4,10 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <climits>
 #include <cstring>
@@ -25,10 +27,21 @@ constexpr int kMaxReadsWithoutSuspension = 8;
 constexpr int kKeepaliveIdleS = 60;
 constexpr int kKeepaliveIntervalS = 10;
 constexpr int kKeepaliveProbeCount = 6;
+// The runtimes of a process share this fraction of its descriptors. The rest is left to the application.
+constexpr size_t kDescriptorShareDivisor = 3;
+constexpr size_t kMinConnectionLimit = 32;
+
+std::atomic<size_t> network_count = 0;
 
 Error make_socket_error(int error_number, std::string_view context) {
   return make_error(ErrorCode::kUnreachable, "{}: {}", context,
                     std::generic_category().message(error_number));
+}
+
+// Converts the result of recv() or send().
+Result<size_t> check_transfer(ssize_t length, std::string_view context) {
+  if (length < 0 && errno != EAGAIN && errno != EINTR) return make_socket_error(errno, context);
+  return std::max<ssize_t>(length, 0);
 }
 
 Address get_address(const Endpoint& endpoint) { return {endpoint.address().to_string(), endpoint.port()}; }
@@ -77,36 +90,42 @@ Result<std::vector<Endpoint>> resolve_address(const Address& address, int flags)
   return endpoints;
 }
 
-class SocketStream final : public Stream {
+class SocketStream final : public RawStream {
  public:
   SocketStream(UniqueDescriptor socket, DescriptorWatcher watcher, const Endpoint& remote_endpoint)
       : socket_(std::move(socket)), watcher_(std::move(watcher)), remote_endpoint_(remote_endpoint) {}
 
-  Task<Result<size_t>> read_some(std::span<char> output) override {
-    if (!is_drained_ && ++read_count_ > kMaxReadsWithoutSuspension) {
-      read_count_ = 0;
+  Task<> wait_readable() override {
+    if (!is_drained_ && ++read_count_ <= kMaxReadsWithoutSuspension) co_return;
+    read_count_ = 0;
+    if (is_drained_)
+      co_await watcher_.wait_readable();
+    else
       co_await yield_now();
-    }
-    while (true) {
-      if (is_drained_) {
-        read_count_ = 0;
-        co_await watcher_.wait_readable();
-      }
-      const ssize_t length = ::recv(socket_.get(), output.data(), output.size(), 0);
-      is_drained_ = length < std::ssize(output);
-      if (length > 0) co_return static_cast<size_t>(length);
-      if (length == 0) co_return make_error(ErrorCode::kUnreachable, "the peer closed the connection");
-      if (errno != EAGAIN && errno != EINTR) co_return make_socket_error(errno, "cannot receive");
-    }
+  }
+
+  Result<size_t> try_read(std::span<char> output) override {
+    const ssize_t length = ::recv(socket_.get(), output.data(), output.size(), 0);
+    is_drained_ = length < std::ssize(output);
+    if (length == 0) return make_error(ErrorCode::kUnreachable, "the peer closed the connection");
+    return check_transfer(length, "cannot receive");
+  }
+
+  Result<size_t> try_write(std::string_view data, bool is_more_pending) override {
+    return check_transfer(
+        ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL | (is_more_pending ? MSG_MORE : 0)),
+        "cannot send");
   }
 
   Task<Status> write_all(ByteChain data) override {
     std::span<const Bytes> slices = data.get_slices();
     size_t offset = 0;
     while (!slices.empty()) {
-      const ssize_t length = send_slices(slices, offset);
-      if (length < 0 && errno != EAGAIN && errno != EINTR) co_return make_socket_error(errno, "cannot send");
-      offset += std::max<ssize_t>(length, 0);
+      Result<size_t> length = 0;
+      co_await run_bulk_work(data.size(),
+                             [&] { length = check_transfer(send_slices(slices, offset), "cannot send"); });
+      RIDGE_CO_TRY(length);
+      offset += *length;
       for (; !slices.empty() && offset >= slices.front().size(); slices = slices.subspan(1)) {
         offset -= slices.front().size();
       }
@@ -150,7 +169,7 @@ class SocketListener final : public Listener {
   SocketListener(UniqueDescriptor socket, DescriptorWatcher watcher)
       : socket_(std::move(socket)), watcher_(std::move(watcher)) {}
 
-  Task<Result<std::unique_ptr<Stream>>> accept() override {
+  Task<Result<std::unique_ptr<RawStream>>> accept() override {
     while (true) {
       Endpoint endpoint;
       auto length = static_cast<socklen_t>(endpoint.capacity());
@@ -174,7 +193,7 @@ class SocketListener final : public Listener {
   DescriptorWatcher watcher_;
 };
 
-Task<Result<std::unique_ptr<Stream>>> connect_to_endpoint(Endpoint endpoint) {
+Task<Result<std::unique_ptr<RawStream>>> connect_to_endpoint(Endpoint endpoint) {
   const auto make_connect_error = [](int error_number) {
     return make_socket_error(error_number, "cannot connect");
   };
@@ -193,6 +212,15 @@ Task<Result<std::unique_ptr<Stream>>> connect_to_endpoint(Endpoint endpoint) {
 
 }  // namespace
 
+RealNetwork::RealNetwork() { ++network_count; }
+RealNetwork::~RealNetwork() { --network_count; }
+
+size_t RealNetwork::get_connection_limit() const {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::max<size_t>(limit.rlim_cur / kDescriptorShareDivisor / network_count, kMinConnectionLimit);
+}
+
 Result<std::unique_ptr<Listener>> RealNetwork::listen(const Address& address) {
   RIDGE_ASSIGN(const std::vector<Endpoint> endpoints, resolve_address(address, 0));
   const Endpoint& endpoint = endpoints.front();
@@ -206,12 +234,12 @@ Result<std::unique_ptr<Listener>> RealNetwork::listen(const Address& address) {
   return std::make_unique<SocketListener>(std::move(socket), std::move(watcher));
 }
 
-Task<Result<std::unique_ptr<Stream>>> RealNetwork::connect(Address address) {
+Task<Result<std::unique_ptr<RawStream>>> RealNetwork::connect(Address address) {
   Result<std::vector<Endpoint>> endpoints = resolve_address(address, AI_NUMERICHOST);
   if (!endpoints) endpoints = co_await run_blocking([address] { return resolve_address(address, 0); });
   RIDGE_CO_TRY(endpoints);
   for (size_t index = 0;; ++index) {
-    Result<std::unique_ptr<Stream>> stream = co_await connect_to_endpoint((*endpoints)[index]);
+    Result<std::unique_ptr<RawStream>> stream = co_await connect_to_endpoint((*endpoints)[index]);
     if (stream || index + 1 == endpoints->size()) co_return stream;
   }
 }

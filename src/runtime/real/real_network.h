@@ -7,8 +7,12 @@ namespace ridge {
 // TCP sockets with TCP_NODELAY and keepalive probes.
 class RealNetwork final : public Network {
  public:
+  RealNetwork();
+  ~RealNetwork() override;
+
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address) override;
+  Task<Result<std::unique_ptr<RawStream>>> connect(Address address) override;
+  size_t get_connection_limit() const override;
 };
 
 }  // namespace ridge

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/assertion.h"
+#include "runtime/real/bulk_work_pool.h"
 #include "runtime/real/real_file_system.h"
 #include "runtime/real/real_network.h"
 
@@ -18,6 +19,8 @@ namespace {
 
 // Coroutines that wake each other run for this long before the loop polls the descriptors again.
 constexpr Duration kMaxTimeWithoutPoll = 200us;
+// Less work than this costs less than a thread switch.
+constexpr size_t kMinBulkWorkBytes = 96 * kKiB;
 constexpr size_t kHelperThreadCount = 2;
 
 void read_kernel_random(std::span<char> output) {
@@ -101,6 +104,7 @@ struct RealRuntime::Implementation {
   std::vector<absl::AnyInvocable<void()>> posted_functions;
   Condition signal_received;
   RealNetwork network;
+  std::optional<BulkWorkPool> bulk_work_pool{std::in_place};
   std::optional<ThreadPool> thread_pool{kHelperThreadCount};
   std::optional<RealFileSystem> file_system;
 };
@@ -113,6 +117,7 @@ RealRuntime::~RealRuntime() {
   // Helper threads call post() until they are joined.
   implementation_->file_system.reset();
   implementation_->thread_pool.reset();
+  implementation_->bulk_work_pool.reset();
   implementation_.reset();
 }
 
@@ -163,6 +168,11 @@ WallTime RealRuntime::get_wall_time() const { return std::chrono::system_clock::
 Network& RealRuntime::get_network() { return implementation_->network; }
 FileSystem& RealRuntime::get_file_system() { return *implementation_->file_system; }
 void RealRuntime::fill_secure_random(std::span<char> output) { read_kernel_random(output); }
+
+Task<> RealRuntime::run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function) {
+  return byte_count < kMinBulkWorkBytes ? Runtime::run_bulk_work(byte_count, function)
+                                        : implementation_->bulk_work_pool->run(function);
+}
 
 RealRuntime& get_real_runtime() {
   auto* runtime = dynamic_cast<RealRuntime*>(&get_runtime());

@@ -56,6 +56,7 @@ class RealRuntime final : public Runtime {
   Network& get_network() override;
   FileSystem& get_file_system() override;
   void fill_secure_random(std::span<char> output) override;
+  Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function) override;
 
  private:
   struct Implementation;

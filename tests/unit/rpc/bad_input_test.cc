@@ -8,7 +8,7 @@ namespace {
 
 using testing::HasSubstr;
 
-Task<std::unique_ptr<Stream>> connect_raw(const EchoServer& echo) {
+Task<std::unique_ptr<RawStream>> connect_raw(const EchoServer& echo) {
   co_return *co_await get_runtime().get_network().connect(echo.server.get_local_address());
 }
 

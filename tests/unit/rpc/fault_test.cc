@@ -109,8 +109,9 @@ SIMULATION_TEST(RpcPool, ClosesOnlyIdleConnections) {
   co_await start_server(simulator);
   RpcClient client(make_test_key());
   co_await expect_success(client, {.delay = 10min});
+  co_await sleep_for(65min);
   EXPECT_EQ(client.get_connection_count(), 1U);
-  co_await sleep_for(121s);
+  co_await sleep_for(30min);
   EXPECT_EQ(client.get_connection_count(), 0U);
   co_await expect_success(client, {});
 }
@@ -120,6 +121,19 @@ SIMULATION_TEST(RpcPool, BoundsItsConnections) {
   std::deque<EchoServer> servers(1100);
   for (const EchoServer& echo : servers) EXPECT_OK(co_await echo.call(client, {}));
   EXPECT_EQ(client.get_connection_count(), 1024U);
+}
+
+SIMULATION_TEST(RpcPool, CallsWaitAtTheLimitInsteadOfExceedingIt) {
+  RpcClient client(make_test_key());
+  std::deque<EchoServer> servers(1100);
+  std::vector<Task<Result<EchoReply>>> calls;
+  calls.reserve(servers.size());
+  for (const EchoServer& echo : servers) calls.push_back(echo.call(client, {.delay = 5s}));
+  std::optional<std::vector<Result<EchoReply>>> replies;
+  TaskGroup group;
+  group.spawn(task_internal::store_result(when_all(std::move(calls)), replies));
+  for (; !replies; co_await sleep_for(100ms)) EXPECT_LE(client.get_connection_count(), 1024U);
+  for (const Result<EchoReply>& reply : *replies) EXPECT_OK(reply);
 }
 
 }  // namespace
