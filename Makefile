@@ -24,7 +24,7 @@ demo: all
 
 package: all
 	@scripts/install-packages package
-	$(BUILD) --target ridge_manual
+	$(BUILD) --target ridge_manual ridge_wheel
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
 test: export TSAN_OPTIONS ?= die_after_fork=0:suppressions=$(CURDIR)/tests/tsan-suppressions.txt

@@ -1,6 +1,6 @@
 """Access to a RidgeFS file store without a mount, as the fsspec file system of ``ridge://`` URLs."""
 
-from ridgefs._native import VERSION
+from ridgefs._binding import VERSION
 from ridgefs.connection import ConnectError
 from ridgefs.file import RawFile
 from ridgefs.file_system import ReadError, RidgeFileSystem

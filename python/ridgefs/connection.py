@@ -8,7 +8,7 @@ import threading
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from ridgefs import _native
+from ridgefs import _binding
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -41,7 +41,7 @@ class Settings(NamedTuple):
     uses_leases: bool
 
 
-_clients: dict[Settings, _native.Client] = {}
+_clients: dict[Settings, _binding.Client] = {}
 _clients_lock = threading.Lock()
 
 
@@ -64,13 +64,14 @@ def decode_name(name: bytes) -> str:
     return name.decode("utf-8", "surrogateescape")
 
 
-def get_client(settings: Settings) -> _native.Client:
+def get_client(settings: Settings) -> _binding.Client:
     """Connects on first use, and again in a forked child."""
     with _clients_lock:
         if settings not in _clients:
             try:
-                _clients[settings] = _native.Client(os.fsencode(settings.config_path),
-                                                    settings.unavailable_timeout_ms, settings.uses_leases)
+                _clients[settings] = _binding.connect(
+                    os.fsencode(settings.config_path), settings.unavailable_timeout_ms,
+                    not settings.uses_leases)
             except OSError as error:
                 raise ConnectError(error.strerror) from error
         return _clients[settings]

@@ -7,6 +7,8 @@ import io
 import os
 from typing import TYPE_CHECKING, Any
 
+from fsspec.spec import AbstractBufferedFile
+
 from ridgefs.connection import encode_path, get_client
 
 if TYPE_CHECKING:
@@ -87,8 +89,11 @@ class RawFile(io.RawIOBase):
         self._position += size
         return size
 
+    def read_range(self, start: int, end: int) -> bytes:
+        return self._file.read(max(end - start, 0), start)
+
     def readall(self) -> bytes:
-        data = self._file.read(max(self.size - self._position, 0), self._position)
+        data = self.read_range(self._position, self.size)
         self._position += len(data)
         return data
 
@@ -180,6 +185,22 @@ class _Writer(io.BufferedWriter, _BufferedMixin):  # type: ignore[misc]
 
 class _ReaderWriter(io.BufferedRandom, _BufferedMixin):  # type: ignore[misc]
     pass
+
+
+class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
+    """Reads through one of fsspec's block caches, for a caller that names a `cache_type`."""
+
+    def __init__(self, raw: RawFile, block_size: int | None, cache_type: str, cache_options: Any) -> None:
+        self._raw = raw
+        super().__init__(raw.fs, raw.path, block_size=block_size or "default", cache_type=cache_type,
+                         cache_options=cache_options, size=raw.size)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._raw.read_range(start, end)
+
+    def close(self) -> None:
+        super().close()
+        self._raw.close()
 
 
 def add_buffer(raw: RawFile, block_size: int | None) -> io.IOBase:

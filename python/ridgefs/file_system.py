@@ -12,13 +12,14 @@ import stat
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
+import fsspec
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path
 
-from ridgefs import _native, local_transfer
+from ridgefs import _binding, local_transfer
 from ridgefs.connection import (Request, Settings, decode_name, encode_path, execute_requests,
                                 raise_first_error)
-from ridgefs.file import RawFile, add_buffer
+from ridgefs.file import CachingReader, RawFile, add_buffer
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -27,6 +28,10 @@ Info = dict[str, Any]
 Path = str | os.PathLike[str]
 AnyPath = TypeVar("AnyPath", bound=Path)
 
+_FSSPEC_VERSION = tuple(int(part) for part in fsspec.__version__.split(".")[:2])
+# The inherited glob and expand_path rely on the find of their own version.
+_DOES_FIND_INCLUDE_ROOT = _FSSPEC_VERSION >= (2023, 9)
+_DEFAULT_RANGE_ERROR_MODE = "return" if _FSSPEC_VERSION >= (2023, 1) else "raise"
 _MISSING_ERRORS = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
 _MAX_FILE_BYTES = 1 << 60
 _COPY_BUFFER_BYTES = 8 * 1024 * 1024
@@ -39,7 +44,7 @@ class ReadError(Exception):
     """
 
 
-def _make_info(path: str, attributes: _native.Attributes, is_link: bool = False) -> Info:
+def _make_info(path: str, attributes: _binding.Attributes, is_link: bool = False) -> Info:
     mode = attributes.mode
     return {
         "name": path,
@@ -73,7 +78,14 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._config = "" if config is None else os.path.abspath(config)
         self._unavailable_timeout_ms = max(round(unavailable_timeout_s * 1000), 1)
         self._uses_leases = use_leases
-        self._create_flags = _native.CREATE_PARENTS if auto_mkdir else 0
+        self._create_flags = _binding.CREATE_PARENTS if auto_mkdir else 0
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A worker may have another working directory, so a relative `config` becomes absolute."""
+        function, (cls, arguments, options) = super().__reduce__()
+        if arguments:
+            return function, (cls, (self._config or None, *arguments[1:]), options)
+        return function, (cls, arguments, {**options, "config": self._config} if self._config else options)
 
     @property
     def settings(self) -> Settings:
@@ -102,12 +114,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     # Names. The inherited exists, isfile, isdir and find would report an unreachable store as empty.
 
     def info(self, path: Path, **options: Any) -> Info:
-        return _make_info(self._strip_protocol(path), self._execute_on_path(_native.STAT, path))
+        return _make_info(self._strip_protocol(path), self._execute_on_path(_binding.STAT, path))
 
     def _find_mode(self, path: Path, flags: int = 0) -> int:
         """Returns st_mode, or zero if `path` does not exist."""
         try:
-            return int(self._execute_on_path(_native.STAT, path, flags).mode)
+            return int(self._execute_on_path(_binding.STAT, path, flags).mode)
         except _MISSING_ERRORS:
             return 0
 
@@ -115,7 +127,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return self._find_mode(path) != 0
 
     def lexists(self, path: Path, **options: Any) -> bool:
-        return self._find_mode(path, _native.NO_FOLLOW) != 0
+        return self._find_mode(path, _binding.NO_FOLLOW) != 0
 
     def isfile(self, path: Path) -> bool:
         return stat.S_ISREG(self._find_mode(path))
@@ -124,17 +136,17 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return stat.S_ISDIR(self._find_mode(path))
 
     def sizes(self, paths: Iterable[Path]) -> list[int]:
-        return [value.size for value in raise_first_error(self._execute_on_paths(_native.STAT, paths))]
+        return [value.size for value in raise_first_error(self._execute_on_paths(_binding.STAT, paths))]
 
     def modified(self, path: Path) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
-    def _convert_entries(self, directory: str, entries: list[tuple[bytes, _native.Attributes]]) -> list[Info]:
+    def _convert_entries(self, directory: str, entries: list[tuple[bytes, _binding.Attributes]]) -> list[Info]:
         """A symbolic link gets the attributes of its target, if that exists."""
         prefix = directory.rstrip("/") + "/"
         infos = [_make_info(prefix + decode_name(name), attributes) for name, attributes in entries]
         links = [info for info in infos if info["islink"]]
-        targets = self._execute_on_paths(_native.STAT, (link["name"] for link in links)) if links else []
+        targets = self._execute_on_paths(_binding.STAT, (link["name"] for link in links)) if links else []
         for link, target in zip(links, targets):
             if not isinstance(target, OSError):
                 link.update(_make_info(link["name"], target, is_link=True))
@@ -144,7 +156,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def ls(self, path: Path, detail: bool = False, **options: Any) -> list[Any]:
         try:
-            entries = self._execute_on_path(_native.LIST, path)
+            entries = self._execute_on_path(_binding.LIST, path)
             infos = self._convert_entries(self._strip_protocol(path), entries)
         except NotADirectoryError:
             infos = [self.info(path)]
@@ -154,15 +166,19 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def find(self, path: Path, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False,
              **options: Any) -> list[str] | dict[str, Info]:
         """Lists each level of the tree as one batch. It does not descend into symbolic links."""
+        if maxdepth is not None and maxdepth < 1 and _DOES_FIND_INCLUDE_ROOT:
+            raise ValueError(f"maxdepth is {maxdepth}, but must be at least 1")
         root = self._strip_protocol(path)
         found: dict[str, Info] = {}
         directories = [root]
         depth = 0
         while directories and (maxdepth is None or depth < max(maxdepth, 1)):
             infos: list[Info] = []
-            for directory, entries in zip(directories, self._execute_on_paths(_native.LIST, directories)):
+            for directory, entries in zip(directories, self._execute_on_paths(_binding.LIST, directories)):
                 if not isinstance(entries, OSError):
                     infos += self._convert_entries(directory, entries)
+                    if directory == root and withdirs and _DOES_FIND_INCLUDE_ROOT:
+                        found[root] = self.info(root)
                 elif not isinstance(entries, _MISSING_ERRORS):
                     raise entries
                 elif directory == root and self.isfile(root):
@@ -173,9 +189,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             depth += 1
         return dict(sorted(found.items())) if detail else sorted(found)
 
-    def du(self, path: Path, total: bool = True, maxdepth: int | None = None,
+    def du(self, path: Path, total: bool = True, maxdepth: int | None = None, withdirs: bool = False,
            **options: Any) -> int | dict[str, int]:
-        infos = self.find(path, maxdepth, detail=True)
+        infos = self.find(path, maxdepth, withdirs, detail=True)
         assert isinstance(infos, dict)
         sizes: dict[str, int] = {name: info["size"] for name, info in infos.items()}
         return sum(sizes.values()) if total else sizes
@@ -183,19 +199,19 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def mkdir(self, path: Path, create_parents: bool = True, **options: Any) -> None:
         if create_parents:
             self.makedirs(self._parent(path), exist_ok=True)
-        self._execute_on_path(_native.MAKE_DIRECTORY, path)
+        self._execute_on_path(_binding.MAKE_DIRECTORY, path)
 
     def makedirs(self, path: Path, exist_ok: bool = False) -> None:
         if exist_ok:
-            self._execute_on_path(_native.MAKE_DIRECTORY, path, _native.CREATE_PARENTS)
+            self._execute_on_path(_binding.MAKE_DIRECTORY, path, _binding.CREATE_PARENTS)
         else:
             self.mkdir(path)
 
     def rmdir(self, path: Path) -> None:
-        self._execute_on_path(_native.REMOVE_DIRECTORY, path)
+        self._execute_on_path(_binding.REMOVE_DIRECTORY, path)
 
     def rm_file(self, path: Path) -> None:
-        self._execute_on_path(_native.REMOVE, path)
+        self._execute_on_path(_binding.REMOVE, path)
 
     def _expand_patterns(self, path: Path | list[AnyPath], recursive: bool = False) -> list[str]:
         patterns: list[Path] = [*path] if isinstance(path, list) else [path]
@@ -210,8 +226,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         paths = self._expand_patterns(path)
         if recursive:
             paths = _drop_descendants(paths)
-        flags = _native.RECURSIVE if recursive else 0
-        raise_first_error(self._execute_on_paths(_native.REMOVE, paths, flags))
+        flags = _binding.RECURSIVE if recursive else 0
+        raise_first_error(self._execute_on_paths(_binding.REMOVE, paths, flags))
 
     def mv(self, path1: Path | list[AnyPath], path2: Path | list[AnyPath], recursive: bool = False,
            maxdepth: int | None = None, **options: Any) -> None:
@@ -229,7 +245,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(set(destinations)) != len(sources):
             raise ValueError(f"{len(sources)} sources need as many distinct destinations, not {destinations}")
         raise_first_error(self._execute_requests(
-            Request(_native.RENAME, encode_path(source), self._create_flags, new_path=encode_path(new_path))
+            Request(_binding.RENAME, encode_path(source), self._create_flags, new_path=encode_path(new_path))
             for source, new_path in zip(sources, destinations)))
 
     # Contents.
@@ -244,18 +260,20 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
             self.makedirs(self._parent(path), exist_ok=True)
             raw = RawFile(self, str(path), mode, autocommit)
+        if mode == "rb" and options.get("cache_type"):
+            return CachingReader(raw, block_size, options["cache_type"], options.get("cache_options"))
         return add_buffer(raw, block_size)
 
     def _read_ranges(self, paths: Sequence[Path], starts: Sequence[int | None],
                      ends: Sequence[int | None]) -> list[Any]:
         """Returns the bytes or the OSError of each range. The bounds are those of a slice."""
         needs_sizes = any(bound is not None and bound < 0 for bound in (*starts, *ends))
-        attributes = self._execute_on_paths(_native.STAT, paths) if needs_sizes else [None] * len(paths)
+        attributes = self._execute_on_paths(_binding.STAT, paths) if needs_sizes else [None] * len(paths)
         ranges = [range(*slice(start, end).indices(getattr(known, "size", _MAX_FILE_BYTES)))
                   for start, end, known in zip(starts, ends, attributes, strict=True)]
         # A size of zero would mean the whole file.
         values = self._execute_requests(
-            Request(_native.GET, self._encode_path(path), 0, span.start, max(len(span), 1))
+            Request(_binding.GET, self._encode_path(path), 0, span.start, max(len(span), 1))
             for path, span in zip(paths, ranges, strict=True))
         return [known if isinstance(known, OSError) else value if span or isinstance(value, OSError) else b""
                 for known, span, value in zip(attributes, ranges, values)]
@@ -265,8 +283,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return data
 
     def cat_ranges(self, paths: list[AnyPath], starts: list[int | None] | int | None,
-                   ends: list[int | None] | int | None, max_gap: int | None = None, on_error: str = "raise",
-                   **options: Any) -> list[Any]:
+                   ends: list[int | None] | int | None, max_gap: int | None = None,
+                   on_error: str = _DEFAULT_RANGE_ERROR_MODE, **options: Any) -> list[Any]:
         values = self._read_ranges(paths, starts if isinstance(starts, list) else [starts] * len(paths),
                                    ends if isinstance(ends, list) else [ends] * len(paths))
         return raise_first_error(values) if on_error == "raise" else values
@@ -307,9 +325,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for name, data in path.items():
                 self.open(name, "xb" if mode == "create" else "wb").write(data)
             return
-        flags = self._create_flags | (_native.EXCLUSIVE if mode == "create" else 0)
+        flags = self._create_flags | (_binding.EXCLUSIVE if mode == "create" else 0)
         raise_first_error(self._execute_requests(
-            Request(_native.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
+            Request(_binding.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
 
     def cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
         source_info = self.info(path1)
@@ -321,13 +339,15 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with self.open(path1, "rb") as source, self.open(path2, "wb") as destination:
             shutil.copyfileobj(source, destination, _COPY_BUFFER_BYTES)
 
-    def put(self, lpath: Any, rpath: Any, recursive: bool = False, **options: Any) -> None:
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None,
+            **options: Any) -> None:
         """Copies local files into the store, the small ones in batches."""
-        local_transfer.upload_files(self, lpath, rpath, recursive, options.get("callback"))
+        local_transfer.upload_files(self, lpath, rpath, recursive, callback, options)
 
-    def get(self, rpath: Any, lpath: Any, recursive: bool = False, **options: Any) -> None:
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = None,
+            **options: Any) -> None:
         """Copies files out of the store, the small ones in batches."""
-        local_transfer.download_files(self, rpath, lpath, recursive, options.get("callback"))
+        local_transfer.download_files(self, rpath, lpath, recursive, callback, options)
 
 
 def _drop_descendants(paths: list[str]) -> list[str]:

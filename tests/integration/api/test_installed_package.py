@@ -77,3 +77,14 @@ def test_fsspec_finds_the_installed_package(prefix: Path, shared_cluster: Cluste
     run_command("/usr/bin/python3", "-c", program, environment=environment)
     assert shared_cluster.read_file(f"{store_directory}/a") == b"text"
     assert find_file(prefix, "py.typed").parent.name == "ridgefs"
+
+
+def test_wheel_installs_in_a_virtual_environment(shared_cluster: Cluster, store_directory: str,
+                                                 tmp_path: Path) -> None:
+    python = tmp_path / "bin/python"
+    run_command("/usr/bin/python3", "-m", "venv", "--system-site-packages", tmp_path)
+    run_command(python, "-m", "pip", "install", "--no-index", max(BUILD_DIRECTORY.glob("*-abi3-*.whl")))
+    program = (f"import fsspec, ridgefs\nfsspec.filesystem('ridge').pipe('{store_directory}/a', b'text')\n"
+               "print(ridgefs.__file__)")
+    assert str(tmp_path) in run_command(python, "-I", "-c", program, environment=shared_cluster.environment)
+    assert shared_cluster.read_file(f"{store_directory}/a") == b"text"

@@ -1,0 +1,330 @@
+// The module ridgefs._binding: a thin binding of ridge_cpp.h that never waits while it holds the GIL.
+
+// Python.h must precede the standard headers.
+#include "stable_abi.h"
+// A comment keeps the formatter from sorting the two groups.
+#include <mutex>
+#include <shared_mutex>
+
+#include "ridge/ridge_cpp.h"
+
+namespace python {
+namespace {
+
+// Below this size, a copy costs less than releasing the GIL or tracking a buffer.
+constexpr size_t kLargeBufferBytes = size_t{64} * 1024;
+constexpr size_t kRequestsPerSubmit = 512;
+constexpr std::chrono::milliseconds kSignalCheckInterval(100);
+
+// Views that the library has finished with. Its thread cannot take the GIL, so a later call destroys them.
+class ReleasedViews {
+ public:
+  static void add_view(void* view) {
+    const std::scoped_lock lock(get_state().mutex);
+    get_state().views.emplace_back(static_cast<BufferView*>(view));
+  }
+  static void destroy_views() {
+    std::vector<std::unique_ptr<BufferView>> views;
+    const std::scoped_lock lock(get_state().mutex);
+    views.swap(get_state().views);
+  }
+  // The parent's library thread may have held the mutex at the time of fork().
+  static void reset_after_fork() { state = new State; }
+
+ private:
+  struct State {
+    std::mutex mutex;
+    std::vector<std::unique_ptr<BufferView>> views;
+  };
+  static State& get_state() { return *state; }
+
+  // Never destroyed, because the library's thread may outlive the interpreter.
+  static inline State* state = new State;
+};
+
+PyTypeObject* attributes_type = nullptr;
+
+Object make_os_error(int error_number, std::string_view message) {
+  const Object text(PyUnicode_DecodeUTF8(message.data(), std::ssize(message), "backslashreplace"));
+  return Object(PyObject_CallFunction(PyExc_OSError, "iO", error_number, text.get()));
+}
+
+Object allocate_bytes(size_t size) {
+  return Object(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
+}
+
+Object copy_to_bytes(const ridgefs::Result& result) {
+  Object data = allocate_bytes(result->data_size);
+  const auto copy_data = [&result, destination = PyBytes_AsString(data.get())] {
+    result.copy_data(destination);
+  };
+  result->data_size >= kLargeBufferBytes ? call_without_gil(copy_data) : copy_data();
+  return data;
+}
+
+Object convert_attributes(const ridge_attributes& attributes) {
+  Object result(PyStructSequence_New(attributes_type));
+  PyStructSequence_SetItem(result.get(), 0,
+                           Object(PyLong_FromLongLong(attributes.modification_time_ns)).release());
+  Py_ssize_t index = 1;
+  for (const uint64_t value :
+       std::initializer_list<uint64_t>{attributes.inode, attributes.size, attributes.data_generation,
+                                       attributes.mode, attributes.user_id, attributes.group_id})
+    PyStructSequence_SetItem(result.get(), index++, Object(PyLong_FromUnsignedLongLong(value)).release());
+  return result;
+}
+
+Object convert_result(uint32_t operation, const ridgefs::Result& result) {
+  if (result->error_number != 0) return make_os_error(result->error_number, result->error_message);
+  if (operation == RIDGE_GET) return copy_to_bytes(result);
+  if (operation == RIDGE_STAT) return convert_attributes(result->attributes);
+  if (operation != RIDGE_LIST) return make_none();
+  Object entries(PyList_New(0));
+  for (size_t index = 0; index < result->entry_count; ++index) {
+    const ridge_entry& entry = result->entries[index];
+    check_status(PyList_Append(
+        entries.get(),
+        Object(Py_BuildValue("yO", entry.name, convert_attributes(entry.attributes).get())).get()));
+  }
+  return entries;
+}
+
+// Each element of `tuples` is a connection.Request. Appends to `operations` until it has `end_index`
+// elements.
+void submit_requests(ridgefs::Queue& queue, PyObject* tuples, size_t end_index,
+                     std::vector<uint32_t>& operations) {
+  std::vector<ridge_request> requests;
+  std::vector<std::unique_ptr<BufferView>> views;
+  for (size_t index = operations.size(); index < end_index; ++index) {
+    ridge_request& request = requests.emplace_back();
+    PyObject* data = nullptr;
+    parse_tuple(PyTuple_GetItem(tuples, static_cast<Py_ssize_t>(index)), "IyIKKOy", request.operation,
+                request.path, request.flags, request.offset, request.size, data, request.new_path);
+    const auto& view = views.emplace_back(std::make_unique<BufferView>(data, PyBUF_SIMPLE));
+    if (request.operation == RIDGE_PUT) request.size = view->size();
+    request.data = view->data();
+    request.user_data = reinterpret_cast<void*>(index);
+    operations.push_back(request.operation);
+  }
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (views[index]->size() < kLargeBufferBytes) continue;
+    requests[index].release_data = ReleasedViews::add_view;
+    requests[index].release_context = views[index].release();
+  }
+  call_without_gil([&] { queue.submit(requests); });
+}
+
+// Returns one value for each request, in order. A failed request has an OSError as its value.
+Object execute_requests(PyObject* client, PyObject* arguments) {
+  PyTypeObject& tuple_type = PyTuple_Type;
+  PyObject* requests = nullptr;
+  parse_tuple(arguments, "O!", tuple_type, requests);
+  Object values(PyList_New(PyTuple_Size(requests)));
+  const size_t request_count = PyTuple_Size(requests);
+  std::vector<uint32_t> operations;
+  ridgefs::Queue queue = Class<ridgefs::Client>::get_value(client).create_queue();
+  for (size_t finished_count = 0; finished_count < request_count;) {
+    submit_requests(queue, requests, std::min(operations.size() + kRequestsPerSubmit, request_count),
+                    operations);
+    const auto timeout =
+        operations.size() < request_count ? std::chrono::milliseconds(0) : kSignalCheckInterval;
+    for (ridgefs::Result& finished :
+         call_without_gil([&] { return queue.wait(kRequestsPerSubmit, timeout); })) {
+      const ridgefs::Result result = std::move(finished);
+      const auto index = reinterpret_cast<Py_ssize_t>(result->user_data);
+      PyList_SetItem(values.get(), index, convert_result(operations[index], result).release());
+      ++finished_count;
+    }
+    ReleasedViews::destroy_views();
+    check_status(PyErr_CheckSignals());
+  }
+  return values;
+}
+
+// Lets one thread close a file while others use it.
+class SharedFile {
+ public:
+  explicit SharedFile(ridgefs::File file) : file_(std::move(file)) {}
+
+  template <typename Method, typename... Arguments>
+  auto call_method(Method method, Arguments... arguments) {
+    return call_without_gil([&] {
+      const std::shared_lock lock(mutex_);
+      return (file_.*method)(arguments...);
+    });
+  }
+  void close() {
+    call_without_gil([&] {
+      const std::unique_lock lock(mutex_);
+      file_.close();
+    });
+  }
+
+ private:
+  std::shared_mutex mutex_;
+  ridgefs::File file_;
+};
+
+// The arguments of the functions below are in _binding.pyi.
+
+using ridgefs::Client;
+using ridgefs::File;
+
+SharedFile& get_file(PyObject* object) { return Class<SharedFile>::get_value(object); }
+
+Object read_into_buffer(PyObject* file, PyObject* arguments) {
+  PyObject* buffer = nullptr;
+  Py_ssize_t offset = 0;
+  parse_tuple(arguments, "On", buffer, offset);
+  const BufferView view(buffer, PyBUF_WRITABLE);
+  return Object(PyLong_FromSize_t(get_file(file).call_method(&File::read, view.data(), view.size(), offset)));
+}
+
+Object read_bytes(PyObject* file, PyObject* arguments) {
+  Py_ssize_t size = 0;
+  Py_ssize_t offset = 0;
+  parse_tuple(arguments, "nn", size, offset);
+  const Object data = allocate_bytes(size);
+  const size_t length = get_file(file).call_method(&File::read, PyBytes_AsString(data.get()), size, offset);
+  // A slice of the whole is the object itself.
+  return Object(PySequence_GetSlice(data.get(), 0, static_cast<Py_ssize_t>(length)));
+}
+
+Object write_buffer(PyObject* file, PyObject* arguments) {
+  PyObject* data = nullptr;
+  Py_ssize_t offset = 0;
+  parse_tuple(arguments, "On", data, offset);
+  const BufferView view(data, PyBUF_SIMPLE);
+  get_file(file).call_method(&File::write, std::string_view(view.data(), view.size()), offset);
+  return Object(PyLong_FromSize_t(view.size()));
+}
+
+Object truncate_file(PyObject* file, PyObject* arguments) {
+  Py_ssize_t size = 0;
+  parse_tuple(arguments, "n", size);
+  get_file(file).call_method(&File::truncate, size);
+  return make_none();
+}
+
+Object get_file_size(PyObject* file, PyObject* /*arguments*/) {
+  return Object(PyLong_FromSize_t(get_file(file).call_method(&File::get_attributes).size));
+}
+
+template <auto Method>
+Object call_file_method(PyObject* file, PyObject* /*arguments*/) {
+  get_file(file).call_method(Method);
+  return make_none();
+}
+
+Object close_file(PyObject* file, PyObject* /*arguments*/) {
+  get_file(file).close();
+  return make_none();
+}
+
+Object connect_client(PyObject* /*module*/, PyObject* arguments) {
+  ridge_options options{};
+  parse_tuple(arguments, "yKK", options.config_path, options.unavailable_timeout_ms, options.disables_leases);
+  return Class<Client>::create_instance(call_without_gil([&] { return Client(options); }));
+}
+
+Object open_file(PyObject* client, PyObject* arguments) {
+  const char* path = nullptr;
+  int flags = 0;
+  parse_tuple(arguments, "yi", path, flags);
+  return Class<SharedFile>::create_instance(
+      call_without_gil([&] { return Class<Client>::get_value(client).open(path, flags); }));
+}
+
+Object open_unnamed_file(PyObject* client, PyObject* arguments) {
+  const char* path = nullptr;
+  parse_tuple(arguments, "y", path);
+  return Class<SharedFile>::create_instance(
+      call_without_gil([&] { return Class<Client>::get_value(client).open_unnamed(path); }));
+}
+
+// Converts the C++ exceptions of `Function` to Python's.
+template <auto Function>
+PyMethodDef make_method(const char* name) {
+  const auto call_function = [](PyObject* self, PyObject* arguments) -> PyObject* {
+    try {
+      try {
+        return Function(self, arguments).release();
+      } catch (const ridgefs::Error& error) {
+        const Object os_error = make_os_error(error.get_error_number(), error.what());
+        PyErr_SetObject(PyExceptionInstance_Class(os_error.get()), os_error.get());
+        return nullptr;
+      }
+    } catch (const std::bad_alloc&) {
+      return PyErr_NoMemory();
+    } catch (const PendingException&) {
+      return nullptr;
+    }
+  };
+  return {name, call_function, METH_VARARGS, nullptr};
+}
+
+Object create_module() {
+  static PyMethodDef functions[] = {make_method<connect_client>("connect"), {}};
+  static PyMethodDef client_methods[] = {make_method<execute_requests>("execute_requests"),
+                                         make_method<open_file>("open"),
+                                         make_method<open_unnamed_file>("open_unnamed"),
+                                         {}};
+  static PyMethodDef file_methods[] = {make_method<read_into_buffer>("read_into"),
+                                       make_method<read_bytes>("read"),
+                                       make_method<write_buffer>("write"),
+                                       make_method<truncate_file>("truncate"),
+                                       make_method<get_file_size>("get_size"),
+                                       make_method<call_file_method<&File::sync>>("sync"),
+                                       make_method<call_file_method<&File::publish>>("publish"),
+                                       make_method<close_file>("close"),
+                                       {}};
+  static PyStructSequence_Field fields[] = {{"modification_time_ns"},
+                                            {"inode"},
+                                            {"size"},
+                                            {"data_generation"},
+                                            {"mode"},
+                                            {"user_id"},
+                                            {"group_id"},
+                                            {}};
+  static PyStructSequence_Desc attributes{"ridgefs._binding.Attributes", nullptr, fields,
+                                          std::size(fields) - 1};
+  static PyModuleDef definition{PyModuleDef_HEAD_INIT, "ridgefs._binding", nullptr, -1, functions};
+
+  Object module(PyModule_Create(&definition));
+  Class<Client>::add_to_module(module.get(), "ridgefs._binding.Client", client_methods);
+  Class<SharedFile>::add_to_module(module.get(), "ridgefs._binding.File", file_methods);
+  attributes_type = PyStructSequence_NewType(&attributes);
+  if (attributes_type == nullptr) throw PendingException();
+  check_status(PyModule_AddType(module.get(), attributes_type));
+  check_status(PyModule_AddStringConstant(module.get(), "VERSION", ridge_get_version()));
+  const std::pair<const char*, int> constants[] = {
+      {"PUT", RIDGE_PUT},
+      {"GET", RIDGE_GET},
+      {"STAT", RIDGE_STAT},
+      {"LIST", RIDGE_LIST},
+      {"MAKE_DIRECTORY", RIDGE_MAKE_DIRECTORY},
+      {"REMOVE", RIDGE_REMOVE},
+      {"REMOVE_DIRECTORY", RIDGE_REMOVE_DIRECTORY},
+      {"RENAME", RIDGE_RENAME},
+      {"EXCLUSIVE", RIDGE_EXCLUSIVE},
+      {"CREATE_PARENTS", RIDGE_CREATE_PARENTS},
+      {"NO_FOLLOW", RIDGE_NO_FOLLOW},
+      {"RECURSIVE", RIDGE_RECURSIVE},
+  };
+  for (const auto& [name, value] : constants)
+    check_status(PyModule_AddIntConstant(module.get(), name, value));
+  ::pthread_atfork(nullptr, nullptr, ReleasedViews::reset_after_fork);
+  return module;
+}
+
+}  // namespace
+}  // namespace python
+
+// NOLINTNEXTLINE(readability-identifier-naming, bugprone-reserved-identifier): Python derives the name.
+PyMODINIT_FUNC PyInit__binding() {
+  try {
+    return python::create_module().release();
+  } catch (const python::PendingException&) {
+    return nullptr;
+  }
+}
