@@ -96,8 +96,8 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
   ListDamagedFilesReply reply{.next_cursor = std::move(request.cursor)};
   if (reply.next_cursor.empty()) {
     state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
-    co_await state_.map_tracker.wait_for_passes(get_time() + kHealthScanWaitTime);
-    reply.is_partial = state_.map_tracker.has_unverified_up_target();
+    const bool is_scanned = co_await state_.map_tracker.wait_for_passes(get_time() + kHealthScanWaitTime);
+    reply.is_partial = !is_scanned && state_.map_tracker.has_unverified_up_target();
   }
   const ClusterMap map = mark_targets_down(state_.shard.get_map(), request.unreachable_target_ids);
   TargetSet target_ids = list_targets(map, TargetState::kDown);

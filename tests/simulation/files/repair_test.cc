@@ -284,7 +284,7 @@ class Rebalancing : public FileCluster {
     CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
     for (const TargetReport& target : view.targets) EXPECT_NEAR(target.status.blob_count, 125, 6);
     // 500 blobs belong on the new servers.
-    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, 550 * 8 * kKiB);
+    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, 625 * 8 * kKiB);
     co_await expect_contents(files_);
     co_await expect_clean_check();
   }

@@ -92,7 +92,8 @@ SIMULATION_TEST_F(WorkOfOneServer, ItsDeletionsCostNothingWhileItIsDown) {
   co_await sleep_for(20min);
   const uint64_t entry_count = co_await count_log_entries();
   co_await sleep_for(2min);
-  EXPECT_EQ(co_await count_log_entries(), entry_count);
+  // That is 30 rounds of deletions. Sessions cause a few entries.
+  EXPECT_LT(co_await count_log_entries(), entry_count + 10);
   cluster->get_host((co_await cluster->find_leader_name(ShardId{1})).value()).kill();
   co_await sleep_for(10s);
   cluster->get_host(server).resume();
