@@ -24,3 +24,6 @@ In the simulation of that case (200 files, 2,000 blobs), one run leaves every se
 | The leader of shard 1, with the code of the command | Chosen. It has no durable state, so a new leader measures again |
 
 The floor of 1% of the capacity keeps a nearly empty cluster from moving data. The effect on a concurrent burst was not measured.
+
+The random simulation then found that a move could lower a reported `fault_tolerance`, by putting one mirror's parity beside another mirror. The command had always been
+able to. The shard now excludes such destinations.

@@ -4,33 +4,44 @@
 
 #include <algorithm>
 
+#include "layout/health.h"
+
 namespace ridge {
 namespace {
 
 constexpr Duration kRequestTime = 5s;
 constexpr size_t kMaxTaskCount = 8;
 
-// Returns the bytes of `chunk` on the target, or zero if the chunk already uses every other one of the
-// `destination_domain_ids` in a way that prevents a move.
-uint64_t count_movable_bytes(const Chunk& chunk, TargetId target_id,
-                             const absl::btree_set<DomainId>& destination_domain_ids, const ClusterMap& map) {
+using TargetsByDomain = absl::btree_map<DomainId, std::vector<TargetId>>;
+
+// Returns the bytes of the chunk on `source_id`, or zero if they can move to none of the `destinations`. Adds
+// the destinations that would lower the chunk's fault tolerance to `excluded_target_ids`. The placement rule
+// alone allows that, because it lets one mirror's parity share a domain with another mirror.
+uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const TargetsByDomain& destinations,
+                   const ClusterMap& map, std::vector<TargetId>& excluded_target_ids) {
   uint64_t byte_count = 0;
-  for (const ChunkCopy& copy : chunk.copies) {
-    for (const Layer& layer : copy.layers) {
-      uint64_t layer_bytes = 0;
-      absl::btree_set<DomainId> used_domain_ids;
-      visit_layer_blobs(layer, [&](const BlobRef& blob, uint64_t size) {
-        const TargetInfo* target = map.find_target(blob.target_id);
-        if (blob.target_id == target_id) {
-          layer_bytes += size;
-        } else if (target != nullptr && destination_domain_ids.contains(target->domain_id)) {
-          used_domain_ids.insert(target->domain_id);
-        }
-      });
-      if (used_domain_ids.size() < destination_domain_ids.size()) byte_count += layer_bytes;
+  absl::btree_set<DomainId> used_domain_ids;
+  for (const SizedBlob& sized : list_blobs(snapshot.chunk)) {
+    const TargetInfo* target = map.find_target(sized.blob.target_id);
+    if (sized.blob.target_id == source_id) {
+      byte_count += sized.size;
+    } else if (target != nullptr && destinations.contains(target->domain_id)) {
+      used_domain_ids.insert(target->domain_id);
     }
   }
-  return byte_count;
+  const uint32_t tolerance = std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, map).fault_tolerance);
+  size_t domain_count = destinations.size();
+  for (const DomainId domain_id : used_domain_ids) {
+    const std::vector<TargetId>& target_ids = destinations.at(domain_id);
+    Chunk chunk = snapshot.chunk;
+    visit_blobs(chunk, [&](BlobRef& blob) {
+      if (blob.target_id == source_id) blob.target_id = target_ids.front();
+    });
+    if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance) continue;
+    std::ranges::copy(target_ids, std::back_inserter(excluded_target_ids));
+    --domain_count;
+  }
+  return domain_count > 0 ? byte_count : 0;
 }
 
 }  // namespace
@@ -53,10 +64,10 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
                           fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
   }
   const TargetSet excluded_target_ids(request.excluded_target_ids.begin(), request.excluded_target_ids.end());
-  absl::btree_set<DomainId> domain_ids;
+  TargetsByDomain destinations;
   for (const TargetInfo& target : state_.shard.get_map().targets) {
     if (is_target_writable(target) && !excluded_target_ids.contains(target.id))
-      domain_ids.insert(target.domain_id);
+      destinations[target.domain_id].push_back(target.id);
   }
   const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
   EvacuateTargetReply reply{.next_cursor = request.cursor};
@@ -73,14 +84,14 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
       // The requests for other targets meet the same chunks.
       if (moving_chunks_.contains({file.inode.id, chunk.index})) continue;
       const std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(file.inode.id, chunk.index);
-      const uint64_t byte_count = snapshot ? count_movable_bytes(snapshot->chunk, request.target_id,
-                                                                 domain_ids, state_.shard.get_map())
-                                           : 0;
+      if (!snapshot) continue;
+      ChunkAssignment task{file.inode.id, chunk.index, scope, false, request.excluded_target_ids};
+      const uint64_t byte_count = plan_move(*snapshot, request.target_id, destinations,
+                                            state_.shard.get_map(), task.excluded_target_ids);
       if (progress.moved_bytes + progress.moving_bytes + byte_count > request.max_bytes) {
         has_reached_limit = true;
       } else if (byte_count > 0) {
-        tasks.spawn(move_chunk({file.inode.id, chunk.index, scope, false, request.excluded_target_ids},
-                               byte_count, progress));
+        tasks.spawn(move_chunk(std::move(task), byte_count, progress));
       }
     }
   }

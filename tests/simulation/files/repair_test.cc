@@ -299,6 +299,17 @@ SIMULATION_TEST_F(Rebalancing, OneCommandConvergesOnWideStripes) {
   co_await expect_even_targets();
 }
 
+SIMULATION_TEST_F(Rebalancing, NeverLowersAFaultTolerance) {
+  co_await start_cluster({.storage_count = 6});
+  const std::vector<TestFile> files = co_await put_files(40, 16 * kKiB, kTwoMirrorsWithParity);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  cluster->start_node("storage-6");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_GT((co_await rebalance_targets(get_connection())).value().moved_bytes, 0);
+  for (const TestFile& file : files)
+    EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 3);
+}
+
 SIMULATION_TEST_F(Rebalancing, NewServersFillByThemselves) {
   co_await grow_full_cluster(FileOptions().rebalance_interval);
   co_await expect_even_targets();
