@@ -87,7 +87,8 @@ class Client::Implementation {
   }
 
   Task<Result<std::unique_ptr<OpenFile::Handle>>> open_link(const Credentials& credentials, int flags,
-                                                            uint32_t mode, Link link) {
+                                                            uint32_t mode, Link link,
+                                                            InodeId reserved_id = {}) {
     RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
     const CreateMode create_mode = (flags & O_EXCL) != 0 ? CreateMode::kExclusive : CreateMode::kOpenExisting;
     auto request = (flags & O_CREAT) == 0
@@ -97,7 +98,8 @@ class Client::Implementation {
                                                .name = std::move(link.name),
                                                .create_mode = create_mode,
                                                .mode = mode,
-                                               .open = options});
+                                               .open = options,
+                                               .reserved_id = reserved_id});
     co_return co_await create_handle(credentials, options, (flags & O_TRUNC) != 0, co_await request);
   }
 
@@ -228,9 +230,10 @@ Task<Result<OpenFile>> Client::open_file(Credentials credentials, InodeId inode_
   co_return OpenFile(std::move(handle));
 }
 
-Task<Result<OpenFile>> Client::open_file(Credentials credentials, Link link, int flags, uint32_t mode) {
-  RIDGE_CO_ASSIGN(auto handle,
-                  co_await implementation_->open_link(credentials, flags, mode, std::move(link)));
+Task<Result<OpenFile>> Client::open_file(Credentials credentials, Link link, int flags, uint32_t mode,
+                                         InodeId reserved_id) {
+  RIDGE_CO_ASSIGN(auto handle, co_await implementation_->open_link(credentials, flags, mode, std::move(link),
+                                                                   reserved_id));
   co_return OpenFile(std::move(handle));
 }
 

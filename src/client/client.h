@@ -60,7 +60,9 @@ class Client {
   // For O_APPEND, call OpenFile::append(). The caller has applied its umask to `mode`.
 
   Task<Result<OpenFile>> open_file(Credentials credentials, InodeId inode_id, int flags);
-  Task<Result<OpenFile>> open_file(Credentials credentials, Link link, int flags, uint32_t mode = 0644);
+  // `reserved_id` is that of CreateRequest.
+  Task<Result<OpenFile>> open_file(Credentials credentials, Link link, int flags, uint32_t mode = 0644,
+                                   InodeId reserved_id = {});
   Task<Result<OpenFile>> open_file(Credentials credentials, std::string path, int flags,
                                    uint32_t mode = 0644);
   // Starts a streaming put of unknown size: a readable and writable file that OpenFile::publish() names

@@ -10,102 +10,10 @@
 namespace ridge {
 namespace {
 
-// The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
-constexpr int kExecuteFlag = 0x20;
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
-// For an open by the InodeRefresher. HandleTable starts at 1.
-constexpr uint64_t kNoHandleId = 0;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
-}
-
-bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) != O_WRONLY; }
-
-void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
-  const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
-  handle->is_leased = is_readable(info);
-  info.fh = context.files.add(handle);
-  info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
-  info.direct_io = 1;
-}
-
-std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
-  auto handle = context.files.remove(handle_id);
-  if (handle->is_leased) {
-    context.page_cache.remove_file(handle->file.get_inode_id());
-  } else {
-    context.refresher.forget_reported_size(handle->file.get_inode_id());
-  }
-  return handle;
-}
-
-// Returns true if another client has changed the file since the open, without a recall.
-Task<Result<bool>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
-                                  uint64_t recall_count_before_open) {
-  if (!is_readable(info)) co_return false;
-  co_return co_await request.get_context().page_cache.add_file(file, recall_count_before_open,
-                                                               request.get_thread_id());
-}
-
-// A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
-void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delivered, bool should_refresh) {
-  if (!is_reply_delivered) {
-    unregister_file(context, handle_id);
-  } else if (should_refresh) {
-    const auto handle = context.files.get(handle_id);
-    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
-  }
-}
-
-Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
-  if (request.get_context().refresher.is_refresh_thread(request.get_thread_id())) {
-    info.fh = kNoHandleId;
-    // A flush takes the inode's lock, which a resize holds while it waits for other mounts.
-    info.noflush = 1;
-    info.direct_io = 1;
-    request.reply(fuse_reply_open, &info);
-    co_return {};
-  }
-  if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
-  // If the previous close ends a lock fence, this handle must not extend it.
-  co_await wait_for_lock_releases(request.get_context(), inode_id);
-  Credentials credentials = request.get_credentials();
-  if ((info.flags & kExecuteFlag) != 0) {
-    RIDGE_CO_TRY(
-        co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
-    credentials.is_prechecked = true;
-  }
-  MountContext& context = request.get_context();
-  const uint64_t recall_count = context.page_cache.get_recall_count();
-  RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
-  const bool is_truncating = (info.flags & O_TRUNC) != 0;
-  // The kernel has the size of a lookup before the open.
-  if (is_readable(info) && !is_truncating &&
-      (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
-    co_await context.refresher.refresh_inode(inode_id);
-  }
-  register_file(context, std::move(file), info);
-  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), has_changed && is_truncating);
-  co_return {};
-}
-
-Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
-  MountContext& context = request.get_context();
-  const uint64_t recall_count = context.page_cache.get_recall_count();
-  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
-                                                                  info.flags | O_CREAT, mode & ALLPERMS);
-  // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
-  if (file.has_error_code(ErrorCode::kSymlinkLoop))
-    co_return Error{ErrorCode::kStaleHandle, file.error().message};
-  RIDGE_CO_TRY(file);
-  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, recall_count));
-  const fuse_entry_param entry = to_entry(file->get_cached_attributes());
-  co_await context.page_cache.prepare_size_reply(file->get_inode_id(), entry.attr.st_size);
-  register_file(context, std::move(*file), info);
-  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);
-  co_return {};
 }
 
 Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t size) {
@@ -263,13 +171,6 @@ Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset,
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    start_request(request, handle_open, to_inode_id(request, node), *file);
-  };
-  operations.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
-                         fuse_file_info* file) {
-    start_request(request, handle_create, to_link(request, directory, name), mode, *file);
-  };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
                        fuse_file_info* file) { start_request(request, handle_read, *file, offset, size); };
   operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t size, off_t offset,

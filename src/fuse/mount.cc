@@ -32,6 +32,7 @@ fuse_lowlevel_ops make_operations() {
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_directory_operations(operations);
+  add_open_operations(operations);
   add_file_operations(operations);
   add_lock_operations(operations);
   return operations;

@@ -12,11 +12,15 @@
 #include "fuse/directory_nodes.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/page_cache.h"
+#include "fuse/pending_creates.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
 
 class FuseSession;
+
+// For an open by the InodeRefresher. HandleTable starts at 1.
+inline constexpr uint64_t kNoHandleId = 0;
 
 // The open files or directories of the kernel. A request that outlives the release shares its handle.
 template <typename Handle>
@@ -69,6 +73,7 @@ struct MountContext {
   DirectoryNodes directory_nodes;
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
+  PendingCreates pending_creates;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace()};

@@ -151,6 +151,11 @@ Task<Status> handle_readlink(Request& request, InodeId inode_id) {
 Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
   const std::optional<FileType> type = get_file_type(mode);
   if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
+  if (type == FileType::kRegular && request.get_context().pending_creates.is_enabled()) {
+    const CreateCall call = co_await inspect_create_call(request.get_thread_id());
+    if (!call.is_mknod)
+      co_return co_await create_before_open(request, std::move(link), mode, call.open_flags);
+  }
   co_return co_await reply_with_entry(
       request, link.name,
       co_await request.get_namespace().create({.header = {request.get_credentials()},

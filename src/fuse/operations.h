@@ -10,8 +10,13 @@ namespace ridge {
 void add_name_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_open_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
+
+// Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
+Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
+std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
 
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);

@@ -68,6 +68,9 @@ template <typename... Parameters>
 Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
   Request request(native_request);
+  if (const auto create =
+          request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
+    co_await create->finished.wait();
   request.finish(co_await handler(request, std::move(arguments)...));
 }
 

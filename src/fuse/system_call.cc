@@ -10,6 +10,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "runtime/real/unique_descriptor.h"
 #include "runtime/synchronization.h"
 
 namespace ridge {
@@ -29,13 +30,15 @@ struct SystemCall {
 // The format is that of proc_pid_syscall(5).
 Task<SystemCall> read_system_call(pid_t thread_id) {
   SystemCall call;
+  const UniqueDescriptor file(
+      ::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    std::ifstream file(fmt::format("/proc/{}/syscall", thread_id));
-    std::string first_word;
-    if (!(file >> first_word)) break;
-    if (first_word != "running") {
-      call.number = std::strtoll(first_word.c_str(), nullptr, 10);
-      for (uint64_t& argument : call.arguments) file >> std::hex >> argument;
+    std::array<char, 256> text{};
+    if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
+    if (!std::string_view(text.data()).starts_with("running")) {
+      char* next_field = nullptr;
+      call.number = std::strtoll(text.data(), &next_field, 10);
+      for (uint64_t& argument : call.arguments) argument = std::strtoull(next_field, &next_field, 16);
       break;
     }
     co_await sleep_for(kRunningPollInterval);
@@ -133,6 +136,18 @@ Task<AccessMask> get_special_file_access(pid_t thread_id) {
 Task<bool> is_lookup_retried(pid_t thread_id) {
   const int64_t number = (co_await read_system_call(thread_id)).number;
   co_return number == SYS_openat || number == SYS_statx || number == SYS_newfstatat || number == SYS_chdir;
+}
+
+Task<CreateCall> inspect_create_call(pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  const auto flags = static_cast<int>(call.arguments[2]);
+  if (call.number == SYS_openat && (flags & O_CREAT) != 0) co_return {.open_flags = flags};
+#ifdef SYS_open
+  if (call.number == SYS_open) co_return {.open_flags = static_cast<int>(call.arguments[1]) | O_CREAT};
+  if (call.number == SYS_creat) co_return {.open_flags = O_WRONLY | O_CREAT | O_TRUNC};
+  if (call.number == SYS_mknod) co_return {.is_mknod = true};
+#endif
+  co_return {.is_mknod = call.number == SYS_mknodat};
 }
 
 }  // namespace ridge

@@ -42,6 +42,7 @@ struct InodeReply {
   bool is_remote = false;
   bool is_invalidation_pending = false;  // See RequestHeader::defers_invalidation_wait.
   std::optional<LeaseGrant> lease;
+  InodeId first_reserved_id{};  // After CreateRequest::should_reserve_ids, if a file was created.
 };
 
 // A read.
@@ -91,6 +92,8 @@ enum class CreateMode : uint8_t {
   kUnnamed,
 };
 
+inline constexpr uint64_t kReservedIdCount = 1024;
+
 // A mutation that creates an inode of any type. `contents` must come from a grant of the name's shard.
 struct CreateRequest {
   static constexpr MethodId kMethod = 413;
@@ -110,6 +113,11 @@ struct CreateRequest {
   uint64_t device_number = 0;
   std::optional<Policy> policy;  // Replaces the directory's policy for a new file or directory.
   std::optional<WallTime> modification_time;
+  // Asks for kReservedIdCount consecutive inode ids, which only this session may use, each once.
+  bool should_reserve_ids = false;
+  // If not zero, the id of the new regular file. It is kConflict unless the id is from one of the session's
+  // last two reservations with this leader. Not for CreateMode::kReplace.
+  InodeId reserved_id{};
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

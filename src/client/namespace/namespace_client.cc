@@ -7,6 +7,9 @@
 namespace ridge {
 namespace {
 
+// The next reservation is requested when this many ids are left.
+constexpr uint64_t kRefillIdCount = kReservedIdCount / 8;
+
 bool is_read_only(const OpenOptions& open) { return (open.access & ~kReadAccess) == 0; }
 
 }  // namespace
@@ -116,7 +119,13 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);
     const ShardCaller::PendingOpen pending_open = begin_open(shard_id, request.open);
+    request.should_reserve_ids |= std::exchange(reserved_ids_[shard_id].should_refill, false);
     Result<InodeReply> reply = co_await caller_.send_mutation(shard_id, request);
+    if (reply && reply->first_reserved_id != InodeId{}) {
+      const uint64_t first_id = to_integer(reply->first_reserved_id);
+      reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount};
+    }
+    if (reply.has_error_code(ErrorCode::kConflict)) reserved_ids_.erase(shard_id);
     if (reply.has_error_code(ErrorCode::kWrongShard)) {
       router_.mark_partitioned(request.directory_id);
       if (!request.contents || request.contents->chunks.empty()) continue;
@@ -131,6 +140,14 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
       co_return reply;
     }
   }
+}
+
+std::optional<InodeId> NamespaceClient::take_reserved_id(const Link& link) {
+  ReservedIds& ids = reserved_ids_[get_name_shard(link.directory_id, link.name)];
+  const uint64_t id_count = ids.end_id - ids.next_id;
+  if (id_count == 0 || id_count == kRefillIdCount) ids.should_refill = true;
+  if (id_count == 0) return std::nullopt;
+  return InodeId{ids.next_id++};
 }
 
 Task<Result<InodeReply>> NamespaceClient::open_remote_file(const CreateRequest& request,

@@ -49,6 +49,9 @@ class NamespaceClient {
   // also means that get_name_shard() has changed. If the reply then lacks `is_written`, the name is an
   // existing symbolic link, special file or file on another shard, and nothing was changed.
   Task<Result<InodeReply>> create(CreateRequest request);
+  // Returns a value for CreateRequest::reserved_id. If there is none, the next create on that shard reserves
+  // some.
+  std::optional<InodeId> take_reserved_id(const Link& link);
   Task<Result<InodeReply>> make_directory(Credentials credentials, InodeId directory_id, std::string name,
                                           uint32_t mode);
   Task<Result<InodeReply>> make_symlink(Credentials credentials, InodeId directory_id, std::string name,
@@ -90,6 +93,12 @@ class NamespaceClient {
   Task<Result<CheckNamespaceReply>> check_namespace();
 
  private:
+  struct ReservedIds {
+    uint64_t next_id = 0;
+    uint64_t end_id = 0;
+    bool should_refill = false;
+  };
+
   template <typename Request>
   Task<Result<typename Request::Reply>> mutate_name(Request& request);
   Task<Status> remove(RemoveRequest request);
@@ -107,6 +116,7 @@ class NamespaceClient {
   ShardCaller& caller_;
   DirectoryRouter router_;
   absl::btree_set<std::tuple<InodeId, LockKind, uint64_t>> lock_owners_;  // That may hold a lock.
+  absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};
 };
 

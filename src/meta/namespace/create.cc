@@ -122,10 +122,17 @@ Result<InodeReply> create_on_this_shard(Namespace& space, RequestContext& contex
     return Error{ErrorCode::kBusy, {}};
   }
   RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
-  const InodeId inode_id = space.allocator.allocate_id(context.transaction, context.session_id);
+  InodeId inode_id = request.reserved_id;
+  if (inode_id == InodeId{}) {
+    inode_id = space.allocator.allocate_id(context.transaction, context.session_id);
+  } else {
+    RIDGE_TRY(space.allocator.claim_reserved_id(context.session_id, inode_id));
+  }
   Result<InodeReply> reply =
       store_new_inode(space, context, request, get_attributes(*slot.directory), inode_id);
   if (reply && is_named) write_name(space, context, std::move(slot), {inode_id, request.type});
+  if (reply && request.should_reserve_ids)
+    reply->first_reserved_id = space.allocator.reserve_ids(context.transaction, context.session_id);
   return reply;
 }
 

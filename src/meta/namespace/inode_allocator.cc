@@ -1,10 +1,14 @@
 #include "meta/namespace/inode_allocator.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
+#include "protocol/namespace_messages.h"
 
 namespace ridge {
 namespace {
+
+static_assert(kReservedIdCount == kInodeRunLength);
 
 bool is_run_exhausted(InodeId next_id) { return to_integer(next_id) % kInodeRunLength == 0; }
 
@@ -40,6 +44,8 @@ InodeAllocator::InodeAllocator(Shard& shard)
                "shard {} has format version {}, and this program reads version {}; upgrade it",
                shard_.get_id(), header->format_version, ShardHeader::kFormatVersion);
   next_run_sequence_ = header->next_run_sequence;
+  shard_.add_session_end_hook(
+      [this](Transaction&, SessionId session_id) { reservations_.erase(session_id); });
 }
 
 InodeId InodeAllocator::allocate_run(Transaction& transaction) {
@@ -55,6 +61,24 @@ InodeId InodeAllocator::allocate_id(Transaction& transaction, SessionId session_
   InodeId& next_id = session != nullptr ? session->next_inode_id : next_sessionless_id_;
   if (is_run_exhausted(next_id)) next_id = allocate_run(transaction);
   return take_id(next_id);
+}
+
+InodeId InodeAllocator::reserve_ids(Transaction& transaction, SessionId session_id) {
+  auto& [older, newer] = reservations_[session_id];
+  older = std::exchange(newer, {allocate_run(transaction)});
+  newer.is_free.set();
+  return newer.first_id;
+}
+
+Status InodeAllocator::claim_reserved_id(SessionId session_id, InodeId inode_id) {
+  for (Reservation& reservation : reservations_[session_id]) {
+    const uint64_t index = to_integer(inode_id) - to_integer(reservation.first_id);
+    if (index >= kInodeRunLength || !reservation.is_free[index]) continue;
+    reservation.is_free[index] = RIDGE_IS_BUG_PLANTED("reserved-id-used-twice");
+    return {};
+  }
+  RIDGE_RECORD_BRANCH("reserved inode id refused");
+  return make_error(ErrorCode::kConflict, "inode id {} is not reserved for the session", inode_id);
 }
 
 Task<Result<InodeId>> InodeAllocator::allocate_directory_id() {

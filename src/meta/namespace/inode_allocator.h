@@ -2,6 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
+#include <bitset>
+
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
 
@@ -23,12 +26,21 @@ class InodeAllocator {
 
   // Takes an id of this shard from the run of the session, or of the shard if the session is not active.
   InodeId allocate_id(Transaction& transaction, SessionId session_id);
+  // Returns the first id of a run that the active session may claim, until this term ends.
+  InodeId reserve_ids(Transaction& transaction, SessionId session_id);
+  // Returns kConflict unless `inode_id` is reserved for the session and has not been claimed.
+  Status claim_reserved_id(SessionId session_id, InodeId inode_id);
   // Takes an id for a directory. Successive calls rotate over all shards.
   Task<Result<InodeId>> allocate_directory_id();
 
   Task<Result<AllocateInodeRunReply>> handle_allocate_run(const Identity& identity, AllocateInodeRunRequest);
 
  private:
+  struct Reservation {
+    InodeId first_id{};
+    std::bitset<kInodeRunLength> is_free;
+  };
+
   InodeId allocate_run(Transaction& transaction);
 
   Shard& shard_;
@@ -36,6 +48,7 @@ class InodeAllocator {
   InodeId next_sessionless_id_{};
   uint64_t directory_count_;  // From a random start.
   absl::btree_map<ShardId, InodeId> next_directory_ids_;
+  absl::btree_map<SessionId, std::array<Reservation, 2>> reservations_;  // The older one first.
 };
 
 }  // namespace ridge

@@ -36,6 +36,8 @@ std::unique_ptr<Workload> make_unsynced_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario);
 // Unlinks files that the clients keep open.
 std::unique_ptr<Workload> make_open_file_workload();
+// Creates files exclusively, with reserved inode ids.
+std::unique_ptr<Workload> make_create_workload();
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

@@ -1,0 +1,180 @@
+#include "fuse/operations.h"
+#include "fuse/system_call.h"
+
+namespace ridge {
+namespace {
+
+// The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
+constexpr int kExecuteFlag = 0x20;
+
+bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) != O_WRONLY; }
+
+void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
+  const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
+  handle->is_leased = is_readable(info);
+  info.fh = context.files.add(handle);
+  info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
+  info.direct_io = 1;
+}
+
+// Returns true if another client has changed the file since the open, without a recall.
+Task<Result<bool>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
+                                  uint64_t recall_count_before_open) {
+  if (!is_readable(info)) co_return false;
+  co_return co_await request.get_context().page_cache.add_file(file, recall_count_before_open,
+                                                               request.get_thread_id());
+}
+
+// A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
+void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delivered, bool should_refresh) {
+  if (!is_reply_delivered) {
+    unregister_file(context, handle_id);
+  } else if (should_refresh) {
+    const auto handle = context.files.get(handle_id);
+    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
+  }
+}
+
+Task<Status> open_created_file(Request& request, PendingCreates::Create& create, fuse_file_info info) {
+  Result<OpenFile>& file = *create.file;
+  // The shard did not know the reserved id, or another client has taken the name. ESTALE repeats the lookup.
+  if (file.has_error_code(ErrorCode::kConflict) ||
+      (file.has_error_code(ErrorCode::kAlreadyExists) && (*create.flags & O_EXCL) == 0)) {
+    co_return Error{ErrorCode::kStaleHandle, file.error().message};
+  }
+  RIDGE_CO_TRY(file);
+  // The caller may have called mknod(2), and opens the file later.
+  if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
+  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, create.recall_count));
+  register_file(request.get_context(), std::move(*file), info);
+  finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), has_changed);
+  co_return {};
+}
+
+Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info) {
+  if (request.get_context().refresher.is_refresh_thread(request.get_thread_id())) {
+    info.fh = kNoHandleId;
+    // A flush takes the inode's lock, which a resize holds while it waits for other mounts.
+    info.noflush = 1;
+    info.direct_io = 1;
+    request.reply(fuse_reply_open, &info);
+    co_return {};
+  }
+  if (const auto create =
+          request.get_context().pending_creates.take_create(inode_id, request.get_thread_id(), info.flags)) {
+    co_return co_await open_created_file(request, *create, info);
+  }
+  if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
+  // If the previous close ends a lock fence, this handle must not extend it.
+  co_await wait_for_lock_releases(request.get_context(), inode_id);
+  Credentials credentials = request.get_credentials();
+  if ((info.flags & kExecuteFlag) != 0) {
+    RIDGE_CO_TRY(
+        co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
+    credentials.is_prechecked = true;
+  }
+  MountContext& context = request.get_context();
+  const uint64_t recall_count = context.page_cache.get_recall_count();
+  RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
+  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
+  const bool is_truncating = (info.flags & O_TRUNC) != 0;
+  // The kernel has the size of a lookup before the open.
+  if (is_readable(info) && !is_truncating &&
+      (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
+    co_await context.refresher.refresh_inode(inode_id);
+  }
+  register_file(context, std::move(file), info);
+  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), has_changed && is_truncating);
+  co_return {};
+}
+
+Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_t mode) {
+  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
+                                                                  flags | O_CREAT, mode & ALLPERMS);
+  // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
+  if (file.has_error_code(ErrorCode::kSymlinkLoop))
+    co_return Error{ErrorCode::kStaleHandle, file.error().message};
+  co_return file;
+}
+
+Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
+  MountContext& context = request.get_context();
+  const InodeId directory_id = link.directory_id;
+  if (context.pending_creates.record_create(directory_id, request.get_thread_id()) &&
+      (co_await inspect_create_call(request.get_thread_id())).open_flags) {
+    context.pending_creates.enable();
+    request.reply(fuse_reply_err, ENOSYS);
+    co_return {};
+  }
+  const uint64_t recall_count = context.page_cache.get_recall_count();
+  RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
+  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
+  const fuse_entry_param entry = to_entry(file.get_cached_attributes());
+  co_await context.page_cache.prepare_size_reply(file.get_inode_id(), entry.attr.st_size);
+  register_file(context, std::move(file), info);
+  context.pending_creates.record_handle(directory_id, request.get_thread_id(), context.files.get(info.fh));
+  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);
+  co_return {};
+}
+
+Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
+
+}  // namespace
+
+Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_thread_id();
+  const uint64_t recall_count = context.page_cache.get_recall_count();
+  // The kernel repeats a call only once, however long that takes.
+  const bool may_be_retry = context.stale_error_times.find(thread_id) != nullptr;
+  context.stale_error_times.erase(thread_id);
+  if (const auto inode_id =
+          flags && !may_be_retry ? request.get_namespace().take_reserved_id(link) : std::nullopt) {
+    const Credentials credentials = request.get_credentials();
+    const fuse_entry_param entry = to_entry({.inode_id = *inode_id,
+                                             .mode = mode & ALLPERMS,
+                                             .user_id = credentials.user_id,
+                                             .group_id = credentials.group_id,
+                                             .link_count = 1});
+    context.pending_creates.add_create(
+        *inode_id, thread_id, flags, recall_count,
+        context.client.open_file(credentials, std::move(link), *flags | O_EXCL, mode & ALLPERMS, *inode_id));
+    request.reply(fuse_reply_entry, &entry);
+    co_return {};
+  }
+  Result<OpenFile> file =
+      co_await create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode);
+  // The repeated lookup finds the file, and the kernel knows whether that is an error.
+  if (!flags && !may_be_retry && file.has_error_code(ErrorCode::kAlreadyExists))
+    co_return Error{ErrorCode::kStaleHandle, file.error().message};
+  RIDGE_CO_TRY(file);
+  const Attributes attributes = file->get_cached_attributes();
+  co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
+  context.pending_creates.add_create(attributes.inode_id, thread_id, flags, recall_count,
+                                     return_file(std::move(*file)));
+  const fuse_entry_param entry = to_entry(attributes);
+  request.reply(fuse_reply_entry, &entry);
+  co_return {};
+}
+
+std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
+  auto handle = context.files.remove(handle_id);
+  if (handle->is_leased) {
+    context.page_cache.remove_file(handle->file.get_inode_id());
+  } else {
+    context.refresher.forget_reported_size(handle->file.get_inode_id());
+  }
+  return handle;
+}
+
+void add_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    start_request(request, handle_open, to_inode_id(request, node), *file);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    start_request(request, handle_create, to_link(request, directory, name), mode, *file);
+  };
+}
+
+}  // namespace ridge

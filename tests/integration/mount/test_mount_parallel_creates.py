@@ -1,0 +1,134 @@
+"""Creates after a mount has seen concurrent ones, and so lets the kernel split them into mknod and open."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import threading
+import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import Cluster, wait_until
+from mount_support import (PYTHON, Directories, expect_error, libc, open_descriptor, requires_root,
+                           run_program)
+
+CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
+SYS_OPENAT2 = 437
+AT_FDCWD = -100
+
+
+def create_concurrently(directory: Path) -> None:
+    """Afterwards the mount splits creates, and has reserved inode ids for `directory`."""
+    paths = [directory / uuid.uuid4().hex for _ in range(8)]
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        for first_path, second_path in zip(paths[::2], paths[1::2]):
+            stack.callback(os.close, os.open(first_path, CREATE_FLAGS))
+            stack.callback(os.close, pool.submit(os.open, second_path, CREATE_FLAGS).result())
+    for path in paths:
+        path.unlink()
+
+
+@pytest.fixture(scope="module")
+def own_mounts(shared_cluster: Cluster) -> Directories:
+    return shared_cluster.mount(), shared_cluster.mount("-o", "default_permissions")
+
+
+@pytest.fixture
+def directories(own_mounts: Directories, store_directory: str) -> Directories:
+    first, second = (mount_point / store_directory[1:] for mount_point in own_mounts)
+    create_concurrently(first)
+    create_concurrently(second)
+    return first, second
+
+
+def test_create_waits_for_a_new_leader(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=1)
+    root = cluster.mount()
+    (root / "first").touch()
+    create_concurrently(root)
+    (root / "second").touch()
+    assert (root / "second").stat().st_ino >= (root / "first").stat().st_ino + 1024, "its id is not reserved"
+    with ThreadPoolExecutor(1) as pool:
+        channel_path = Path(f"/proc/{pool.submit(threading.get_native_id).result()}/wchan")
+        # The new leader does not know the reserved ids.
+        cluster.run_local("kill", "meta-0")
+        create = pool.submit(os.open, root / "file", CREATE_FLAGS | os.O_EXCL)
+        wait_until(lambda: create.done() or "futex" not in channel_path.read_text(), "the create waits")
+        assert not create.done()
+        cluster.run_local("start", "meta-0")
+        os.close(create.result())
+    assert cluster.read_file("/file") == b""
+
+
+def test_new_file_is_visible_when_open_returns(directories: Directories) -> None:
+    for index in range(10):
+        writer_path, reader_path = (directories[(index + step) % 2] / str(index) for step in (0, 1))
+        with open_descriptor(writer_path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o640) as descriptor:
+            assert reader_path.stat()[:2] == os.fstat(descriptor)[:2]  # The mode and the inode number.
+            reader_path.write_bytes(b"remote")
+            assert os.pread(descriptor, 100, 0) == b"remote"
+            assert writer_path.exists() and os.readlink(f"/proc/self/fd/{descriptor}") == str(writer_path)
+    os.mknod(directories[0] / "node")
+    assert (directories[1] / "node").is_file()
+    with expect_error(errno.EEXIST):
+        os.mknod(directories[0] / "node")
+
+
+def open_with_openat2(path: Path, flags: int) -> int:
+    """The mount cannot see the flags of this call."""
+    how = (ctypes.c_uint64 * 3)(flags, 0o644, 0)
+    descriptor: int = libc.syscall(SYS_OPENAT2, AT_FDCWD, bytes(path), how, ctypes.sizeof(how))
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
+
+
+@pytest.mark.parametrize("open_file", [os.open, open_with_openat2])
+@pytest.mark.parametrize("flags, expected_count", [(os.O_EXCL, 1), (0, 4)])
+def test_racing_creates_of_one_name(directories: Directories, open_file: Callable[[Path, int], int],
+                                    flags: int, expected_count: int) -> None:
+    names = [str(index) for index in range(20)]
+    barrier = threading.Barrier(4, timeout=60)
+
+    def create_files(rank: int) -> None:
+        for name in names:
+            barrier.wait()
+            with contextlib.suppress(FileExistsError):
+                descriptor = open_file(directories[rank % 2] / name, CREATE_FLAGS | flags)
+                os.pwrite(descriptor, b"x", rank)
+                os.close(descriptor)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(create_files, range(4)))
+    assert {(directories[0] / name).read_bytes().count(b"x") for name in names} == {expected_count}
+
+
+def test_create_without_o_excl_survives_concurrent_unlinks(directories: Directories) -> None:
+    def create_and_unlink(rank: int) -> None:
+        for _ in range(50):
+            os.close(os.open(directories[rank % 2] / "file", CREATE_FLAGS))
+            (directories[rank % 2] / "file").unlink(missing_ok=True)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(create_and_unlink, range(4)))
+    assert os.listdir(directories[0]) == []
+
+
+@requires_root
+def test_permissions_of_the_directory_apply_but_not_those_of_the_new_file(directories: Directories) -> None:
+    script = f"""
+import os, sys
+try:
+    print(os.write(os.open(sys.argv[1], {CREATE_FLAGS}, 0o400), b"x"))
+except OSError as error:
+    print(-error.errno)
+"""
+    for index, directory in enumerate(directories):
+        for mode, expected_result in ((0o755, -errno.EACCES), (0o777, 1)):
+            directory.chmod(mode)
+            output = run_program(PYTHON, "-Sc", script, index, cwd=directory, user=65534)
+            assert int(output) == expected_result
+            assert (directory / str(index)).exists() == (expected_result > 0)
