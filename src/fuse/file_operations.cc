@@ -1,7 +1,4 @@
-#include <absl/container/inlined_vector.h>
 #include <linux/falloc.h>
-
-#include <climits>
 
 #include "fuse/operations.h"
 #include "fuse/session.h"
@@ -24,12 +21,7 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                    : request.get_context().page_cache.read_pages(
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
-  // libfuse adds one vector for the header.
-  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
-  absl::InlinedVector<iovec, 16> vectors;
-  for (const Bytes& slice : data.get_slices())
-    vectors.push_back({const_cast<char*>(slice.data()), slice.size()});
-  request.reply(fuse_reply_iov, vectors.data(), static_cast<int>(vectors.size()));
+  co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner != 0);
   co_return {};
 }
 

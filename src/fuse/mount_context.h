@@ -13,6 +13,7 @@
 #include "fuse/inode_refresher.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
+#include "fuse/stream_detector.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -74,6 +75,7 @@ struct MountContext {
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
   PendingCreates pending_creates;
+  StreamDetector read_streams;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace()};

@@ -1,7 +1,9 @@
 #include "fuse/request.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
+#include <climits>
 #include <csignal>
 #include <fstream>
 
@@ -83,6 +85,24 @@ Credentials Request::get_credentials() const {
   credentials.supplementary_group_ids = read_supplementary_groups(request_);
   context_.thread_credentials.insert(caller_.pid, {credentials, get_time() + kGroupCacheTime});
   return credentials;
+}
+
+Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
+  if (request_ == nullptr) co_return;
+  // libfuse adds one vector for the header.
+  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
+  absl::InlinedVector<iovec, 16> vectors;
+  for (const Bytes& slice : data.get_slices())
+    vectors.push_back({const_cast<char*>(slice.data()), slice.size()});
+  context_.read_streams.record_transfer(caller_.pid, data.size());
+  const auto send_reply = [&, request = std::exchange(request_, nullptr)] {
+    fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+  };
+  if (may_suspend && context_.read_streams.has_concurrent_streams()) {
+    co_await run_bulk_work(data.size(), send_reply);
+  } else {
+    send_reply();
+  }
 }
 
 void Request::finish(const Status& status) {

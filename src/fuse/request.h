@@ -41,6 +41,8 @@ class Request {
   bool reply(int (*function)(fuse_req_t, Parameters...), std::type_identity_t<Parameters>... arguments) {
     return request_ != nullptr && function(std::exchange(request_, nullptr), arguments...) == 0;
   }
+  // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
+  Task<> reply_with_data(ByteChain data, bool may_suspend);
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);
 

@@ -19,6 +19,7 @@ constexpr size_t kMaxWriteSize = kMiB;
 constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
+constexpr size_t kMaxReaderCount = 4;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 
@@ -105,28 +106,64 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
 }
 
 Task<Status> FuseSession::serve(std::function<void()> report_ready) {
-  const int descriptor = fuse_session_fd(session_);
-  RIDGE_CO_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(descriptor));
-  while (true) {
+  RIDGE_CO_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(fuse_session_fd(session_)));
+  report_ready_ = std::move(report_ready);
+  TaskGroup readers;
+  while (!exit_status_) {
+    co_await readers.join(kMaxReaderCount - 1);
     co_await watcher.wait_readable();
-    for (int count = 0; count < kMaxRequestsPerIteration; ++count) {
-      if (request_buffer_.size() == 0) request_buffer_ = Buffer(kRequestBufferSize);
-      const ssize_t length = ::read(descriptor, request_buffer_.data(), request_buffer_.size());
-      if (length < 0 && errno == ENODEV) co_return {};
-      // ENOENT: the request was interrupted before it was read.
-      if (length < 0 && (errno == EAGAIN || errno == EINTR || errno == ENOENT)) break;
-      if (length < 0) co_return make_system_error(errno, "cannot read /dev/fuse");
-
-      const fuse_buf request{.size = static_cast<size_t>(length), .mem = request_buffer_.data()};
-      request_node_id_ = reinterpret_cast<const fuse_in_header*>(request_buffer_.data())->nodeid;
-      if (is_initializing_) offered_flags_ = parse_offered_flags({request_buffer_.data(), request.size});
-      // keep_request_bytes() may give the buffer away, and its new owner may drop it at once.
-      const Buffer buffer_reference = request_buffer_;
-      fuse_session_process_buf(session_, &request);
-      if (fuse_session_exited(session_) != 0) co_return Error{ErrorCode::kIo, "libfuse ended the session"};
-      if (std::exchange(is_initializing_, false)) report_ready();
-    }
+    readers.spawn(read_requests());
   }
+  co_return *exit_status_;
+}
+
+// Suspends only while a read runs on another thread, so there is usually one reader.
+Task<> FuseSession::read_requests() {
+  Buffer buffer;
+  if (!free_buffers_.empty()) {
+    buffer = std::move(free_buffers_.back());
+    free_buffers_.pop_back();
+  }
+  for (int count = 0; count < kMaxRequestsPerIteration && !exit_status_; ++count) {
+    if (buffer.size() == 0) buffer = Buffer(kRequestBufferSize);
+    ssize_t length = 0;
+    int error_number = 0;
+    const auto read_request = [&, descriptor = fuse_session_fd(session_)] {
+      length = ::read(descriptor, buffer.data(), buffer.size());
+      error_number = errno;
+    };
+    if (write_streams_.has_concurrent_streams()) {
+      co_await run_bulk_work(kMaxWriteSize, read_request);
+    } else {
+      read_request();
+    }
+    if (length >= 0) {
+      buffer = dispatch_request(buffer, length);
+      continue;
+    }
+    // ENOENT: the request was interrupted before it was read.
+    if (error_number == EAGAIN || error_number == EINTR || error_number == ENOENT) break;
+    exit_status_ =
+        error_number == ENODEV ? Status() : make_system_error(error_number, "cannot read /dev/fuse");
+  }
+  free_buffers_.push_back(std::move(buffer));
+}
+
+Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
+  write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
+  request_node_id_ = header.nodeid;
+  if (is_initializing_) offered_flags_ = parse_offered_flags({buffer.data(), length});
+  request_buffer_ = buffer;
+  const fuse_buf request{.size = length, .mem = buffer.data()};
+  fuse_session_process_buf(session_, &request);
+  if (fuse_session_exited(session_) != 0) {
+    exit_status_ = Error{ErrorCode::kIo, "libfuse ended the session"};
+  } else if (is_initializing_) {
+    is_initializing_ = false;
+    report_ready_();
+  }
+  return std::exchange(request_buffer_, {});
 }
 
 std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {

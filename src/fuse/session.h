@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "fuse/mount.h"
+#include "fuse/stream_detector.h"
 
 namespace ridge {
 
@@ -38,9 +39,17 @@ class FuseSession {
  private:
   struct Callbacks;
 
+  Task<> read_requests();
+  // Returns `buffer`, or an empty one if the request has kept it.
+  Buffer dispatch_request(const Buffer& buffer, size_t length);
+
   fuse_session* session_ = nullptr;
   bool is_mounted_ = false;
+  std::function<void()> report_ready_;
+  std::optional<Status> exit_status_;
   Buffer request_buffer_;
+  std::vector<Buffer> free_buffers_;
+  StreamDetector write_streams_;
   bool is_initializing_ = true;
   uint64_t offered_flags_ = 0;
   fuse_ino_t request_node_id_ = 0;
