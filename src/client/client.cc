@@ -224,6 +224,18 @@ Task<Result<Link>> Client::resolve_link(Credentials credentials, std::string pat
 
 Task<Result<OpenFile>> Client::open_file(Credentials credentials, InodeId inode_id, int flags) {
   RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
+  // Without buffered writes to order it after, the truncation is part of the open's request.
+  if ((flags & O_TRUNC) != 0 && implementation_->find_writer(inode_id) == nullptr) {
+    Result<InodeReply> reply =
+        co_await get_namespace().set_attributes(credentials, inode_id, {.size = 0}, options);
+    if (!reply.has_error_code(ErrorCode::kSessionExpired)) {
+      RIDGE_CO_ASSIGN(auto handle,
+                      co_await implementation_->create_handle(credentials, options, false, std::move(reply)));
+      handle->is_truncating = true;
+      handle->writer->record_truncation();
+      co_return OpenFile(std::move(handle));
+    }
+  }
   Result<InodeReply> reply = co_await get_namespace().get_inode(credentials, inode_id, options);
   RIDGE_CO_ASSIGN(auto handle, co_await implementation_->create_handle(
                                    credentials, options, (flags & O_TRUNC) != 0, std::move(reply)));

@@ -64,6 +64,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
   // O_TRUNC. Each call needs one call of end_truncation(), whatever its result.
   Task<Result<Attributes>> begin_truncation(Credentials credentials);
+  // The same for a truncation that the open has made.
+  void record_truncation() { ++truncating_handle_count_; }
   void end_truncation(const Credentials& credentials);
 
   void seal_buffers();
