@@ -33,7 +33,7 @@ std::string format_node_config(const NodeConfig& config) {
   add_integer("meta_cache_size", config.meta_cache_bytes, defaults.meta_cache_bytes);
   add_integer("target_capacity", config.target.capacity_bytes, defaults.target.capacity_bytes);
   add_integer("target_cache_size", config.target.cache_bytes, defaults.target.cache_bytes);
-  add_integer("disk_window_size", config.target.disk_window_bytes, defaults.target.disk_window_bytes);
+  add_integer("storage_thread_count", config.storage_thread_count, defaults.storage_thread_count);
   add_integer("max_backlog_size", config.target.max_backlog_bytes, defaults.target.max_backlog_bytes);
   text +=
       fmt::format("\n# Only 'ridge meta --format' uses these.\ndomain_count = {}\nmeta_thread_count = {}\n",

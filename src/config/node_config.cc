@@ -49,7 +49,10 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_paths("targets", config.target_directories);
   reader.read_size("target_capacity", config.target.capacity_bytes);
   reader.read_size("target_cache_size", config.target.cache_bytes);
-  reader.read_size("disk_window_size", config.target.disk_window_bytes);
+  reader.read_count("storage_thread_count", config.storage_thread_count, 1, 64);
+  // Files of release 0.1 may have this key.
+  uint64_t ignored_size = 0;
+  reader.read_size("disk_window_size", ignored_size);
   reader.read_size("max_backlog_size", config.target.max_backlog_bytes);
   reader.read_duration("scrub_interval", config.target.scrub_interval);
   reader.read_size("scrub_rate", config.target.scrub_bytes_per_second);
@@ -122,7 +125,9 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
     return make_error(ErrorCode::kInvalidArgument,
                       "no target: pass --target DIRECTORY for each disk or set targets");
   }
-  StorageServerOptions options{.node = config.node, .failure_domain = config.failure_domain};
+  StorageServerOptions options{.node = config.node,
+                               .failure_domain = config.failure_domain,
+                               .thread_count = config.storage_thread_count};
   if (options.node.name.empty()) options.node.name = get_host_name();
   if (options.node.address.host.empty()) options.node.address.host = get_host_name();
   if (options.node.address.port == 0) options.node.address.port = kDefaultStoragePort;

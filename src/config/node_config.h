@@ -26,6 +26,7 @@ struct NodeConfig {
   // Storage servers.
   std::string failure_domain;
   std::vector<std::string> target_directories;
+  uint32_t storage_thread_count = 1;
   TargetOptions target;  // For each target. It has no directory.
 };
 

@@ -42,8 +42,9 @@ struct StorageServerOptions {
   NodeOptions node;
   // The host or rack. Empty means the server's name.
   std::string failure_domain;
-  // They are spread over min(targets.size(), 4) threads.
   std::vector<TargetOptions> targets;
+  // The most event loops over which the targets are spread. Each has its own port.
+  uint32_t thread_count = 1;
 };
 
 }  // namespace ridge

@@ -1,9 +1,13 @@
 #include "node/storage_thread.h"
 
+#include <deque>
 #include <limits>
+#include <ranges>
 
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
+#include "node/target_supervisor.h"
+#include "protocol/disk_messages.h"
 #include "protocol/monitoring_messages.h"
 #include "resync/worker.h"
 #include "root/format.h"
@@ -12,7 +16,6 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kMaxThreadCount = 4;
 // The root group stops probing failed targets, so a thread that has no probe for this long registers again.
 constexpr Duration kProbeTimeout = 5s;
 
@@ -23,7 +26,7 @@ const std::string& get_domain_name(const StorageServerOptions& options) {
 // A disk that is not mounted gives kPermissionDenied, because root owns its mount point.
 bool is_disk_failure(ErrorCode code) {
   return code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kNoSpace;
+         code == ErrorCode::kNoSpace || code == ErrorCode::kBusy;
 }
 
 class StorageThread {
@@ -40,77 +43,127 @@ class StorageThread {
   }
 
   Task<Status> run(uint32_t thread_index, uint32_t thread_count) {
-    RIDGE_CO_TRY(co_await open_targets(thread_index, thread_count));
-    if (targets_.empty()) co_return {};
+    for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {
+      TargetOptions target = options_.targets[index];
+      target.shares_server = options_.targets.size() > thread_count;
+      supervisors_.emplace_back(std::move(target), options_.node.cluster_secret.cluster_id,
+                                std::bind_front(&StorageThread::start_target, this));
+    }
+    // Each target starts by itself, so that a disk that hangs does not delay the others.
+    TaskGroup tasks;
+    for (TargetSupervisor& supervisor : supervisors_) tasks.spawn(attach_initial_disk(supervisor));
+    tasks.spawn(serve_until_error());
+    co_await stopped_.wait();
+    co_return exit_status_;
+  }
+
+ private:
+  void stop_thread(Status status) {
+    if (!stopped_.is_set()) exit_status_ = std::move(status);
+    stopped_.set();
+  }
+
+  Task<> serve_until_error() { stop_thread(co_await serve_requests()); }
+
+  Task<Status> serve_requests() {
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(options_.node));
     connection_->get_rpc_client().set_local_server(registration_.address, server_);
     revocations_.emplace(server_, *connection_);
-    RIDGE_CO_TRY(co_await start_targets());
 
     node_service_.emplace(server_, kNodeRoute);
     resync_worker_.emplace(*connection_, *node_service_, [this] { return get_writer_idle_time(); });
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
     node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);
     node_service_->add_handler(&*revocations_, &RevocationFollower::apply_revocations);
-    spdlog::info("storage server {} serves {} targets at {}", options_.node.name, targets_.size(),
+    node_service_->add_handler(this, &StorageThread::detach_disk);
+    node_service_->add_handler(this, &StorageThread::attach_disk);
+    connected_.set();
+    spdlog::info("storage server {} serves {} targets at {}", options_.node.name, supervisors_.size(),
                  format_address(registration_.address));
     for (;;) {
-      RIDGE_CO_TRY(co_await register_with_root(*connection_, registration_));
-      last_probe_time_ = get_time();
-      while (get_time() < last_probe_time_ + kProbeTimeout)
-        co_await sleep_until(last_probe_time_ + kProbeTimeout);
+      while (get_time() < next_registration_time_)
+        co_await target_started_.wait_until(next_registration_time_);
+      next_registration_time_ = get_time() + kProbeTimeout;
+      RegisterTargetsRequest request = registration_;
+      request.targets = list_running_targets();
+      if (!request.targets.empty()) RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
     }
   }
 
- private:
-  Task<Status> open_targets(uint32_t thread_index, uint32_t thread_count) {
-    std::vector<Task<Result<std::unique_ptr<Target>>>> tasks;
-    for (size_t index = thread_index; index < options_.targets.size(); index += thread_count)
-      tasks.push_back(retry_while_in_use(
-          std::bind_front(Target::open, options_.targets[index], options_.node.cluster_secret.cluster_id)));
-    size_t index = thread_index;
-    for (Result<std::unique_ptr<Target>>& target : co_await when_all(std::move(tasks))) {
-      const std::string& directory = options_.targets[std::exchange(index, index + thread_count)].directory;
-      if (target) {
-        registration_.targets.push_back({directory, (*target)->get_disk_id(), (*target)->get_id()});
-        targets_.push_back(std::move(*target));
-      } else if (options_.targets.size() > 1 && is_disk_failure(target.error().code)) {
-        spdlog::error("running without the target {}: {}", directory, target.error().message);
-      } else {
-        co_return target.error();
-      }
-    }
-    co_return {};
+  Task<> attach_initial_disk(TargetSupervisor& supervisor) {
+    const Status status = co_await supervisor.attach_disk();
+    if (status) co_return;
+    if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
+    spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
+    if (++failed_disk_count_ == supervisors_.size()) stop_thread({});
   }
 
-  Task<Status> start_targets() {
-    RIDGE_CO_ASSIGN(const RegisterTargetsReply reply,
-                    co_await register_with_root(*connection_, registration_));
-    if (reply.target_ids.size() != targets_.size()) {
-      co_return make_error(ErrorCode::kProtocol, "the root group returned {} ids for {} targets",
-                           reply.target_ids.size(), targets_.size());
+  Task<Status> start_target(const std::string& directory, Target& target) {
+    co_await connected_.wait();
+    RegisterTargetsRequest request = registration_;
+    request.targets = {{directory, target.get_disk_id(), target.get_id()}};
+    RIDGE_CO_ASSIGN(const RegisterTargetsReply reply, co_await register_with_root(*connection_, request));
+    if (reply.target_ids.size() != 1) {
+      co_return make_error(ErrorCode::kProtocol, "the root group returned {} ids for one target",
+                           reply.target_ids.size());
     }
     while (!co_await connection_->require_map_epoch(reply.epoch)) co_await sleep_for(1s);
-    for (size_t index = 0; index < targets_.size(); ++index) {
-      if (targets_[index]->get_id() == TargetId{})
-        RIDGE_CO_TRY(co_await targets_[index]->assign_id(reply.target_ids[index]));
-      registration_.targets[index].id = reply.target_ids[index];
-      targets_[index]->start(server_, *connection_);
-    }
+    RIDGE_CO_TRY(co_await target.assign_id(reply.target_ids.front()));
+    target.start(server_, *connection_);
+    // A registration makes the root group probe the target at once.
+    next_registration_time_ = TimePoint::min();
+    target_started_.notify_all();
     co_return {};
+  }
+
+  std::vector<TargetRegistration> list_running_targets() const {
+    std::vector<TargetRegistration> targets;
+    for (const TargetSupervisor& supervisor : supervisors_) {
+      if (const Target* target = supervisor.get_target())
+        targets.push_back({supervisor.get_directory(), target->get_disk_id(), target->get_id()});
+    }
+    return targets;
+  }
+
+  auto get_targets() const {
+    return supervisors_ | std::views::transform(&TargetSupervisor::get_target) |
+           std::views::filter([](const Target* target) { return target != nullptr; });
+  }
+
+  Result<TargetSupervisor*> find_supervisor(const std::string& directory) {
+    const auto supervisor = std::ranges::find(supervisors_, directory, &TargetSupervisor::get_directory);
+    if (supervisor != supervisors_.end()) return &*supervisor;
+    return make_error(ErrorCode::kNotDirectory, "{} has no target directory {:?}; its directories are {}",
+                      options_.node.name, directory, fmt::join(registration_.server_directories, ", "));
+  }
+
+  Task<Result<EmptyReply>> detach_disk(const Identity& /*caller*/, DetachDiskRequest request) {
+    RIDGE_CO_ASSIGN(TargetSupervisor * supervisor, find_supervisor(request.directory));
+    co_await supervisor->detach_disk();
+    co_return EmptyReply{};
+  }
+
+  Task<Result<AttachDiskReply>> attach_disk(const Identity& /*caller*/, AttachDiskRequest request) {
+    RIDGE_CO_ASSIGN(TargetSupervisor * supervisor, find_supervisor(request.directory));
+    RIDGE_CO_TRY(co_await supervisor->attach_disk());
+    co_return AttachDiskReply{supervisor->get_target()->get_id()};
   }
 
   Duration get_writer_idle_time() const {
     Duration idle_time = Duration::max();
-    for (const std::unique_ptr<Target>& target : targets_)
-      idle_time = std::min(idle_time, target->get_writer_idle_time());
+    for (Target* target : get_targets()) idle_time = std::min(idle_time, target->get_writer_idle_time());
     return idle_time;
   }
 
   Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest /*request*/) {
-    last_probe_time_ = get_time();
+    // The root group takes a failed target back only after a registration.
+    const bool has_failed_target = std::ranges::any_of(get_targets(), [&](const Target* target) {
+      return connection_->get_map()->find_target(target->get_id())->state == TargetState::kFailed;
+    });
+    if (!has_failed_target && next_registration_time_ != TimePoint::min())
+      next_registration_time_ = get_time() + kProbeTimeout;
     ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};
-    for (const std::unique_ptr<Target>& target : targets_) {
+    for (Target* target : get_targets()) {
       target->request_scrub(connection_->get_settings().scrub_sequence);
       reply.targets.push_back({target->get_id(), target->get_status()});
     }
@@ -119,19 +172,24 @@ class StorageThread {
 
   Task<Result<GetTargetStatusReply>> get_target_status(const Identity& /*caller*/,
                                                        GetTargetStatusRequest /*request*/) {
-    GetTargetStatusReply reply{.targets = registration_.targets};
-    for (const std::unique_ptr<Target>& target : targets_) reply.statuses.push_back(target->get_status());
+    GetTargetStatusReply reply{.targets = list_running_targets()};
+    for (Target* target : get_targets()) reply.statuses.push_back(target->get_status());
     co_return reply;
   }
 
   const StorageServerOptions& options_;
   const uint64_t incarnation_ = get_runtime().get_random()() | 1;
-  TimePoint last_probe_time_;
+  TimePoint next_registration_time_ = TimePoint::max();
+  Condition target_started_;
+  Event connected_;
+  Event stopped_;
+  Status exit_status_;
+  size_t failed_disk_count_ = 0;
   RpcServer server_;
-  RegisterTargetsRequest registration_;
+  RegisterTargetsRequest registration_;  // Without targets.
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;
-  std::vector<std::unique_ptr<Target>> targets_;
+  std::deque<TargetSupervisor> supervisors_;
   std::optional<ResyncWorker> resync_worker_;
   std::optional<RpcService> node_service_;
 };
@@ -143,7 +201,8 @@ Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options) {
   RIDGE_TRY(validate_node_name(get_domain_name(options)));
   if (options.targets.empty())
     return make_error(ErrorCode::kInvalidArgument, "a storage server needs at least one target directory");
-  const auto thread_count = static_cast<uint32_t>(std::min(options.targets.size(), kMaxThreadCount));
+  const auto thread_count =
+      static_cast<uint32_t>(std::clamp<size_t>(options.thread_count, 1, options.targets.size()));
   if (options.node.address.port + thread_count - 1 > std::numeric_limits<uint16_t>::max()) {
     return make_error(ErrorCode::kInvalidArgument, "port {} does not start {} consecutive ports",
                       options.node.address.port, thread_count);

@@ -131,8 +131,8 @@ struct TargetStatus {
   uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
   uint64_t blob_count = 0;
   uint64_t backlog_bytes = 0;  // The free space that it keeps for ClusterSettings::reserved_bytes.
-  // Rises when a blob is found to be damaged, or intact again. It is 0 after Target::open(). Each rise, and
-  // each open(), must raise TargetInfo::reconcile_sequence.
+  // Rises when a blob is found to be damaged or intact again, and when the server opens the target again.
+  // Each change, and each restart, must raise TargetInfo::reconcile_sequence.
   uint64_t damage_sequence = 0;
   // Why the target takes no writes until it is opened again. Empty if it takes writes. It still serves reads.
   std::string write_failure;

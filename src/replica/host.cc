@@ -227,7 +227,6 @@ class ReplicaHost::Implementation {
   Task<Status> write_log_until_failure() {
     while (true) {
       while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
-      co_await log_file_.wait_for_flush_time();
       while (std::exchange(context_.needs_store_flush, false)) RIDGE_CO_TRY(co_await context_.store.flush());
       const Semaphore::Permit permit = co_await log_mutex_.acquire();
       const bool is_segment_full = log_file_.get_appended_bytes() >= context_.options.segment_bytes;

@@ -124,8 +124,6 @@ Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> LogFile::replay(
       sequences.push_back(sequence);
     }
   }
-  if (auto counters = get_runtime().get_file_system().map_disk_counters(directory_))
-    flush_aligner_ = FlushAligner(std::move(*counters));
   ReplayedLogs logs;
   for (const uint64_t sequence : sequences) {
     RIDGE_CO_TRY(co_await replay_segment(sequence, sequence == sequences.back(), logs));

@@ -4,7 +4,6 @@
 
 #include "raft/types.h"
 #include "runtime/file_system.h"
-#include "runtime/flush_aligner.h"
 
 namespace ridge {
 
@@ -25,8 +24,6 @@ class LogFile {
   Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> replay(
       absl::btree_map<ShardId, raft::Position> applied);
 
-  // Waits only if storage targets saturate the same disk. Call it before collecting the records.
-  Task<> wait_for_flush_time() { return flush_aligner_.wait_for_flush_time(); }
   // Writes the records atomically, with one sync.
   Task<Status> append(std::vector<GroupLogRecord> records);
   // The same, in a new segment. `checkpoint` has every group, with all of its entries that are not applied.
@@ -45,7 +42,6 @@ class LogFile {
   Task<Status> write_batch(std::vector<GroupLogRecord> records, uint64_t previous_segment_bytes);
 
   std::string directory_;
-  FlushAligner flush_aligner_;
   std::vector<uint64_t> old_sequences_;
   uint64_t sequence_ = 0;
   std::unique_ptr<DiskFile> file_;

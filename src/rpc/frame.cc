@@ -3,6 +3,8 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "runtime/file_system.h"
+#include "runtime/runtime.h"
 
 namespace ridge {
 namespace {
@@ -76,7 +78,7 @@ Task<Result<ReceivedMessage>> FrameReader::read_body(const FrameHeader& header) 
   const size_t size = header.get_body_size();
   Bytes body;
   if (size > get_buffered_size() && size > kMaxBufferedBodySize) {
-    RIDGE_CO_ASSIGN(body, co_await read_large_body(size));
+    RIDGE_CO_ASSIGN(body, co_await read_large_body(header));
   } else if (size > 0) {
     if (get_buffered_size() < size) RIDGE_CO_TRY(co_await fill_buffer(size));
     auto memory = std::make_shared_for_overwrite<char[]>(size);
@@ -127,11 +129,16 @@ Task<Status> FrameReader::fill_buffer(size_t minimum_size) {
   co_return {};
 }
 
-Task<Result<Bytes>> FrameReader::read_large_body(size_t size) {
+Task<Result<Bytes>> FrameReader::read_large_body(const FrameHeader& header) {
+  const bool is_aligned =
+      header.type == FrameType::kRequest && header.attachments_size >= kMinAlignedAttachmentSize;
+  const size_t start = is_aligned ? round_up(header.fields_size, kDiskBlockSize) - header.fields_size : 0;
+  const size_t size = start + header.get_body_size();
   // The extra room takes the next header in the same system call, or shows that nothing follows.
-  const Buffer body(size + kIdleBufferSize);
-  size_t offset = get_buffered_size();
-  take_buffered(body.data(), offset);
+  const Buffer body = is_aligned ? get_runtime().get_file_system().allocate_buffer(size + kIdleBufferSize)
+                                 : Buffer(size + kIdleBufferSize);
+  size_t offset = start + get_buffered_size();
+  take_buffered(body.data() + start, offset - start);
   resize_buffer(kIdleBufferSize);
   while (offset < size) {
     RIDGE_CO_ASSIGN(const size_t length, co_await receive(body.span().subspan(offset)));
@@ -139,7 +146,7 @@ Task<Result<Bytes>> FrameReader::read_large_body(size_t size) {
   }
   end_ = offset - size;
   std::copy_n(body.data() + size, end_, buffer_.get());
-  co_return body.share(0, size);
+  co_return body.share(start, size - start);
 }
 
 Task<Result<size_t>> FrameReader::receive(std::span<char> output) {

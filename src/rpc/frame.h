@@ -12,6 +12,9 @@
 
 namespace ridge {
 
+// A request's attachments of at least this size arrive in memory that a direct disk write can use.
+inline constexpr size_t kMinAlignedAttachmentSize = 192 * kKiB;
+
 enum class FrameType : uint8_t {
   kHello = 1,
   kChallenge,
@@ -90,7 +93,7 @@ class FrameReader {
   // Moves the buffered bytes to the start of a buffer of `capacity` bytes.
   void resize_buffer(size_t capacity);
   Task<Status> fill_buffer(size_t minimum_size);
-  Task<Result<Bytes>> read_large_body(size_t size);
+  Task<Result<Bytes>> read_large_body(const FrameHeader& header);
   Task<Result<size_t>> receive(std::span<char> output);
 
   Stream* stream_;

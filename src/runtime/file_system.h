@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -46,20 +45,8 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
-// The state of storage::DiskWindow, in memory that the processes that write to one disk share.
-struct DiskCounters {
-  static constexpr Duration kReaderTimeout = 10s;
-
-  bool has_recent_client_read(TimePoint now) const {
-    return now - kReaderTimeout < last_client_read_time.load();
-  }
-
-  std::atomic<uint64_t> requested_bytes;
-  std::atomic<uint64_t> completed_bytes;
-  std::atomic<TimePoint> last_client_read_time;
-};
-
 // Creating, renaming and removing a name is durable only after sync_directory() of its directory.
+// A lack of descriptors is kBusy. On a read-only file system a file still opens, and its writes fail.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -72,9 +59,7 @@ class FileSystem {
   virtual Task<Status> create_directories(std::string path) = 0;
   // Returns the sorted names.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
-  virtual Result<DiskSpace> get_space(const std::string& path) = 0;
-  // Returns the same counters to all processes of this user, for all paths on the device that holds `path`.
-  virtual Result<std::shared_ptr<DiskCounters>> map_disk_counters(const std::string& path) = 0;
+  virtual Task<Result<DiskSpace>> query_space(std::string directory) = 0;
   // Returns memory that a direct write uses without a copy. It is pooled, so do not keep it for long.
   virtual Buffer allocate_buffer(size_t size) { return {size, kDiskBlockSize}; }
 };

@@ -188,10 +188,7 @@ Result<std::vector<std::string>> SimulatedDisk::list_directory(const std::string
   return names;
 }
 
-Result<std::shared_ptr<DiskCounters>> SimulatedDisk::map_disk_counters(const std::string& path) {
-  const std::string& directory = find_conditions(normalize_path(path)).first;
-  return disk_counters_.try_emplace(directory, std::make_shared<DiskCounters>()).first->second;
-}
+Task<Result<DiskSpace>> SimulatedDisk::query_space(std::string directory) { co_return get_space(directory); }
 
 Result<DiskSpace> SimulatedDisk::get_space(const std::string& path) {
   const auto& [directory, conditions] = find_conditions(normalize_path(path));

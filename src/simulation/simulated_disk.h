@@ -41,9 +41,9 @@ class SimulatedDisk final : public FileSystem {
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
-  Result<DiskSpace> get_space(const std::string& path) override;
-  Result<std::shared_ptr<DiskCounters>> map_disk_counters(const std::string& path) override;
+  Task<Result<DiskSpace>> query_space(std::string directory) override;
 
+  Result<DiskSpace> get_space(const std::string& path);
   void set_conditions(DiskConditions conditions, const std::string& directory = "/");
   // Keeps, drops or tears each unsynced write and directory change. No file may be open.
   void lose_power();
@@ -82,7 +82,6 @@ class SimulatedDisk final : public FileSystem {
   Scheduler& scheduler_;
   std::map<std::string, DiskConditions> conditions_{{"/", {}}};
   std::set<std::string> directories_{"/"};
-  std::map<std::string, std::shared_ptr<DiskCounters>> disk_counters_;  // By key of `conditions_`.
   InodeMap visible_files_;
   InodeMap durable_files_;
   std::vector<DirectoryChange> unsynced_changes_;

@@ -27,7 +27,7 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     const uint32_t start = std::min<uint32_t>(offset, location->blob_size);
     const uint32_t size = std::min<uint32_t>(length, location->blob_size - start);
 
-    const ReadPermit permit = co_await admit_read(disk_class, size);
+    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, size);
     const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(location->segment_id);
     if (!index_.is_current(blob)) continue;
     if (file.has_error_code(ErrorCode::kNotFound))
@@ -43,15 +43,6 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     if (index_.is_current(blob) && ++failure_count == kMaxAttemptCount)
       co_return report_damage(blob, record.error());
   }
-}
-
-Task<BlobReader::ReadPermit> BlobReader::admit_read(DiskClass disk_class, uint64_t byte_count) {
-  ReadPermit permit{co_await scheduler_.acquire_read(disk_class, byte_count)};
-  if (disk_class == DiskClass::kClientRead)
-    window_.record_client_read();
-  else
-    permit.window_permit = co_await window_.admit_read(DiskScheduler::kReadCost + byte_count);
-  co_return permit;
 }
 
 Task<Result<Record>> BlobReader::read_location(DiskFile& file, IndexedBlob blob, uint32_t offset,
@@ -73,8 +64,10 @@ Task<Result<Record>> BlobReader::read_location(DiskFile& file, IndexedBlob blob,
     RIDGE_CO_ASSIGN(header_bytes, std::move(results[0]));
     RIDGE_CO_ASSIGN(data, std::move(results[1]));
   }
-  RIDGE_CO_ASSIGN(Record record, verify_record(blob, header_bytes.view(), start, std::move(data)));
-  record.data = record.data.slice(offset - start, length);
+  Result<Record> record = Error{};
+  co_await run_bulk_work(data.size(),
+                         [&] { record = verify_record(blob, header_bytes.view(), start, data); });
+  if (record) record->data = record->data.slice(offset - start, length);
   co_return record;
 }
 
@@ -108,7 +101,7 @@ Task<std::vector<Result<Record>>> BlobReader::read_group(std::span<const Indexed
   const uint64_t length = blobs.back().location.get_end_offset() - first.offset;
   Result<Bytes> contents = Error{};
   {
-    const ReadPermit permit = co_await admit_read(disk_class, length);
+    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, length);
     if (const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(first.segment_id))
       contents = co_await read_unaligned(**file, first.offset, length);
   }

@@ -5,7 +5,6 @@
 
 #include "storage/blob_index.h"
 #include "storage/disk_scheduler.h"
-#include "storage/disk_window.h"
 #include "storage/target_directory.h"
 
 namespace ridge::storage {
@@ -13,8 +12,8 @@ namespace ridge::storage {
 // Reads verified bytes from the disk, and keeps BlobLocation::is_damaged up to date.
 class BlobReader {
  public:
-  BlobReader(TargetDirectory& directory, BlobIndex& index, DiskScheduler& scheduler, DiskWindow& window)
-      : directory_(directory), index_(index), scheduler_(scheduler), window_(window) {}
+  BlobReader(TargetDirectory& directory, BlobIndex& index, DiskScheduler& scheduler)
+      : directory_(directory), index_(index), scheduler_(scheduler) {}
 
   // Returns the header and the part of the range that lies inside the blob. It follows a blob that moves, and
   // reads twice before it reports damage. Errors: kNotFound; kCorrupt; kIo.
@@ -25,12 +24,6 @@ class BlobReader {
   Task<std::vector<Result<Record>>> read_group(std::span<const IndexedBlob> blobs, DiskClass disk_class);
 
  private:
-  struct ReadPermit {
-    DiskScheduler::Permit scheduler_permit;
-    DiskWindow::Permit window_permit;
-  };
-
-  Task<ReadPermit> admit_read(DiskClass disk_class, uint64_t byte_count);
   Task<Result<Record>> read_location(DiskFile& file, IndexedBlob blob, uint32_t offset, uint32_t length);
   Result<Record> verify_record(const IndexedBlob& blob, std::string_view header_bytes, uint32_t data_offset,
                                Bytes data) const;
@@ -39,7 +32,6 @@ class BlobReader {
   TargetDirectory& directory_;
   BlobIndex& index_;
   DiskScheduler& scheduler_;
-  DiskWindow& window_;
 };
 
 // Removes and returns a non-empty prefix of neighbouring blobs. `blobs` is from list_segment_blobs().

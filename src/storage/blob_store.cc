@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kMaxRedundancyBytes = 1 * kGiB;
 // After this wait for compaction, the writer tries another target.
 constexpr Duration kMaxSpaceWait = 250ms;
+// A put behind this many bytes fails after the timeout, if other targets need the server's request memory.
+constexpr uint64_t kLongQueueBytes = 32 * kMiB;
+constexpr Duration kLongQueueTimeout = 300ms;
 constexpr size_t kMaxConcurrentCheckCount = 8;
 // Index lookups in one iteration of the event loop.
 constexpr size_t kCheckStepSize = 4096;
@@ -48,15 +51,6 @@ Status validate_put(const PutBlobRequest& request) {
   return {};
 }
 
-// The window only lowers the latency of reads, so its failure does not stop the target.
-DiskWindow open_disk_window(const TargetOptions& options) {
-  if (options.disk_window_bytes == 0) return {nullptr, 0};
-  auto counters = get_runtime().get_file_system().map_disk_counters(options.directory);
-  if (counters) return {std::move(*counters), options.disk_window_bytes};
-  spdlog::warn("disk_window_size does not apply to {}: {}", options.directory, counters.error().message);
-  return {nullptr, 0};
-}
-
 // The message omits the stored value, which a caller must know already to read the blob.
 Error make_mismatch_error(BlobId blob_id, std::string_view field_name) {
   return make_error(ErrorCode::kCorrupt, "blob {} does not have the expected {}", blob_id, field_name);
@@ -66,18 +60,21 @@ Error make_mismatch_error(BlobId blob_id, std::string_view field_name) {
 
 Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, uint64_t cluster_id) {
   RIDGE_CO_TRY(validate_options(options));
-  RIDGE_CO_ASSIGN(auto directory, co_await TargetDirectory::open(options.directory, cluster_id));
+  RIDGE_CO_ASSIGN(auto directory,
+                  co_await TargetDirectory::open(options.directory, cluster_id, options.may_format));
   BlobIndex index;
   RIDGE_CO_TRY(co_await recover_index(*directory, index));
   const ScrubState scrub_state = co_await Scrubber::load_state(*directory);
-  co_return std::make_unique<BlobStore>(std::move(options), std::move(directory), std::move(index),
-                                        scrub_state);
+  auto store =
+      std::make_unique<BlobStore>(std::move(options), std::move(directory), std::move(index), scrub_state);
+  RIDGE_CO_TRY(co_await store->engine_.budget.query_disk_space());
+  co_return store;
 }
 
 BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> directory, BlobIndex index,
                      ScrubState scrub_state)
     : options_(std::move(options)),
-      engine_(std::move(directory), std::move(index), options_.capacity_bytes, open_disk_window(options_)),
+      engine_(std::move(directory), std::move(index), options_.capacity_bytes),
       resync_cache_(options_.cache_bytes),
       read_cache_(options_.cache_bytes / 4),
       compactor_(engine_),
@@ -86,7 +83,10 @@ BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> dir
 Task<Status> BlobStore::put_blob(PutBlobRequest request) {
   RIDGE_CO_TRY(validate_put(request));
   const BlobId blob_id = request.blob_id;
-  Record record = make_record(blob_id, request.unit_set_id, std::move(request.data));
+  Record record;
+  co_await run_bulk_work(request.data.size(), [&] {
+    record = make_record(blob_id, request.unit_set_id, std::move(request.data));
+  });
   if (record.header.get_blob_checksum() != request.checksum) {
     co_return make_error(ErrorCode::kCorrupt, "blob {} arrived with checksum {:08x} instead of {:08x}",
                          blob_id, record.header.get_blob_checksum(), request.checksum);
@@ -97,7 +97,7 @@ Task<Status> BlobStore::put_blob(PutBlobRequest request) {
     active_put_ids_.erase(blob_id);
     put_finished_.notify_all();
   };
-  if (engine_.writer.get_failure()) co_return *engine_.writer.get_failure();
+  if (engine_.directory->get_write_failure()) co_return *engine_.directory->get_write_failure();
   if (engine_.index.find_blob(blob_id)) {
     const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientWrite);
     RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
@@ -127,13 +127,26 @@ Task<Status> BlobStore::write_blob(Record record, IoClass io_class, bool should_
   resync_cache_.remove_blob(blob_id);
   if (should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
 
-  const DiskScheduler::Permit permit =
-      co_await engine_.scheduler.acquire_write(get_disk_class(io_class, DiskClass::kClientWrite), blob_size);
-  NewRecordList records;
-  records.push_back({std::move(record)});
-  const Status status = co_await engine_.writer.append_records(std::move(records));
+  const Status status =
+      co_await append_record(std::move(record), get_disk_class(io_class, DiskClass::kClientWrite));
   if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
+}
+
+Task<Status> BlobStore::append_record(Record record, DiskClass disk_class) {
+  std::optional<DiskScheduler::Permit> permit;
+  auto admission = engine_.scheduler.acquire_write(disk_class, record.header.blob_size);
+  if (options_.shares_server && engine_.budget.get_claimed_bytes() > kLongQueueBytes)
+    permit = co_await with_timeout(kLongQueueTimeout, std::move(admission));
+  else
+    permit = co_await admission;
+  if (!permit) {
+    co_return make_error(ErrorCode::kBusy, "{} bytes wait to be written to {}",
+                         engine_.budget.get_claimed_bytes(), options_.directory);
+  }
+  NewRecordList records;
+  records.push_back({std::move(record)});
+  co_return co_await engine_.writer.append_records(std::move(records), DataAge::kNew);
 }
 
 Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
@@ -142,6 +155,14 @@ Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
     const uint64_t available_bytes =
         io_class == IoClass::kClient ? engine_.budget.get_client_bytes() : engine_.budget.get_resync_bytes();
     if (byte_count <= available_bytes) co_return {};
+    if (!deadline) {
+      deadline = get_time() + kMaxSpaceWait;
+      // Another program may have freed space.
+      if (engine_.budget.is_limited_by_file_system()) {
+        co_await with_timeout(kMaxSpaceWait, engine_.budget.query_disk_space());
+        continue;
+      }
+    }
     if (!compactor_.request_space()) {
       co_return make_error(ErrorCode::kNoSpace,
                            "no space in {}: the write needs {} bytes, {} are available and {} are reserved "
@@ -149,7 +170,6 @@ Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
                            options_.directory, byte_count, available_bytes,
                            engine_.budget.get_reserved_bytes());
     }
-    if (!deadline) deadline = get_time() + kMaxSpaceWait;
     if (get_time() >= *deadline)
       co_return make_error(ErrorCode::kBusy, "{} is full until compaction has freed space",
                            options_.directory);
@@ -198,7 +218,9 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
       co_return make_mismatch_error(blob_id, "unit set id");
     reply.data = std::move(record.data);
   }
-  reply.checksum = request.length == blob_size ? request.expected_checksum : compute_checksum(reply.data);
+  reply.checksum = request.expected_checksum;
+  if (request.length < blob_size)
+    co_await run_bulk_work(request.length, [&] { reply.checksum = compute_checksum(reply.data); });
   if (request.io_class == IoClass::kResync) resync_cache_.remove_blob(blob_id);
   if (is_cacheable && engine_.index.is_current({blob_id, *location})) read_cache_.record_read(request, reply);
   co_return reply;
@@ -256,7 +278,7 @@ ListBlobsReply BlobStore::list_blobs(const ListBlobsRequest& request) const {
 }
 
 TargetStatus BlobStore::get_status() {
-  const std::optional<Error>& failure = engine_.writer.get_failure();
+  const std::optional<Error>& failure = engine_.directory->get_write_failure();
   const ScrubState& scrub = scrubber_.get_state();
   return {
       .capacity_bytes = engine_.budget.get_capacity(),
@@ -265,7 +287,7 @@ TargetStatus BlobStore::get_status() {
       .live_bytes = engine_.index.get_live_bytes(),
       .blob_count = engine_.index.get_blobs().size(),
       .backlog_bytes = engine_.budget.get_reserved_bytes(),
-      .damage_sequence = engine_.index.get_damage_sequence(),
+      .damage_sequence = options_.first_damage_sequence + engine_.index.get_damage_sequence(),
       .write_failure = failure ? failure->message : "",
       .completed_scrub_sequence = scrub.completed_sequence,
       .is_scrubbing = scrub.is_running,

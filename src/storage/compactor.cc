@@ -62,7 +62,7 @@ Compactor::Compactor(Engine& engine) : engine_(engine), window_start_time_(get_t
 
 Task<> Compactor::run_compactions() {
   BlobIndex& index = engine_.index;
-  while (!engine_.writer.get_failure()) {
+  while (!engine_.directory->get_write_failure()) {
     update_load();
     if (const std::optional<SegmentId> segment_id = select_segment()) {
       is_compacting_ = true;
@@ -87,7 +87,7 @@ Task<> Compactor::run_compactions() {
 
 bool Compactor::request_space() {
   if (is_compacting_) return true;
-  if (engine_.writer.get_failure() || !select_segment()) return false;
+  if (engine_.directory->get_write_failure() || !select_segment()) return false;
   if (!std::exchange(is_space_requested_, true)) {
     space_requested_.notify_all();
     engine_.index.get_change_condition().notify_all();
@@ -156,7 +156,7 @@ Task<Status> Compactor::compact_segment(SegmentId segment_id) {
   BlobIndex& index = engine_.index;
   engine_.writer.request_seal(segment_id);
   while (index.get_segment(segment_id).state != SegmentState::kSealed) {
-    if (engine_.writer.get_failure()) co_return *engine_.writer.get_failure();
+    if (engine_.directory->get_write_failure()) co_return *engine_.directory->get_write_failure();
     co_await index.get_change_condition().wait_for(kCheckInterval);
   }
   if (index.get_segment(segment_id).blob_count > 0) RIDGE_CO_TRY(co_await move_blobs(segment_id));
@@ -205,7 +205,7 @@ Task<Status> Compactor::append_records(NewRecordList records, uint64_t byte_coun
   const SpaceBudget::Claim claim = engine_.budget.claim_space(byte_count);
   const DiskScheduler::Permit permit =
       co_await engine_.scheduler.acquire_write(DiskClass::kCompaction, byte_count);
-  co_return co_await engine_.writer.append_records(std::move(records));
+  co_return co_await engine_.writer.append_records(std::move(records), DataAge::kOld);
 }
 
 }  // namespace ridge::storage

@@ -13,20 +13,17 @@ namespace ridge::storage {
 
 // The parts of the segment engine of one target, which requests, compaction and scrub share.
 struct Engine {
-  Engine(std::unique_ptr<TargetDirectory> open_directory, BlobIndex recovered_index, uint64_t capacity_bytes,
-         DiskWindow disk_window)
+  Engine(std::unique_ptr<TargetDirectory> open_directory, BlobIndex recovered_index, uint64_t capacity_bytes)
       : directory(std::move(open_directory)),
         index(std::move(recovered_index)),
         budget(directory->get_path(), capacity_bytes, index),
-        window(std::move(disk_window)),
-        reader(*directory, index, scheduler, window),
-        writer(*directory, index, budget, window) {}
+        reader(*directory, index, scheduler),
+        writer(*directory, index, budget) {}
 
   std::unique_ptr<TargetDirectory> directory;
   BlobIndex index;
   SpaceBudget budget;
   DiskScheduler scheduler;
-  DiskWindow window;
   BlobReader reader;
   SegmentWriter writer;
 };

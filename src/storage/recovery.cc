@@ -6,7 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
-#include "storage/segment_writer.h"
+#include "storage/segment_appender.h"
 
 namespace ridge::storage {
 namespace {
@@ -127,7 +127,10 @@ Task<Result<bool>> rewrite_last_batch(DiskFile& file, uint64_t start_offset, uin
   co_return true;
 }
 
-Task<Result<RecoveredSegment>> scan_and_seal(DiskFile& file, DiskPosition file_end, std::string path) {
+Task<Result<RecoveredSegment>> scan_and_seal(TargetDirectory& directory, DiskFile& file,
+                                             DiskPosition file_end) {
+  const std::string path = directory.get_segment_path(file_end.segment_id);
+  const uint64_t file_size = file_end.offset;
   SegmentScanner scanner(file, file_end);
   std::vector<FooterEntry> entries = co_await scanner.scan_records();
   if (scanner.get_damaged_record_count() > 0) {
@@ -135,13 +138,20 @@ Task<Result<RecoveredSegment>> scan_and_seal(DiskFile& file, DiskPosition file_e
     spdlog::warn("{}: left out {} torn or corrupt records; shards repair those that were acknowledged", path,
                  scanner.get_damaged_record_count());
   }
+  // A disk that takes no writes still serves its blobs.
+  const auto pin_after_failure = [&](const Error& error) -> Result<RecoveredSegment> {
+    directory.record_write_status(error);
+    if (!directory.get_write_failure()) return error;
+    return RecoveredSegment{std::move(entries), file_size, SegmentState::kPinned};
+  };
   bool is_readable = scanner.get_unreadable_block_count() == 0;
   uint64_t end_offset = 0;
   if (!entries.empty()) {
     const uint32_t batch_offset = scanner.get_last_batch_offset();
     end_offset = entries.back().offset + get_record_size(entries.back().blob_size);
-    RIDGE_CO_ASSIGN(const bool is_rewritten, co_await rewrite_last_batch(file, batch_offset, end_offset));
-    if (!is_rewritten) {
+    const Result<bool> is_rewritten = co_await rewrite_last_batch(file, batch_offset, end_offset);
+    if (!is_rewritten) co_return pin_after_failure(is_rewritten.error());
+    if (!*is_rewritten) {
       std::erase_if(entries, [&](const FooterEntry& entry) { return entry.offset >= batch_offset; });
       is_readable = false;
     }
@@ -151,8 +161,9 @@ Task<Result<RecoveredSegment>> scan_and_seal(DiskFile& file, DiskPosition file_e
     co_return RecoveredSegment{std::move(entries), file_end.offset, SegmentState::kPinned};
   }
   file_end.offset = round_up(end_offset, kDiskBlockSize);
-  RIDGE_CO_ASSIGN(const uint64_t size, co_await write_footer(file, entries, file_end));
-  co_return RecoveredSegment{std::move(entries), size};
+  const Result<uint64_t> size = co_await write_footer(file, entries, file_end);
+  if (!size) co_return pin_after_failure(size.error());
+  co_return RecoveredSegment{std::move(entries), *size};
 }
 
 Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, SegmentId segment_id) {
@@ -162,7 +173,7 @@ Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, Segme
   const DiskPosition file_end = directory.get_position(segment_id, std::min(file_size, kMaxSegmentSize));
   if (std::optional<std::vector<FooterEntry>> entries = co_await read_footer(*file, file_end))
     co_return RecoveredSegment{std::move(*entries), file_size};
-  co_return co_await scan_and_seal(*file, file_end, directory.get_segment_path(segment_id));
+  co_return co_await scan_and_seal(directory, *file, file_end);
 }
 
 void add_segment(BlobIndex& index, SegmentId segment_id, const RecoveredSegment& segment) {

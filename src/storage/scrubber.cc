@@ -107,7 +107,7 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
 // A failure only means that a restart repeats some work.
 Task<> Scrubber::save_state() {
   next_save_time_ = get_time() + kSaveInterval;
-  if (engine_.writer.get_failure()) co_return;
+  if (engine_.directory->get_write_failure()) co_return;
   const Status status = co_await write_state_file(get_state_path(*engine_.directory), state_);
   if (!status) spdlog::warn("cannot save the scrub position: {}", status.error().message);
 }

@@ -68,14 +68,17 @@ Record make_record(BlobId blob_id, uint64_t unit_set_id, ByteChain data) {
   return {std::move(header), std::move(data)};
 }
 
-void encode_record(const Record& record, DiskPosition position, char* destination) {
-  const RecordHeader& header = record.header;
+char* encode_record_header(const RecordHeader& header, DiskPosition position, char* destination) {
   char* const fields = destination + kHeaderPrefixSize;
   char* end = write_fields(fields, header.blob_id, header.unit_set_id, header.blob_size, header.batch_offset);
   for (const uint32_t checksum : header.block_checksums) end = write_fields(end, checksum);
   write_fields(std::ranges::copy(kRecordMagic, destination).out,
                compute_seeded_checksum({fields, end}, position));
-  record.data.copy_to(end);
+  return end;
+}
+
+void encode_record(const Record& record, DiskPosition position, char* destination) {
+  record.data.copy_to(encode_record_header(record.header, position, destination));
 }
 
 std::optional<RecordHeader> decode_record_header(std::string_view input, DiskPosition position) {

@@ -74,6 +74,8 @@ constexpr uint64_t get_footer_size(uint64_t entry_count) {
 // Computes the block checksums. `data` has 1 to kMaxBlobSize bytes.
 Record make_record(BlobId blob_id, uint64_t unit_set_id, ByteChain data);
 
+// Writes get_header_size() bytes, and returns their end.
+char* encode_record_header(const RecordHeader& header, DiskPosition position, char* destination);
 // Writes get_record_size() bytes.
 void encode_record(const Record& record, DiskPosition position, char* destination);
 

@@ -10,31 +10,39 @@ constexpr uint64_t kMinSegmentSize = 512 * kKiB;
 // Covers the state files, and the padding of the batches and the footer that one compaction writes.
 constexpr uint64_t kCompactionSlack = 128 * kKiB;
 constexpr uint64_t kMaxResyncReserve = 16 * kGiB;
-// A file system with more free space than this is not asked again for kDiskSpaceLifetime.
+// A file system with more free space than this is asked less often.
 constexpr uint64_t kAmpleDiskSpace = 4 * kGiB;
-constexpr Duration kDiskSpaceLifetime = 100ms;
+constexpr Duration kAmpleQueryInterval = 3s;
+constexpr Duration kQueryInterval = 100ms;
 
 }  // namespace
 
-const DiskSpace& SpaceBudget::get_disk_space() {
-  if (get_time() < disk_space_expiry_time_) return disk_space_;
+Task<Status> SpaceBudget::query_disk_space() {
+  const uint64_t own_bytes = index_.get_stored_bytes() + preallocated_bytes_;
+  RIDGE_CO_ASSIGN(const DiskSpace space, co_await get_runtime().get_file_system().query_space(directory_));
+  disk_bytes_ = space.total_bytes;
+  usable_bytes_ =
+      space.available_bytes + std::min(own_bytes, index_.get_stored_bytes() + preallocated_bytes_);
+  next_query_time_ =
+      get_time() + (space.available_bytes > kAmpleDiskSpace ? kAmpleQueryInterval : kQueryInterval);
+  co_return {};
+}
+
+Task<> SpaceBudget::refresh_disk_space() {
+  next_query_time_ = get_time() + kQueryInterval;
   // If the query fails, the last values stay, and a write reports the cause.
-  if (const Result<DiskSpace> space = get_runtime().get_file_system().get_space(directory_))
-    disk_space_ = *space;
-  if (disk_space_.available_bytes > kAmpleDiskSpace)
-    disk_space_expiry_time_ = get_time() + kDiskSpaceLifetime;
-  return disk_space_;
+  std::ignore = co_await query_disk_space();
 }
 
 uint64_t SpaceBudget::get_capacity() {
-  const uint64_t total_bytes = get_disk_space().total_bytes;
-  return configured_capacity_ == 0 ? total_bytes : std::min(configured_capacity_, total_bytes);
+  if (get_time() >= next_query_time_ && refresh_task_.size() == 0) refresh_task_.spawn(refresh_disk_space());
+  return configured_capacity_ == 0 ? disk_bytes_ : std::min(configured_capacity_, disk_bytes_);
 }
 
 uint64_t SpaceBudget::get_free_bytes() {
-  const uint64_t free_bytes = std::min(subtract_saturating(get_capacity(), index_.get_stored_bytes()),
-                                       get_disk_space().available_bytes + preallocated_bytes_);
-  return subtract_saturating(free_bytes, claimed_bytes_);
+  const uint64_t capacity_bytes = get_capacity();
+  return subtract_saturating(std::min(capacity_bytes, usable_bytes_),
+                             index_.get_stored_bytes() + claimed_bytes_);
 }
 
 uint64_t SpaceBudget::get_resync_bytes() {
@@ -65,7 +73,7 @@ uint64_t SpaceBudget::get_segment_size_limit() {
 }
 
 uint64_t SpaceBudget::get_preallocation_limit() {
-  return std::min(get_resync_bytes(), get_disk_space().available_bytes / 2048);
+  return std::min(get_resync_bytes(), subtract_saturating(usable_bytes_, index_.get_stored_bytes()) / 2048);
 }
 
 }  // namespace ridge::storage

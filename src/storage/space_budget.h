@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/file_system.h"
+#include "runtime/task_group.h"
 #include "storage/blob_index.h"
 
 namespace ridge::storage {
@@ -27,6 +28,12 @@ class SpaceBudget {
   SpaceBudget(std::string directory, uint64_t capacity_bytes, const BlobIndex& index)
       : directory_(std::move(directory)), configured_capacity_(capacity_bytes), index_(index) {}
 
+  // Asks the file system for its free space. The getters repeat that in the background.
+  Task<Status> query_disk_space();
+  bool is_limited_by_file_system() const {
+    return configured_capacity_ == 0 || usable_bytes_ < configured_capacity_;
+  }
+
   uint64_t get_capacity();
   // What compaction may use.
   uint64_t get_free_bytes();
@@ -40,16 +47,19 @@ class SpaceBudget {
   uint64_t get_reserved_bytes();
   void set_reserved_bytes(uint64_t byte_count) { reserved_bytes_ = byte_count; }
   Claim claim_space(uint64_t byte_count);
+  uint64_t get_claimed_bytes() const { return claimed_bytes_; }
 
   // Only a segment with a single record is larger.
   uint64_t get_segment_size_limit();
   // Small enough that a thousand targets on one file system do not preallocate all of its free space.
   uint64_t get_preallocation_limit();
-  // The space that the open segment has allocated and not yet used.
-  void set_preallocated_bytes(uint64_t byte_count) { preallocated_bytes_ = byte_count; }
+  // Counts a change of the space that an open segment has allocated and not yet used.
+  void change_preallocation(uint64_t old_bytes, uint64_t new_bytes) {
+    preallocated_bytes_ += new_bytes - old_bytes;
+  }
 
  private:
-  const DiskSpace& get_disk_space();
+  Task<> refresh_disk_space();
 
   std::string directory_;
   uint64_t configured_capacity_;
@@ -57,8 +67,10 @@ class SpaceBudget {
   uint64_t claimed_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t preallocated_bytes_ = 0;
-  DiskSpace disk_space_;
-  TimePoint disk_space_expiry_time_ = TimePoint::min();
+  uint64_t disk_bytes_ = 0;
+  uint64_t usable_bytes_ = 0;  // The part of the file system that other files leave to the target.
+  TimePoint next_query_time_ = TimePoint::max();
+  TaskGroup refresh_task_;
 };
 
 // Returns `value - amount`, or 0 if that is negative.

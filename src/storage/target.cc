@@ -174,6 +174,8 @@ void Target::start(RpcServer& server, ClusterConnection& connection) {
   implementation_->service.emplace(*implementation_->store, get_id(), server, connection);
 }
 
+Task<Status> Target::test_disk() { return implementation_->store->get_directory().rewrite_superblock(); }
+
 TargetStatus Target::get_status() { return implementation_->store->get_status(); }
 
 Duration Target::get_writer_idle_time() const { return implementation_->service->get_writer_idle_time(); }

@@ -24,11 +24,13 @@ struct TargetOptions {
   // While more space than this is reserved for resync, writers store their copies and parity before they
   // commit. 0 means a quarter of the capacity.
   uint64_t max_backlog_bytes = 0;
-  // The most write bytes that the targets of one disk have in flight together, or 0 for no limit.
-  uint64_t disk_window_bytes = 4 * kMiB;
   // The time from the end of one scrub pass to the start of the next.
   Duration scrub_interval = 14 * 24h;
   uint64_t scrub_bytes_per_second = 128 * kMiB;
+  bool may_format = true;
+  uint64_t first_damage_sequence = 0;
+  // Other targets use the same RpcServer, so puts must not fill its request memory while the disk is slow.
+  bool shares_server = false;
 };
 
 // One disk of a storage server. Any number of targets can share a thread and an RpcServer.
@@ -51,6 +53,9 @@ class Target {
   // Both arguments must outlive the target. The target checks all of its blobs for garbage at the start, and
   // whenever its reconcile_sequence in the cluster map changes.
   void start(RpcServer& server, ClusterConnection& connection);
+
+  // Succeeds if the disk takes a durable write. A target with a write failure must then be opened again.
+  Task<Status> test_disk();
 
   // Cheap enough for each heartbeat.
   TargetStatus get_status();

@@ -1,5 +1,7 @@
 #include "storage/target_directory.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -25,22 +27,23 @@ uint64_t generate_nonzero_number() {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id) {
-  RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
+Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id,
+                                                                     bool may_format) {
+  if (may_format) RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
   auto lock_file =
-      co_await get_file_system().open(path + "/lock", {.should_create = true, .should_lock = true});
+      co_await get_file_system().open(path + "/lock", {.should_create = may_format, .should_lock = true});
   if (lock_file.has_error_code(ErrorCode::kWouldBlock))
     co_return make_error(ErrorCode::kWouldBlock, "target directory {} is in use by another process", path);
   auto directory = std::make_unique<TargetDirectory>();
   directory->path_ = std::move(path);
   RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
-  RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id));
+  RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id, may_format));
   co_return directory;
 }
 
-Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id) {
+Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id, bool may_format) {
   Result<Superblock> stored = co_await read_state_file<Superblock>(get_superblock_path());
-  if (stored.has_error_code(ErrorCode::kNotFound)) {
+  if (may_format && stored.has_error_code(ErrorCode::kNotFound)) {
     RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, list_segments());
     if (!segment_ids.empty()) {
       co_return make_error(ErrorCode::kCorrupt,
@@ -58,7 +61,9 @@ Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id) {
                          superblock_.cluster_id, cluster_id);
   }
   // The previous process may have ended before it made a name durable.
-  co_return co_await sync_names();
+  const Status status = co_await sync_names();
+  record_write_status(status);
+  co_return write_failure_ ? Status() : status;
 }
 
 Task<Status> TargetDirectory::assign_target_id(TargetId target_id) {
@@ -136,6 +141,18 @@ Task<Status> TargetDirectory::remove_segment(SegmentId segment_id) {
 }
 
 Task<Status> TargetDirectory::sync_names() { return get_file_system().sync_directory(path_); }
+
+// The kernel may drop data after a failed write or sync and report success later, so only a recovery can tell
+// what is durable.
+void TargetDirectory::record_write_status(const Status& status) {
+  if (status || status.has_error_code(ErrorCode::kNoSpace) || status.has_error_code(ErrorCode::kBusy) ||
+      write_failure_)
+    return;
+  write_failure_ =
+      make_error(ErrorCode::kIo, "the target in {} takes no writes until its disk works again: {}", path_,
+                 status.error().message);
+  spdlog::error("{}", write_failure_->message);
+}
 
 Task<Result<Bytes>> read_unaligned(DiskFile& file, uint64_t offset, uint64_t length) {
   const uint64_t start = round_down(offset, kDiskBlockSize);

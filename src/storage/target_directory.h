@@ -21,8 +21,9 @@ struct Superblock {
 // The files of one target: its lock, its superblock, and its segments with a bounded cache of open ones.
 class TargetDirectory {
  public:
-  // Locks the directory. Formats it if it has neither a superblock nor segments.
-  static Task<Result<std::unique_ptr<TargetDirectory>>> open(std::string path, uint64_t cluster_id);
+  // Locks the directory. With `may_format`, formats it if it has neither a superblock nor segments.
+  static Task<Result<std::unique_ptr<TargetDirectory>>> open(std::string path, uint64_t cluster_id,
+                                                             bool may_format = true);
 
   const std::string& get_path() const { return path_; }
   const Superblock& get_superblock() const { return superblock_; }
@@ -44,18 +45,23 @@ class TargetDirectory {
   // Makes the names of the segments durable.
   Task<Status> sync_names();
 
+  // Takes the result of a write or sync. Any error but a lack of space or descriptors stops all writing.
+  void record_write_status(const Status& status);
+  const std::optional<Error>& get_write_failure() const { return write_failure_; }
+
  private:
   struct CachedFile {
     std::shared_ptr<DiskFile> file;
     uint64_t use_sequence = 0;
   };
 
-  Task<Status> load_superblock(uint64_t cluster_id);
+  Task<Status> load_superblock(uint64_t cluster_id, bool may_format);
   std::string get_superblock_path() const { return path_ + "/superblock"; }
 
   std::string path_;
   std::unique_ptr<DiskFile> lock_file_;
   Superblock superblock_;
+  std::optional<Error> write_failure_;
   absl::btree_map<SegmentId, CachedFile> cached_files_;
   uint64_t use_count_ = 0;
   uint64_t close_count_ = 0;

@@ -1,5 +1,6 @@
 #include "runtime/real/disk_queue.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 #include <liburing.h>
 #include <spdlog/spdlog.h>
@@ -15,6 +16,11 @@ namespace {
 // The largest ring that fits in two pages, which count against the locked-memory limit of the user.
 constexpr uint32_t kSubmissionQueueSize = 64;
 constexpr uint32_t kCompletionQueueSize = 2 * kSubmissionQueueSize;
+// With this many bytes pending, one thread that submits or copies them would limit a fast device.
+constexpr uint64_t kParallelTransferBytes = 6 * kMiB;
+constexpr uint32_t kParallelThreadCount = 6;
+constexpr Duration kRetryDelay = 10ms;
+constexpr int kMaxRetryCount = 100;
 
 using IoVectors = absl::InlinedVector<iovec, 4>;
 
@@ -133,21 +139,33 @@ class DiskQueue::Ring {
   TaskGroup tasks_;
 };
 
-DiskQueue::DiskQueue(bool is_io_uring_enabled) : should_create_ring_(is_io_uring_enabled) {}
+DiskQueue::DiskQueue(bool is_io_uring_enabled, KernelWorkerLimit& worker_limit)
+    : should_create_ring_(is_io_uring_enabled), worker_limit_(worker_limit) {}
 
 DiskQueue::~DiskQueue() = default;
 
+void DiskQueue::create_ring() {
+  Result<std::unique_ptr<Ring>> ring = Ring::create();
+  if (!ring) return spdlog::info("disk I/O uses helper threads: {}", ring.error().message);
+  ring_ = std::move(*ring);
+  // Each transfer of the other rings may occupy a worker for ever.
+  raise_max_thread_count(1 + worker_limit_.ring_count++ * kCompletionQueueSize);
+}
+
 Task<int64_t> DiskQueue::execute(DiskTransfer transfer) {
-  if (std::exchange(should_create_ring_, false)) {
-    if (Result<std::unique_ptr<Ring>> ring = Ring::create()) {
-      ring_ = std::move(*ring);
-      ring_->set_max_worker_count(max_thread_count_);
-    } else {
-      spdlog::info("disk I/O uses helper threads: {}", ring.error().message);
-    }
+  if (std::exchange(should_create_ring_, false)) create_ring();
+  pending_bytes_ += transfer.memory.size();
+  const absl::Cleanup finish = [&] { pending_bytes_ -= transfer.memory.size(); };
+  if (pending_bytes_ >= kParallelTransferBytes) raise_max_thread_count(kParallelThreadCount);
+  for (int retry_count = 0;; ++retry_count) {
+    auto attempt = ring_ ? ring_->execute(transfer)
+                         : thread_pool_.run([transfer] { return execute_blocking(transfer); });
+    const int64_t result = co_await attempt;
+    // These errors do not come from the device, and the retry repeats the whole transfer.
+    if ((result != -EINTR && result != -EAGAIN && result != -ENOMEM) || retry_count == kMaxRetryCount)
+      co_return result;
+    co_await sleep_for(kRetryDelay);
   }
-  if (ring_) return ring_->execute(std::move(transfer));
-  return thread_pool_.run([transfer = std::move(transfer)] { return execute_blocking(transfer); });
 }
 
 void DiskQueue::submit_queued_transfers() {
@@ -155,10 +173,10 @@ void DiskQueue::submit_queued_transfers() {
 }
 
 void DiskQueue::raise_max_thread_count(uint32_t max_thread_count) {
-  if (max_thread_count <= max_thread_count_) return;
-  max_thread_count_ = max_thread_count;
-  thread_pool_.raise_max_thread_count(max_thread_count);
-  if (ring_) ring_->set_max_worker_count(max_thread_count);
+  if (!ring_) return thread_pool_.raise_max_thread_count(max_thread_count);
+  if (max_thread_count <= worker_limit_.worker_count) return;
+  worker_limit_.worker_count = max_thread_count;
+  ring_->set_max_worker_count(max_thread_count);
 }
 
 }  // namespace ridge

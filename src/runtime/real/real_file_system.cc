@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -13,15 +12,29 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kSyncThreadsPerDevice = 2;
+// How long a change of a directory waits for a free descriptor. Some callers cannot repeat it.
+constexpr Duration kDescriptorTimeout = 30s;
 constexpr Duration kPoolShrinkInterval = 5s;
 
 Error make_file_error(int error_number, std::string_view action, std::string_view path) {
-  return make_system_error(error_number, fmt::format("cannot {} {}", action, path));
+  Error error = make_system_error(error_number, fmt::format("cannot {} {}", action, path));
+  if (error_number == EMFILE || error_number == ENFILE) error.code = ErrorCode::kBusy;
+  return error;
+}
+
+// Runs `function` on `threads`, and again for up to `timeout` while it lacks a descriptor.
+template <typename Function>
+Task<std::invoke_result_t<Function&>> run_with_descriptor(ThreadPool& threads, Duration timeout,
+                                                          Function function) {
+  const TimePoint deadline = get_time() + timeout;
+  for (Backoff backoff(10ms, 200ms);; co_await backoff.wait()) {
+    auto result = co_await threads.run(function);
+    if (!result.has_error_code(ErrorCode::kBusy) || get_time() >= deadline) co_return result;
+  }
 }
 
 // Converts the return value of a system call that sets errno.
-Status check_system_call(int return_value, std::string_view action, std::string_view path) {
+Status check_system_call(int64_t return_value, std::string_view action, std::string_view path) {
   if (return_value < 0) return make_file_error(errno, action, path);
   return {};
 }
@@ -33,17 +46,23 @@ bool is_block_aligned(const Bytes& slice) {
 struct OpenFile {
   UniqueDescriptor descriptor;
   std::string path;
-  uint64_t device_id = 0;
+  bool is_read_only = false;
   bool is_direct = false;
 };
 
 class RealDiskFile final : public DiskFile {
  public:
-  RealDiskFile(OpenFile file, FileSystem& file_system, DiskQueue& disk_queue, ThreadPool& thread_pool)
+  RealDiskFile(OpenFile file, bool is_locked, FileSystem& file_system, DirectoryQueues& queues)
       : file_(std::make_shared<const OpenFile>(std::move(file))),
+        is_locked_(is_locked),
         file_system_(file_system),
-        disk_queue_(disk_queue),
-        thread_pool_(thread_pool) {}
+        disk_queue_(queues.transfers),
+        thread_pool_(queues.threads) {}
+
+  // close() can wait for the disk. A lock must be free when this returns.
+  ~RealDiskFile() override {
+    if (!is_locked_) thread_pool_.run_detached([file = std::move(file_)]() mutable { file.reset(); });
+  }
 
   Task<Result<Bytes>> read(uint64_t offset, size_t length) override {
     const Buffer buffer = file_->is_direct ? file_system_.allocate_buffer(length) : Buffer(length);
@@ -71,14 +90,16 @@ class RealDiskFile final : public DiskFile {
 
   Task<Status> sync() override {
     return thread_pool_.run([file = file_] {
-      return check_system_call(::fdatasync(file->descriptor.get()), "sync", file->path);
+      return check_system_call(TEMP_FAILURE_RETRY(::fdatasync(file->descriptor.get())), "sync", file->path);
     });
   }
 
   Task<Status> allocate(uint64_t size) override {
     return thread_pool_.run([file = file_, size]() -> Status {
-      const int error_number =
-          size == 0 ? 0 : ::posix_fallocate(file->descriptor.get(), 0, static_cast<off_t>(size));
+      // The cost of fallocate() follows the length of its range, so that starts at the end of the file.
+      const off_t end = ::lseek(file->descriptor.get(), 0, SEEK_END);
+      const off_t length = static_cast<off_t>(size) - end;
+      const int error_number = length <= 0 ? 0 : ::posix_fallocate(file->descriptor.get(), end, length);
       if (error_number != 0)
         return make_file_error(error_number, fmt::format("allocate {} bytes for", size), file->path);
       return {};
@@ -87,8 +108,9 @@ class RealDiskFile final : public DiskFile {
 
   Task<Status> truncate(uint64_t size) override {
     return thread_pool_.run([file = file_, size] {
-      return check_system_call(::ftruncate(file->descriptor.get(), static_cast<off_t>(size)), "truncate",
-                               file->path);
+      return check_system_call(
+          TEMP_FAILURE_RETRY(::ftruncate(file->descriptor.get(), static_cast<off_t>(size))), "truncate",
+          file->path);
     });
   }
 
@@ -100,6 +122,7 @@ class RealDiskFile final : public DiskFile {
 
  private:
   Task<Status> write_fully(uint64_t offset, ByteChain data, int flags) {
+    if (file_->is_read_only) co_return make_transfer_error(-EROFS, "write", offset, data.size());
     if (data.get_slices().size() > IOV_MAX ||
         (file_->is_direct && !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
       const Buffer buffer = file_system_.allocate_buffer(data.size());
@@ -126,6 +149,7 @@ class RealDiskFile final : public DiskFile {
   }
 
   std::shared_ptr<const OpenFile> file_;
+  bool is_locked_;
   FileSystem& file_system_;
   DiskQueue& disk_queue_;
   ThreadPool& thread_pool_;
@@ -134,22 +158,25 @@ class RealDiskFile final : public DiskFile {
 Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
   UniqueDescriptor descriptor(
       ::open(path.c_str(), O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0), 0600));
+  const bool is_read_only = !descriptor.is_valid() && errno == EROFS;
+  if (is_read_only) {
+    descriptor = UniqueDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!descriptor.is_valid() && options.should_create) return make_file_error(EROFS, "create", path);
+  }
   RIDGE_TRY(check_system_call(descriptor.get(), "open", path));
   if (options.should_lock && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK)
       return make_error(ErrorCode::kWouldBlock, "{} is locked by another process", path);
     return make_file_error(errno, "lock", path);
   }
-  struct stat status{};
-  RIDGE_TRY(check_system_call(::fstat(descriptor.get(), &status), "get the status of", path));
   const bool is_direct = options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0;
-  return OpenFile{std::move(descriptor), path, status.st_dev, is_direct};
+  return OpenFile{std::move(descriptor), path, is_read_only, is_direct};
 }
 
 Status sync_directory_blocking(const std::string& path) {
   const UniqueDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   RIDGE_TRY(check_system_call(directory.get(), "open directory", path));
-  return check_system_call(::fsync(directory.get()), "sync directory", path);
+  return check_system_call(TEMP_FAILURE_RETRY(::fsync(directory.get())), "sync directory", path);
 }
 
 Status create_directories_blocking(const std::filesystem::path& path) {
@@ -168,32 +195,49 @@ Status create_directories_blocking(const std::filesystem::path& path) {
 
 }  // namespace
 
+DirectoryQueues& RealFileSystem::get_queues(const std::string& directory) {
+  std::unique_ptr<DirectoryQueues>& queues = queues_[directory];
+  if (!queues) queues.reset(new DirectoryQueues{{is_io_uring_enabled_, worker_limit_}});
+  return *queues;
+}
+
+DirectoryQueues& RealFileSystem::get_parent_queues(const std::string& path) {
+  return get_queues(std::filesystem::path(path).parent_path());
+}
+
+void RealFileSystem::submit_queued_operations() {
+  for (const auto& [directory, queues] : queues_) queues->transfers.submit_queued_transfers();
+}
+
 Task<Result<std::unique_ptr<DiskFile>>> RealFileSystem::open(std::string path, DiskOpenOptions options) {
-  RIDGE_CO_ASSIGN(OpenFile file,
-                  co_await thread_pool_.run([path, options] { return open_file(path, options); }));
-  if (device_ids_.insert(file.device_id).second) {
-    disk_queue_.raise_max_thread_count(device_ids_.size());
-    thread_pool_.raise_max_thread_count(device_ids_.size() * kSyncThreadsPerDevice);
-  }
-  co_return std::make_unique<RealDiskFile>(std::move(file), *this, disk_queue_, thread_pool_);
+  DirectoryQueues& queues = get_parent_queues(path);
+  const Duration timeout = options.should_create ? kDescriptorTimeout : Duration();
+  RIDGE_CO_ASSIGN(OpenFile file, co_await run_with_descriptor(queues.threads, timeout, [path, options] {
+                    return open_file(path, options);
+                  }));
+  co_return std::make_unique<RealDiskFile>(std::move(file), options.should_lock, *this, queues);
 }
 
 Task<Status> RealFileSystem::remove(std::string path) {
-  return thread_pool_.run([path] { return check_system_call(std::remove(path.c_str()), "remove", path); });
+  return get_parent_queues(path).threads.run(
+      [path] { return check_system_call(std::remove(path.c_str()), "remove", path); });
 }
 
 Task<Status> RealFileSystem::rename(std::string old_path, std::string new_path) {
-  return thread_pool_.run([old_path, new_path, action = fmt::format("rename {} to", old_path)] {
-    return check_system_call(std::rename(old_path.c_str(), new_path.c_str()), action, new_path);
-  });
+  return get_parent_queues(new_path).threads.run(
+      [old_path, new_path, action = fmt::format("rename {} to", old_path)] {
+        return check_system_call(std::rename(old_path.c_str(), new_path.c_str()), action, new_path);
+      });
 }
 
 Task<Status> RealFileSystem::sync_directory(std::string path) {
-  return thread_pool_.run([path] { return sync_directory_blocking(path); });
+  return run_with_descriptor(get_queues(path).threads, kDescriptorTimeout,
+                             [path] { return sync_directory_blocking(path); });
 }
 
 Task<Status> RealFileSystem::create_directories(std::string path) {
-  return thread_pool_.run([path] { return create_directories_blocking(path); });
+  return run_with_descriptor(get_queues(path).threads, kDescriptorTimeout,
+                             [path] { return create_directories_blocking(path); });
 }
 
 Result<std::vector<std::string>> RealFileSystem::list_directory(const std::string& path) {
@@ -208,31 +252,13 @@ Result<std::vector<std::string>> RealFileSystem::list_directory(const std::strin
   return names;
 }
 
-Result<DiskSpace> RealFileSystem::get_space(const std::string& path) {
-  struct statvfs status{};
-  RIDGE_TRY(check_system_call(::statvfs(path.c_str(), &status), "get the free space of", path));
-  return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
-                   .available_bytes = status.f_bavail * status.f_frsize};
-}
-
-Result<std::shared_ptr<DiskCounters>> RealFileSystem::map_disk_counters(const std::string& path) {
-  constexpr size_t kSize = sizeof(DiskCounters);
-  struct stat status{};
-  RIDGE_TRY(check_system_call(::stat(path.c_str(), &status), "get the status of", path));
-  const std::string name = fmt::format("/ridge-disk-window-{}-{:x}", ::geteuid(), status.st_dev);
-  const UniqueDescriptor object(::shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
-  RIDGE_TRY(check_system_call(object.get(), "open shared memory", name));
-  RIDGE_TRY(check_system_call(::fstat(object.get(), &status), "get the status of shared memory", name));
-  // Another owner could truncate the object, and an access would then raise SIGBUS.
-  if (status.st_uid != ::geteuid())
-    return make_error(ErrorCode::kPermissionDenied, "shared memory {} belongs to uid {}", name,
-                      status.st_uid);
-  if (const int error_number = ::posix_fallocate(object.get(), 0, kSize); error_number != 0)
-    return make_file_error(error_number, "allocate shared memory", name);
-  void* const memory = ::mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, object.get(), 0);
-  if (memory == MAP_FAILED) return make_file_error(errno, "map shared memory", name);
-  return std::shared_ptr<DiskCounters>(static_cast<DiskCounters*>(memory),
-                                       [](DiskCounters* counters) { ::munmap(counters, kSize); });
+Task<Result<DiskSpace>> RealFileSystem::query_space(std::string directory) {
+  return get_queues(directory).threads.run([directory]() -> Result<DiskSpace> {
+    struct statvfs status{};
+    RIDGE_TRY(check_system_call(::statvfs(directory.c_str(), &status), "get the free space of", directory));
+    return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
+                     .available_bytes = status.f_bavail * status.f_frsize};
+  });
 }
 
 Buffer RealFileSystem::allocate_buffer(size_t size) {

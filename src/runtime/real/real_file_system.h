@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "runtime/file_system.h"
 #include "runtime/real/disk_queue.h"
@@ -10,12 +10,17 @@
 
 namespace ridge {
 
-// Reads and writes go through a DiskQueue. Syncs and changes of metadata, which always block, run on
-// `thread_pool`. For each device in use there are at most one thread for the former and two for the latter.
+// The queues for the files of one directory. Reads and writes go through `transfers`. Syncs and changes of
+// metadata, which always block, run on `threads`.
+struct DirectoryQueues {
+  DiskQueue transfers;
+  ThreadPool threads{2};
+};
+
+// Each directory has its own queues and threads, so a disk that hangs delays only its own directories.
 class RealFileSystem final : public FileSystem {
  public:
-  RealFileSystem(ThreadPool& thread_pool, bool is_io_uring_enabled)
-      : thread_pool_(thread_pool), disk_queue_(is_io_uring_enabled) {}
+  explicit RealFileSystem(bool is_io_uring_enabled) : is_io_uring_enabled_(is_io_uring_enabled) {}
 
   Task<Result<std::unique_ptr<DiskFile>>> open(std::string path, DiskOpenOptions options) override;
   Task<Status> remove(std::string path) override;
@@ -23,19 +28,20 @@ class RealFileSystem final : public FileSystem {
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
-  Result<DiskSpace> get_space(const std::string& path) override;
-  Result<std::shared_ptr<DiskCounters>> map_disk_counters(const std::string& path) override;
+  Task<Result<DiskSpace>> query_space(std::string directory) override;
   Buffer allocate_buffer(size_t size) override;
 
   // The event loop calls it at the end of each iteration.
-  void submit_queued_operations() { disk_queue_.submit_queued_transfers(); }
+  void submit_queued_operations();
 
  private:
+  DirectoryQueues& get_queues(const std::string& directory);
+  DirectoryQueues& get_parent_queues(const std::string& path);
   Task<> shrink_buffer_pool();
 
-  ThreadPool& thread_pool_;
-  DiskQueue disk_queue_;
-  absl::flat_hash_set<uint64_t> device_ids_;
+  bool is_io_uring_enabled_;
+  KernelWorkerLimit worker_limit_;
+  absl::flat_hash_map<std::string, std::unique_ptr<DirectoryQueues>> queues_;
   std::shared_ptr<HugePagePool> buffer_pool_;  // Null until the first allocation.
   TaskGroup shrink_task_;
 };

@@ -66,7 +66,7 @@ Task<> watch_counter(int descriptor, absl::AnyInvocable<void()> function) {
 
 struct RealRuntime::Implementation {
   explicit Implementation(RealRuntimeOptions options)
-      : file_system(std::in_place, *thread_pool, options.is_io_uring_enabled) {
+      : file_system(std::in_place, options.is_io_uring_enabled) {
     if (!alarm.is_valid() || !wakeup.is_valid()) {
       throw std::system_error(errno, std::generic_category(), "cannot create the event loop's descriptors");
     }

@@ -26,7 +26,8 @@ void ThreadPool::submit(absl::AnyInvocable<void()> function, std::shared_ptr<Eve
   size_t job_count = 0;
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(function), std::move(finished), &get_real_runtime()});
+    RealRuntime* const runtime = finished ? &get_real_runtime() : nullptr;
+    jobs_.push_back({std::move(function), std::move(finished), runtime});
     job_count = jobs_.size() + running_job_count_;
   }
   job_added_.notify_one();
@@ -55,8 +56,8 @@ void ThreadPool::run_jobs() {
     --running_job_count_;
     lock.unlock();
     // The job moves back, so that its captures and an unclaimed result are destroyed on the loop thread.
-    RealRuntime& runtime = *job.runtime;
-    runtime.post([job = std::move(job)] { job.finished->set(); });
+    if (RealRuntime* const runtime = job.runtime)
+      runtime->post([job = std::move(job)] { job.finished->set(); });
     lock.lock();
   }
 }

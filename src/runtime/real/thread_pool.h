@@ -44,6 +44,9 @@ class ThreadPool {
     co_return slot->take_value();
   }
 
+  // The same for a function whose end nobody awaits.
+  void run_detached(absl::AnyInvocable<void()> function) { submit(std::move(function), nullptr); }
+
   void raise_max_thread_count(size_t max_thread_count);
 
  private:

@@ -43,6 +43,7 @@ class ServerProcess : public testing::Test {
     meta.node = make_node_options("meta-0", 7000);
     meta.data_directory = directory + "/meta";
     storage.node = make_node_options("storage-0", 7100);
+    storage.thread_count = 4;
     for (uint32_t index = 0; index < kTargetCount; ++index)
       storage.targets.push_back({fmt::format("{}/target-{}", directory, index), 16 * kMiB});
   }

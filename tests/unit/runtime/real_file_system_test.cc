@@ -98,7 +98,7 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     EXPECT_OK(co_await file_system.open(nested + "y", {.should_lock = true}));
     EXPECT_OK(co_await file_system.remove(nested + "y"));
     EXPECT_TRUE(file_system.list_directory(nested)->empty());
-    EXPECT_GT(file_system.get_space(nested)->total_bytes, 0U);
+    EXPECT_GT((co_await file_system.query_space(nested))->total_bytes, 0U);
   }
 
   const std::string& get_directory() const { return directory_; }

@@ -1,0 +1,62 @@
+#include "node/target_supervisor.h"
+
+#include "base/simulation_hooks.h"
+#include "node/server_connection.h"
+
+namespace ridge {
+namespace {
+
+// The interval doubles each time that the target is opened again, so a disk that keeps failing stays drained.
+constexpr Duration kMinCheckInterval = 4s;
+constexpr Duration kMaxCheckInterval = 1h;
+// After this time without a new opening, the interval is the minimum again.
+constexpr Duration kIntervalResetTime = 24h;
+
+}  // namespace
+
+Task<Status> TargetSupervisor::attach_disk() {
+  const Semaphore::Permit lock = co_await command_mutex_.acquire();
+  if (target_) co_return {};
+  recovery_task_.cancel_all();
+  const Status status = co_await open_target(true);
+  recovery_task_.spawn(recover_from_errors());
+  co_return status;
+}
+
+Task<> TargetSupervisor::detach_disk() {
+  const Semaphore::Permit lock = co_await command_mutex_.acquire();
+  recovery_task_.cancel_all();
+  target_.reset();
+  spdlog::info("closed the target in {}", options_.directory);
+}
+
+Task<Status> TargetSupervisor::open_target(bool may_format) {
+  options_.may_format = may_format;
+  RIDGE_CO_ASSIGN(std::unique_ptr<Target> target,
+                  co_await retry_while_in_use(std::bind_front(Target::open, options_, cluster_id_)));
+  RIDGE_CO_TRY(co_await start_target_(options_.directory, *target));
+  target_ = std::move(target);
+  // A recovery may have dropped blobs, so the next opening must change TargetStatus::damage_sequence.
+  options_.first_damage_sequence += uint64_t{1} << 32;
+  co_return {};
+}
+
+Task<> TargetSupervisor::recover_from_errors() {
+  TimePoint open_time = get_time();
+  for (Duration interval = kMinCheckInterval;;) {
+    if (get_time() > open_time + kIntervalResetTime) interval = kMinCheckInterval;
+    co_await sleep_for(target_ ? interval : kMinCheckInterval);
+    if (target_) {
+      if (target_->get_status().write_failure.empty()) continue;
+      if (!co_await target_->test_disk()) continue;
+      target_.reset();
+    }
+    if (!co_await open_target(false)) continue;
+    RIDGE_RECORD_BRANCH("target opened again");
+    spdlog::info("opened the target in {} again", options_.directory);
+    open_time = get_time();
+    interval = std::min(2 * interval, kMaxCheckInterval);
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/task_group.h"
+#include "storage/target.h"
+
+namespace ridge {
+
+// Keeps the target of one directory running. It opens the target again once its disk works after an error.
+class TargetSupervisor {
+ public:
+  // Registers an open target, and starts it.
+  using Starter = std::function<Task<Status>(const std::string& directory, Target&)>;
+
+  TargetSupervisor(TargetOptions options, uint64_t cluster_id, Starter start_target)
+      : options_(std::move(options)), cluster_id_(cluster_id), start_target_(std::move(start_target)) {}
+
+  // Opens and starts the target unless it runs, and formats an empty directory. After a failure it keeps
+  // trying in the background, but never formats: the directory may be the mount point of a missing disk.
+  Task<Status> attach_disk();
+  // Closes the target until attach_disk().
+  Task<> detach_disk();
+
+  const std::string& get_directory() const { return options_.directory; }
+  // Null unless the target runs. It is invalid after a suspension.
+  Target* get_target() const { return target_.get(); }
+
+ private:
+  Task<Status> open_target(bool may_format);
+  Task<> recover_from_errors();
+
+  TargetOptions options_;
+  uint64_t cluster_id_;
+  Starter start_target_;
+  Semaphore command_mutex_{1};
+  std::unique_ptr<Target> target_;
+  TaskGroup recovery_task_;
+};
+
+}  // namespace ridge
