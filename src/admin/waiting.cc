@@ -12,6 +12,14 @@ namespace {
 constexpr Duration kProgressInterval = 1s;
 constexpr Duration kServerPollInterval = 250ms;
 
+// The blobs of a draining target are replaced whether or not it returns.
+std::vector<std::string> list_undecided_servers(ClusterMap map) {
+  for (TargetInfo& target : map.targets) {
+    if (target.is_draining) target.state = TargetState::kFailed;
+  }
+  return list_down_servers(map);
+}
+
 class ClusterWait {
  public:
   ClusterWait(ClusterConnection& connection, WaitOptions options, bool is_repair_only)
@@ -57,11 +65,11 @@ class ClusterWait {
     co_return EmptyReply();
   }
 
-  // Returns once every target answers or has failed.
+  // Returns once every target answers, has failed or is draining.
   Task<Status> wait_for_servers() {
     while (true) {
       RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
-      pending_server_names_ = list_down_servers(view.map);
+      pending_server_names_ = list_undecided_servers(view.map);
       if (pending_server_names_.empty()) co_return {};
       verdict_.reset();
       co_await sleep_for(kServerPollInterval);
@@ -88,7 +96,7 @@ class ClusterWait {
     if (counts.lost_file_count > 0) co_return WaitOutcome::kLost;
 
     RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
-    pending_server_names_ = list_down_servers(view.map);
+    pending_server_names_ = is_repair_only_ ? list_undecided_servers(view.map) : list_down_servers(view.map);
     if (!pending_server_names_.empty()) {
       if (is_repair_only_) co_return WaitOutcome::kPending;
       RIDGE_CO_ASSIGN(

@@ -1,9 +1,11 @@
-// server and rebalance.
+// server, disk and rebalance.
 
+#include "admin/disk_admin.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/progress.h"
 #include "cli/table.h"
+#include "cli/wait_report.h"
 #include "cluster/operator_command.h"
 #include "report/cluster_description.h"
 #include "report/server_summary.h"
@@ -14,6 +16,8 @@ namespace {
 struct ServerArguments {
   std::vector<std::string> names;
   uint32_t target_id = 0;
+  std::string name;
+  std::string directory;
   bool should_list_targets = false;
 };
 
@@ -36,15 +40,36 @@ Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> argument
   co_return ExitCode::kSuccess;
 }
 
+Task<Status> send_server_action(ClusterConnection& connection, ServerAction action,
+                                const ServerArguments& arguments) {
+  for (const std::string& name : arguments.names)
+    RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
+  for (const std::string& name : arguments.names) {
+    RIDGE_CO_TRY(co_await send_operator_command(
+        connection, ChangeServerRequest{name, action, TargetId{arguments.target_id}}));
+  }
+  co_return {};
+}
+
+Task<Result<ExitCode>> remove_servers(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
+  ClusterConnection& connection = context.session.get_connection();
+  RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kDrain, *arguments));
+  RIDGE_CO_ASSIGN(const ExitCode exit_code, co_await run_cluster_wait(wait_for_repair, context));
+  if (exit_code == ExitCode::kSuccess)
+    RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kRemove, *arguments));
+  co_return exit_code;
+}
+
+Task<Result<ExitCode>> change_disk(decltype(&attach_disk) change, std::shared_ptr<ServerArguments> arguments,
+                                   ClusterContext context) {
+  RIDGE_CO_TRY(co_await change(context.session.get_connection(), arguments->name, arguments->directory));
+  if (context.is_json) context.output.write_json({{"result", "ok"}, {"directory", arguments->directory}});
+  co_return ExitCode::kSuccess;
+}
+
 Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<ServerArguments> arguments,
                                       ClusterContext context) {
-  ClusterConnection& connection = context.session.get_connection();
-  for (const std::string& name : arguments->names)
-    RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
-  for (const std::string& name : arguments->names) {
-    RIDGE_CO_TRY(co_await send_operator_command(
-        connection, ChangeServerRequest{name, action, TargetId{arguments->target_id}}));
-  }
+  RIDGE_CO_TRY(co_await send_server_action(context.session.get_connection(), action, *arguments));
   if (context.is_json) {
     context.output.write_json({{"result", "ok"}, {"servers", arguments->names}});
   } else if (action != ServerAction::kEnable) {
@@ -98,7 +123,23 @@ void add_server_commands(CommandLine& command_line) {
   };
   add_action("drain", "Move all blobs to other servers, in the background", ServerAction::kDrain);
   add_action("fail", "Declare servers lost now, without the failure delay", ServerAction::kFail);
-  add_action("enable", "Undo drain and fail", ServerAction::kEnable);
+  add_action("enable", "Undo drain, fail and remove", ServerAction::kEnable);
+  CLI::App& remove = add_waiting_command(command_line, "server remove",
+                                         "Drain servers, wait for that, and drop them from all reports",
+                                         std::bind_front(remove_servers, arguments));
+  remove.add_option("NODE", arguments->names, "Servers")->required();
+  add_count_option(remove, "--target", arguments->target_id, 1, UINT32_MAX, "Only the target with this id");
+
+  command_line.add_group("disk", "Replace one disk of a running storage server");
+  const auto add_disk_command = [&](const std::string& name, const char* description, auto change) {
+    CLI::App& command = add_cluster_command(command_line, "disk " + name, description,
+                                            std::bind_front(change_disk, change, arguments));
+    command.add_option("NODE", arguments->name, "The server")->required();
+    command.add_option("DIRECTORY", arguments->directory, "The target directory on that server")->required();
+  };
+  add_disk_command("detach", "Fail a target and close its files, so that its disk can be unmounted",
+                   detach_disk);
+  add_disk_command("attach", "Start the target in a directory; an empty one is formatted", attach_disk);
   add_rebalance_command(command_line);
 }
 

@@ -115,6 +115,7 @@ struct TargetReport {
   TargetStatus status;
   std::string health_reason;  // Why TargetInfo::health is not kHealthy.
   bool is_drained_by_operator = false;
+  bool is_removed = false;
 };
 
 struct GetClusterStatusReply {
@@ -168,7 +169,9 @@ enum class ServerAction : uint8_t {
   kDrain = 0,
   // Makes the targets kFailed now. One that is running stays so until it restarts, or until kEnable.
   kFail,
-  kEnable,  // Undoes kDrain and kFail.
+  kEnable,  // Undoes the others.
+  // kDrain and kFail, and reports leave the targets out for as long as they stay failed.
+  kRemove,
 };
 
 // An OperatorCommand. Errors: kNotFound.

@@ -40,8 +40,19 @@ std::string summarize_safety(const Json& status) {
   return status.at("resync_paused") && !problems.empty() ? text + "; resync is paused" : text;
 }
 
+// `entries` is parallel to `rows`.
+template <typename Entry>
+std::vector<Json> drop_removed_rows(std::vector<Json> rows, const std::vector<Entry>& entries) {
+  std::vector<Json> result;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (!entries[index].is_removed) result.push_back(std::move(rows[index]));
+  }
+  return result;
+}
+
 Json describe_nodes(const GetClusterStatusReply& cluster) {
-  Json object = {{"server_count", cluster.map.servers.size()},
+  const std::vector<StorageSummary> servers = summarize_servers(cluster);
+  Json object = {{"server_count", std::ranges::count(servers, false, &StorageSummary::is_removed)},
                  {"down_servers", Json::array()},
                  {"failed_servers", Json::array()},
                  {"failed_disks", Json::array()},
@@ -49,8 +60,8 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
                  {"half_connected_servers", Json::array()},
                  {"down_meta_nodes", Json::array()},
                  {"mass_outage", cluster.is_mass_outage}};
-  const std::vector<StorageSummary> servers = summarize_servers(cluster);
   for (size_t index = 0; index < servers.size(); ++index) {
+    if (servers[index].is_removed) continue;
     const std::string& name = cluster.map.servers[index].name;
     const std::string_view state = servers[index].get_state();
     if (state != "up") object[fmt::format("{}_servers", state)].push_back(name);
@@ -171,7 +182,7 @@ std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
   for (const FailedDisk& disk : list_failed_disks(status))
     rows[to_integer(disk.target_id) - 1].update(
         {{"health", kFailedDiskHealth}, {"health_reason", disk.reason}});
-  return rows;
+  return drop_removed_rows(std::move(rows), status.targets);
 }
 
 std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
@@ -189,7 +200,7 @@ std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
     row["health"] = kFailedDiskHealth;
     row["failed_disks"].push_back(status.targets[to_integer(disk.target_id) - 1].directory);
   }
-  return rows;
+  return drop_removed_rows(std::move(rows), summarize_servers(status));
 }
 
 }  // namespace ridge

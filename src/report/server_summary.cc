@@ -5,6 +5,7 @@
 namespace ridge {
 
 void StorageSummary::add_target(const TargetInfo& target, const TargetReport& report) {
+  is_removed &= report.is_removed;
   if (target.state == TargetState::kFailed) {
     ++failed_target_count;
     return;

@@ -13,6 +13,7 @@ struct StorageSummary {
   uint32_t down_target_count = 0;
   uint32_t failed_target_count = 0;
   bool is_draining = false;
+  bool is_removed = true;                        // All targets are.
   TargetHealth health = TargetHealth::kHealthy;  // The worst of the targets.
   // These exclude failed targets.
   uint64_t capacity_bytes = 0;

@@ -60,6 +60,7 @@ struct TargetRecord {
   // The part of the failure delay that has passed, in coarse steps, so that a failover does not restart it.
   Duration down_duration{};
   uint64_t command_epoch = 0;  // Of the last accepted ChangeServerRequest.
+  bool is_removed = false;     // By ServerAction::kRemove. It implies kFailed.
 };
 
 }  // namespace ridge

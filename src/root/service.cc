@@ -24,9 +24,10 @@ Description describe_request(const SetResyncPausedRequest& request) {
 Description describe_request(const StartScrubRequest& /*request*/) { return {"scrub start", ""}; }
 
 Description describe_request(const ChangeServerRequest& request) {
-  const char* action = request.action == ServerAction::kDrain  ? "server drain"
-                       : request.action == ServerAction::kFail ? "server fail"
-                                                               : "server enable";
+  const char* action = request.action == ServerAction::kDrain    ? "server drain"
+                       : request.action == ServerAction::kFail   ? "server fail"
+                       : request.action == ServerAction::kRemove ? "server remove"
+                                                                 : "server enable";
   if (request.target_id == TargetId{}) return {action, request.server_name};
   return {action, fmt::format("--target {} {}", request.target_id, request.server_name)};
 }

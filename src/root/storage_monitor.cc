@@ -77,8 +77,10 @@ Task<> StorageMonitor::refresh_targets(std::vector<TargetId> ids) {
 TargetReport StorageMonitor::get_report(TargetId id) {
   const TargetRecord& target = state_.get_target(id);
   const Observation& observation = get_observation(id);
-  TargetReport report{
-      .id = id, .directory = target.directory, .is_drained_by_operator = target.is_drained_by_operator};
+  TargetReport report{.id = id,
+                      .directory = target.directory,
+                      .is_drained_by_operator = target.is_drained_by_operator,
+                      .is_removed = target.is_removed};
   if (target.info.state == TargetState::kDown)
     report.down_duration = target.down_duration + observation.unsaved_down_duration;
   if (target.info.state != TargetState::kFailed) {

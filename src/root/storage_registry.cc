@@ -50,7 +50,7 @@ Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Ident
 
 Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*caller*/,
                                                            ChangeServerRequest request) {
-  if (request.action > ServerAction::kEnable)
+  if (request.action > ServerAction::kRemove)
     co_return make_error(ErrorCode::kInvalidArgument, "server action {} is unknown", request.action);
   const ServerRecord* server = state_.find_server(request.server_name);
   std::vector<TargetId> target_ids;
@@ -68,7 +68,8 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
     co_await state_.commit();
     co_return error;
   }
-  if (request.action == ServerAction::kFail) co_await monitor_.refresh_targets(target_ids);
+  if (request.action == ServerAction::kFail || request.action == ServerAction::kRemove)
+    co_await monitor_.refresh_targets(target_ids);
   for (const TargetId id : target_ids) {
     const Status order = check_command_order(request.observed_epoch, state_.get_target(id).command_epoch);
     if (order) continue;

@@ -31,6 +31,7 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   target.incarnation = incarnation;
   target.damage_sequence = status.damage_sequence;
   target.is_held_failed = false;
+  target.is_removed = false;
   target.down_duration = {};
   target.has_write_failure = !status.write_failure.empty();
   update_draining(target);
@@ -56,12 +57,17 @@ void apply_server_action(TargetRecord& target, ServerAction action, bool is_reac
     case ServerAction::kDrain:
       target.is_drained_by_operator = true;
       break;
+    case ServerAction::kRemove:
+      target.is_removed = true;
+      target.is_drained_by_operator = true;
+      [[fallthrough]];
     case ServerAction::kFail:
       mark_target_failed(target);
       target.is_held_failed |= is_reachable;
       break;
     case ServerAction::kEnable:
       target.is_drained_by_operator = false;
+      target.is_removed = false;
       target.is_held_failed = false;
       break;
   }

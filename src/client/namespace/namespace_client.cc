@@ -184,6 +184,7 @@ Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId 
 
 Task<Status> NamespaceClient::remove(RemoveRequest request) {
   RIDGE_CO_TRY(co_await mutate_name(request));
+  caller_.expedite_close_reports();
   co_return {};
 }
 

@@ -9,6 +9,9 @@ namespace ridge {
 namespace {
 
 constexpr Duration kCloseTimeout = 3s;
+constexpr Duration kMinKeepAliveInterval = 50ms;
+// With more free space on an average target, writers cannot use it up between two keep-alives.
+constexpr uint64_t kLowSpaceBytes = 512 * kMiB;
 
 SessionId generate_session_id() {
   std::array<char, sizeof(SessionId)> bytes{};
@@ -70,6 +73,20 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   lock_fences_.remove_fence(inode_id);
 }
 
+void ShardCaller::expedite_close_reports() {
+  if (expedited_report_count_ == 0) {
+    const std::vector<TargetInfo>& targets = connection_.get_map()->targets;
+    uint64_t available_bytes = 0;
+    for (const TargetInfo& target : targets) {
+      if (is_target_writable(target)) available_bytes += target.available_bytes;
+      if (available_bytes > kLowSpaceBytes * targets.size()) return;
+    }
+  }
+  // The first reply brings the timestamp with which the second report releases the files.
+  expedited_report_count_ = 2;
+  reports_expedited_.notify_all();
+}
+
 SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) {
   if (session.received_timestamp && session.earlier_opens.expired())
     session.complete_until = *std::exchange(session.received_timestamp, std::nullopt);
@@ -86,7 +103,11 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
 Task<> ShardCaller::send_keep_alives() {
   TaskGroup calls;
   while (true) {
-    co_await sleep_for(kKeepAliveInterval);
+    if (expedited_report_count_ == 0) co_await reports_expedited_.wait_for(kKeepAliveInterval);
+    if (expedited_report_count_ > 0) {
+      co_await sleep_for(kMinKeepAliveInterval);
+      --expedited_report_count_;
+    }
     const ClusterMap& map = *connection_.get_map();
     absl::btree_map<std::pair<std::string, uint16_t>, std::vector<SessionReport>> reports_by_address;
     for (const auto& [shard_id, session] : shard_sessions_) {

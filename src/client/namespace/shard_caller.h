@@ -61,6 +61,8 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
+  // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
+  void expedite_close_reports();
   // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
   void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
 
@@ -109,6 +111,8 @@ class ShardCaller {
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
   LockFences lock_fences_;
+  int expedited_report_count_ = 0;
+  Condition reports_expedited_;
   TaskGroup tasks_;
 };
 

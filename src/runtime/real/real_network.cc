@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/resolver.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
@@ -212,7 +213,7 @@ Task<Result<std::unique_ptr<RawStream>>> connect_to_endpoint(Endpoint endpoint) 
 
 }  // namespace
 
-RealNetwork::RealNetwork() { ++network_count; }
+RealNetwork::RealNetwork(Resolver& resolver) : resolver_(resolver) { ++network_count; }
 RealNetwork::~RealNetwork() { --network_count; }
 
 size_t RealNetwork::get_connection_limit() const {
@@ -236,8 +237,14 @@ Result<std::unique_ptr<Listener>> RealNetwork::listen(const Address& address) {
 
 Task<Result<std::unique_ptr<RawStream>>> RealNetwork::connect(Address address) {
   Result<std::vector<Endpoint>> endpoints = resolve_address(address, AI_NUMERICHOST);
-  if (!endpoints) endpoints = co_await run_blocking([address] { return resolve_address(address, 0); });
-  RIDGE_CO_TRY(endpoints);
+  if (!endpoints) {
+    RIDGE_CO_ASSIGN(const std::vector<std::string> hosts, co_await resolver_.resolve_host(address.host));
+    endpoints = std::vector<Endpoint>();
+    for (const std::string& host : hosts) {
+      RIDGE_CO_ASSIGN(const auto numeric_endpoints, resolve_address({host, address.port}, AI_NUMERICHOST));
+      endpoints->push_back(numeric_endpoints.front());
+    }
+  }
   for (size_t index = 0;; ++index) {
     Result<std::unique_ptr<RawStream>> stream = co_await connect_to_endpoint((*endpoints)[index]);
     if (stream || index + 1 == endpoints->size()) co_return stream;

@@ -13,6 +13,7 @@
 #include "runtime/real/bulk_work_pool.h"
 #include "runtime/real/real_file_system.h"
 #include "runtime/real/real_network.h"
+#include "runtime/real/resolver.h"
 
 namespace ridge {
 namespace {
@@ -103,7 +104,8 @@ struct RealRuntime::Implementation {
   std::mutex mutex;  // Guards `posted_functions`.
   std::vector<absl::AnyInvocable<void()>> posted_functions;
   Condition signal_received;
-  RealNetwork network;
+  std::optional<Resolver> resolver{std::in_place};
+  RealNetwork network{*resolver};
   std::optional<BulkWorkPool> bulk_work_pool{std::in_place};
   std::optional<ThreadPool> thread_pool{kHelperThreadCount};
   std::optional<RealFileSystem> file_system;
@@ -116,6 +118,7 @@ RealRuntime::~RealRuntime() {
   const Scope scope(*this);
   // Helper threads call post() until they are joined.
   implementation_->file_system.reset();
+  implementation_->resolver.reset();
   implementation_->thread_pool.reset();
   implementation_->bulk_work_pool.reset();
   implementation_.reset();

@@ -70,7 +70,9 @@ Task<> FaultInjector::inject_disk_errors(std::string host_name, Duration duratio
   faulty_disk_host_names_.insert(host_name);
   needs_scrub_ = true;
   co_await apply_disk_conditions(host_name, duration, conditions);
-  // A target takes no writes after a failed one, until its server restarts.
+  // A target takes no writes after a failed one, until its server opens it again or restarts.
+  if (std::ranges::count(cluster_.get_storage_names(), host_name) > 0 && draw_boolean(0.3))
+    co_await sleep_for(6s);
   co_await (draw_boolean(0.5) ? kill_process(host_name, 0s) : crash_host(host_name, 0s));
 }
 

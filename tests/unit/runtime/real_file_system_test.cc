@@ -1,5 +1,8 @@
+#include <sys/stat.h>
+
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 
 #include "base/assertion.h"
 #include "runtime/file_system.h"
@@ -81,6 +84,22 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     }
   }
 
+  // Reads of an empty FIFO stand for those of a disk that hangs.
+  Task<> check_hung_directory() {
+    constexpr size_t kReadCount = 300;
+    const std::string path = directory_ + "/hung/fifo";
+    fs::create_directory(directory_ + "/hung");
+    CO_ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);
+    CO_ASSERT_ASSIGN(const auto fifo, co_await get_runtime().get_file_system().open(path, {}));
+    std::optional<Result<Bytes>> result;
+    TaskGroup reads;
+    for (size_t count = 0; count < kReadCount; ++count)
+      reads.spawn(task_internal::store_result(fifo->read(0, 1), result));
+    co_await check_sizes();
+    std::ofstream(path) << std::string(kReadCount, 'x');
+    co_await reads.join();
+  }
+
   Task<> check_names() {
     FileSystem& file_system = get_runtime().get_file_system();
     const std::string nested = directory_ + "/a/b/";
@@ -111,6 +130,7 @@ TEST_P(RealFileSystemTest, RunsMoreTransfersThanTheRingHoldsOnFewThreads) {
   run(check_concurrent_transfers());
 }
 TEST_P(RealFileSystemTest, HandlesManySlicesAndTheEndOfTheFile) { run(check_sizes()); }
+TEST_P(RealFileSystemTest, ServesOneDirectoryWhileAnotherHangs) { run(check_hung_directory()); }
 TEST_P(RealFileSystemTest, ManagesNamesAndLocks) { run(check_names()); }
 
 TEST_P(RealFileSystemTest, ClosesTheFileOfCancelledTransfers) {

@@ -137,6 +137,27 @@ SIMULATION_TEST_F(Requests, BlobIsMissingOnlyWhileItsReadsFail) {
   EXPECT_EQ(store->get_status().damage_sequence, 2);
 }
 
+SIMULATION_TEST_F(Requests, AlignedBlobsInParallelBatchesSurviveAPowerLoss) {
+  CO_ASSERT_OK(co_await open_store());
+  std::vector<TestBlob> blobs = {{0, 100}};
+  CO_ASSERT_OK(co_await put_blobs(blobs));
+  std::vector<Task<Status>> puts;
+  for (int round = 0; round < 5; ++round) {
+    for (const uint32_t size : {262144, 262144, 7, 300001, 1048575, 5000}) {
+      PutBlobRequest request = blobs.emplace_back(blobs.size(), size).make_put();
+      const Buffer buffer(size, kDiskBlockSize);
+      request.data.copy_to(buffer.data());
+      request.data = buffer.share();
+      puts.push_back(store->put_blob(std::move(request)));
+    }
+  }
+  for (const Status& status : co_await when_all(std::move(puts))) CO_ASSERT_OK(status);
+  EXPECT_GT(store->get_index().get_segments().size(), 1);
+  EXPECT_OK(co_await verify_blobs(blobs));
+  CO_ASSERT_OK(co_await reopen_after_power_loss());
+  EXPECT_OK(co_await verify_blobs(blobs));
+}
+
 SIMULATION_TEST_F(Requests, FailedWriteOrSyncStopsWritesButNotReads) {
   const std::vector<TestBlob> blobs = make_test_blobs(3, 1000);
   for (const DiskConditions conditions :
