@@ -4,8 +4,9 @@
  *
  * Contents are the set of writes that they include. A copy is a set of layers of one blob each, and holds the
  * union of their contents. Every blob has a grant of its own. A d_step is one transaction of the shard, or one
- * request to a target. Truncation, retained snapshots and placement are not modelled. Each BUG_ macro removes
- * one rule.
+ * request to a target. A write may carry a second copy, and resync may copy or merge only the newest
+ * layers. Only one layer has parity at a time. Truncation, snapshots and placement are not modelled. 
+ * Each BUG_ macro removes one rule.
  */
 
 #ifndef WRITER_COUNT
@@ -15,8 +16,10 @@
 #define WORKER_COUNT 2
 #endif
 
-/* Blobs 0 and 1 are the first copies and blob 2 is their parity. Then each writer and worker has one. */
-#define BLOB_COUNT (3 + WRITER_COUNT + WORKER_COUNT)
+/* Blobs 0 and 1 are the first copies and blob 2 is their parity. Then each writer and worker has one. The last
+   is the first writer's second copy. */
+#define BLOB_COUNT (4 + WRITER_COUNT + WORKER_COUNT)
+#define EXTRA_BLOB (BLOB_COUNT - 1)
 #define BIT(n) (1 << (n))
 #define NONE 255
 
@@ -103,6 +106,7 @@ proctype writer(byte blob) {
   if
   :: d_step { IS_CURRENT(0) -> put_blob(blob, BIT(blob)) }
   :: d_step { IS_CURRENT(1) -> put_blob(blob, BIT(blob)); target_mirror = 1 }
+  :: d_step { blob == 3 -> put_blob(blob, BIT(blob)); put_blob(EXTRA_BLOB, BIT(blob)); target_mirror = PRIMARY }
   fi;
   d_step {
 #ifndef BUG_CLIENT_PICKS_PRIMARY
@@ -110,6 +114,17 @@ proctype writer(byte blob) {
 #endif
     if
     :: CAN_COMMIT(blob) && mirror[target_mirror].exists ->
+       if
+#ifdef BUG_PATCH_ON_STALE_COPY
+       :: contents[EXTRA_BLOB] == BIT(blob) && CAN_COMMIT(EXTRA_BLOB) && mirror[1 - target_mirror].exists ->
+#else
+       :: contents[EXTRA_BLOB] == BIT(blob) && CAN_COMMIT(EXTRA_BLOB) && IS_CURRENT(1 - target_mirror) ->
+#endif
+          layer_generation[EXTRA_BLOB] = generation + 1;
+          mirror[1 - target_mirror].layers = mirror[1 - target_mirror].layers | BIT(EXTRA_BLOB);
+          mirror[1 - target_mirror].generation = generation + 1
+       :: else
+       fi;
        generation++;
        saved_contents[generation] = saved_contents[generation - 1] | contents[blob];
        layer_generation[blob] = generation;
@@ -122,10 +137,13 @@ proctype writer(byte blob) {
   }
 }
 
-/* Brings a copy to the snapshot's generation, or folds its layers. */
-inline resync_copy(m) {
-  d_step { mirror[m].exists && (!IS_CURRENT(m) || !IS_ONE_LAYER(mirror[m].layers)) ->
-           snapshot_generation = generation; source = mirror[PRIMARY].layers };
+/* Writes what changed after generation `base` as one layer, or everything if `base` is -1. That brings a copy to
+   the snapshot's generation, or merges its layers. */
+inline resync_copy(m, base) {
+  d_step { mirror[m].exists && generation > base && (!IS_CURRENT(m) || !IS_ONE_LAYER(mirror[m].layers)) ->
+           snapshot_generation = generation;
+           for (k : 0 .. BLOB_COUNT - 1) { source = source | (layer_generation[k] > base -> BIT(k) : 0) };
+           source = source & mirror[PRIMARY].layers };
   d_step { IS_STORED(source) -> merge_layers(source); put_blob(blob, merged); source = 0 };
   d_step {
 #ifdef BUG_RESYNC_LABELS_CURRENT
@@ -133,8 +151,14 @@ inline resync_copy(m) {
 #endif
     layer_generation[blob] = snapshot_generation;
     if
+#ifdef BUG_PATCH_WITHOUT_BASE
     :: CAN_COMMIT(blob) && mirror[m].exists ->
+#else
+    :: CAN_COMMIT(blob) && mirror[m].exists && mirror[m].generation >= base ->
+#endif
        for (k : 0 .. BLOB_COUNT - 1) {
+         /* A patch leaves the layers that it does not hide. */
+         source = source | (base >= 0 && (layer_generation[k] <= base || (contents[k] & ~contents[blob])) -> BIT(k) : 0);
 #ifndef BUG_FOLD_DROPS_PATCHES
          source = source | (layer_generation[k] > snapshot_generation -> BIT(k) : 0)
 #else
@@ -159,7 +183,7 @@ inline find_first_layer(blobs) {
 }
 
 inline resync_parity() {
-  d_step { IS_CURRENT(0) && IS_ONE_LAYER(mirror[0].layers) && (parity_blob == NONE || (lost_blobs & PARITY_BLOBS)) ->
+  d_step { IS_CURRENT(0) && (parity_blob == NONE || (lost_blobs & PARITY_BLOBS)) ->
            find_first_layer(mirror[0].layers); source = merged };
   d_step { IS_STORED(BIT(source)) -> put_blob(blob, contents[source]); source = 0 };
   d_step {
@@ -213,8 +237,12 @@ inline repair_blob(m) {
 proctype worker(byte blob) {
   byte snapshot_generation, source, old_blob;
   if
-  :: resync_copy(0)
-  :: resync_copy(1)
+  :: resync_copy(0, -1)
+  :: resync_copy(0, 0)
+  :: resync_copy(0, 1)
+  :: resync_copy(1, -1)
+  :: resync_copy(1, 0)
+  :: resync_copy(1, 1)
   :: resync_parity()
   :: repair_blob(0)
   :: repair_blob(1)
@@ -277,7 +305,7 @@ init {
     mirror[0].layers = BIT(0);
     mirror[1].layers = BIT(1);
     for (index : 3 .. 2 + WRITER_COUNT) { run writer(index) };
-    for (index : 3 + WRITER_COUNT .. BLOB_COUNT - 1) { run worker(index) };
+    for (index : 3 + WRITER_COUNT .. EXTRA_BLOB - 1) { run worker(index) };
     run splitter(0);
     run splitter(1);
     run collector();
