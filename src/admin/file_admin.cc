@@ -16,7 +16,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMaxViewAge = 1s;
-constexpr int kMaxConversionAttemptCount = 8;
+constexpr Duration kFirstWriteHoldTime = 2s;
+constexpr int kConsecutiveHoldCount = 6;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
 constexpr uint64_t kMaxConcurrentChangeCount = 256;
 
@@ -190,11 +191,12 @@ Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, C
   RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
   for (MirrorChange& removal : plan.removals) {
     Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, removal);
-    for (int attempt_count = 1;
-         reply.has_error_code(ErrorCode::kConflict) && attempt_count < kMaxConversionAttemptCount;
-         ++attempt_count) {
-      RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
-      removal.should_hold_writes = true;
+    // Each hold lets resync gain on the writers. Only the first and every few later ones follow a resync
+    // without a hold, which reports why a file cannot be resynced, but lets the writers get ahead again.
+    for (int hold_count = 0; reply.has_error_code(ErrorCode::kConflict); ++hold_count) {
+      if (hold_count % kConsecutiveHoldCount == 0) RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
+      removal.write_hold_time =
+          std::clamp(2 * removal.write_hold_time, kFirstWriteHoldTime, kMaxWriteHoldTime);
       reply = co_await change_mirrors(inode_id, removal);
     }
     RIDGE_CO_TRY(reply);

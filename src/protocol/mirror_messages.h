@@ -22,6 +22,8 @@ enum class MirrorAction : uint8_t {
   kSetSyncMode,
 };
 
+inline constexpr Duration kMaxWriteHoldTime = 8s;
+
 struct MirrorChange {
   MirrorAction action = MirrorAction::kAddDataMirrors;
   MirrorId mirror_id{};
@@ -33,8 +35,9 @@ struct MirrorChange {
   bool is_dry_run = false;  // Makes the decision and changes nothing.
   // kDelete only: refuses unless the remaining mirrors are all in sync and placed by the rule.
   bool should_require_synchronized = false;
-  // The shard first resyncs the file, and delays the commits of its writers meanwhile, by at most 2 s.
-  bool should_hold_writes = false;
+  // If not zero, the shard first resyncs the file, and delays the commits of its writers meanwhile by at most
+  // this time, or kMaxWriteHoldTime.
+  Duration write_hold_time{};
 };
 
 struct ChangeMirrorsReply {

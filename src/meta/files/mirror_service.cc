@@ -12,7 +12,6 @@ namespace ridge {
 namespace {
 
 constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
-constexpr Duration kMaxWriteHoldTime = 2s;
 
 // Reads a file's chunks and discards changes, for a dry run.
 class ReadOnlyChunkStore final : public ChunkStore {
@@ -253,8 +252,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
     confirmation = co_await confirm_blobs(identity, request);
   }
   // A confirmation is complete only for the file's owner.
-  if (change.should_hold_writes && confirmation.is_complete) {
-    const TimePoint deadline = get_time() + kMaxWriteHoldTime;
+  if (change.write_hold_time > 0s && confirmation.is_complete) {
+    const TimePoint deadline = get_time() + std::min(change.write_hold_time, kMaxWriteHoldTime);
     hold.emplace(state_.write_holds, request.inode_id, deadline);
     co_await synchronize_file(request.inode_id, deadline);
   }

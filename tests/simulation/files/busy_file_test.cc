@@ -13,8 +13,8 @@ std::string make_record(Generation generation) { return fmt::format("{:0100}", g
 class BusyFile : public FileCluster {
  protected:
   // Each save writes its generation to three chunks of the empty file.
-  Task<> save_continuously(std::string name) {
-    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, Link{kRootInode, name}, O_WRONLY));
+  Task<> save_continuously(Client& writer, std::string name) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await writer.open_file({}, Link{kRootInode, name}, O_WRONLY));
     for (save_times = {get_time()}; !is_stopping; save_times.push_back(get_time())) {
       for (const uint64_t offset : kRecordOffsets)
         CO_ASSERT_OK(co_await handle.write(offset, Bytes::take_string(make_record(save_times.size()))));
@@ -33,7 +33,7 @@ SIMULATION_TEST_F(BusyFile, RestoreGoesBackOnlyAFewSeconds) {
     co_await set_paused(false);
     is_stopping = false;
     TaskGroup writer;
-    writer.spawn(save_continuously(file.name));
+    writer.spawn(save_continuously(*client, file.name));
     co_await sleep_for(12s);
     co_await set_paused(true);
     co_await sleep_for(100ms);
@@ -55,6 +55,22 @@ SIMULATION_TEST_F(BusyFile, RestoreGoesBackOnlyAFewSeconds) {
     co_await expect_clean_check();
     co_await remove_file(file);
   }
+}
+
+SIMULATION_TEST_F(BusyFile, ConversionEndsAlthoughEachResyncTakesSeconds) {
+  co_await start_cluster({.storage_count = 6});
+  const TestFile file = co_await put_file("file", 0, kParityPolicy);
+  TaskGroup writers;
+  std::vector<std::unique_ptr<Client>> clients;
+  for (int index = 0; index < 4; ++index) clients.push_back(co_await connect_client());
+  for (const auto& writer : clients) writers.spawn(save_continuously(*writer, file.name));
+  co_await sleep_for(100ms);
+  for (const std::string& name : cluster->get_storage_names())
+    cluster->get_host(name).get_disk().set_conditions({.latency = {1200ms, 1500ms}});
+  EXPECT_OK(co_await admin->convert_mirrors(file.id, {.geometry = {3, 1}}));
+  is_stopping = true;
+  co_await writers.join();
+  EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
 }
 
 }  // namespace
