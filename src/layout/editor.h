@@ -128,7 +128,7 @@ class LayoutEditor {
 
   Status check_write(const FileWrite& write) const;
   Status check_sweep_limit() const;
-  Status check_redundancy(const ChunkWrite& write) const;
+  bool has_full_redundancy(const ChunkWrite& write) const;
   void begin_generation(uint64_t new_size, SyncMode sync_mode);
   void zero_range(ByteRange range, uint64_t new_size);
   void write_chunk(ChunkWrite write);

@@ -74,7 +74,13 @@ Status LayoutEditor::check_write(const FileWrite& write) const {
                           chunk_write.index);
       }
     }
-    if (layout_.sync_mode == SyncMode::kImmediate) RIDGE_TRY(check_redundancy(chunk_write));
+    if (layout_.sync_mode == SyncMode::kImmediate && !has_full_redundancy(chunk_write)) {
+      RIDGE_RECORD_BRANCH("immediate write without redundancy refused");
+      return make_error(ErrorCode::kConflict,
+                        "the file has immediate sync, but chunk {} lacks the copies, parity or placement of "
+                        "layout version {}",
+                        chunk_write.index, layout_.layout_version);
+    }
   }
   return write.should_truncate ? check_sweep_limit() : Status();
 }
@@ -85,8 +91,8 @@ Status LayoutEditor::check_sweep_limit() const {
                     layout_.sweeps.size());
 }
 
-// The writer may have used an older layout.
-Status LayoutEditor::check_redundancy(const ChunkWrite& write) const {
+// True if the write has all copies and parity, placed by the rule. The writer may have used an older layout.
+bool LayoutEditor::has_full_redundancy(const ChunkWrite& write) const {
   Chunk chunk;
   bool has_all_parity = true;
   const auto add_copy = [&](const Mirror& mirror, Layer layer) {
@@ -97,14 +103,8 @@ Status LayoutEditor::check_redundancy(const ChunkWrite& write) const {
     get_or_add_copy(chunk, mirror.id).layers.push_back(std::move(layer));
   };
   add_copy(get_primary_mirror(layout_), write.layer);
-  if (visit_extra_layers(layout_, write, add_copy) && has_all_parity &&
-      find_misplaced_blobs(chunk, {}, map_).empty())
-    return {};
-  RIDGE_RECORD_BRANCH("immediate write without redundancy refused");
-  return make_error(
-      ErrorCode::kConflict,
-      "the file has immediate sync, but chunk {} lacks the copies, parity or placement of layout version {}",
-      write.index, layout_.layout_version);
+  return visit_extra_layers(layout_, write, add_copy) && has_all_parity &&
+         find_misplaced_blobs(chunk, {}, map_).empty();
 }
 
 // With SyncMode::kImmediate, the caller applies its change to all in-sync mirrors.
@@ -202,6 +202,14 @@ Status LayoutEditor::apply_write(FileWrite write) {
   RIDGE_TRY(check_file_size(new_size));
 
   SyncMode sync_mode = layout_.sync_mode;
+  // A write that keeps a protected file protected needs no snapshot.
+  if (sync_mode == SyncMode::kDelayed && layout_.chunk_counts.total > 0 && !write.chunks.empty() &&
+      is_file_synchronized(layout_) && std::ranges::all_of(write.chunks, [&](const ChunkWrite& chunk_write) {
+        return (chunk_write.layer.parity || !chunk_write.extra_layers.empty()) &&
+               has_full_redundancy(chunk_write);
+      })) {
+    sync_mode = SyncMode::kImmediate;
+  }
   if (RIDGE_IS_BUG_PLANTED("immediate-patch-with-one-copy") && initial_size > 0) {
     sync_mode = SyncMode::kDelayed;
     for (ChunkWrite& chunk_write : write.chunks) chunk_write.extra_layers.clear();

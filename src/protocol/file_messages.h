@@ -63,6 +63,7 @@ struct ChangeContentsReply {
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.
 // Errors: kGrantClosed and kConflict, after which the writer stores the bytes again with new blob ids.
+// After kConflict it first fetches the layout.
 struct CommitWriteRequest {
   static constexpr MethodId kMethod = 502;
   static constexpr Role kMinimumRole = Role::kUser;
