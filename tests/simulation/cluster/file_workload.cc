@@ -191,6 +191,11 @@ Task<Status> check_immediate_sync(Client& client, SharedFile& file) {
   co_return {};
 }
 
+Task<> watch_immediate_sync(Client& client, SharedFile& file) {
+  for (Backoff backoff(200us, 1s);; co_await backoff.wait())
+    record_outcome("check immediate sync", co_await check_immediate_sync(client, file));
+}
+
 // The bytes that a loss did not reach must still be right.
 Task<> check_lost_file(Client& client, SharedFile& file) {
   for (uint32_t cell = 0; cell < kCellCount; ++cell) {
@@ -274,12 +279,12 @@ Task<> FileWorkload::run_operation(Client& client) {
       request_reads(file);
       co_await sleep_for(get_random_duration(0s, 4 * scenario_.network_latency.maximum));
     }
+    TaskGroup observer;
+    if (file.immediate_tolerance > 0 && draw_boolean(0.3)) observer.spawn(watch_immediate_sync(client, file));
     record_outcome(operation->name, co_await operation->run(client, file));
     if (is_observed) request_reads(file);
   } else if (file.is_frozen() && draw_boolean(0.3)) {
     record_outcome("describe layout", co_await record_protection(client, file));
-  } else if (file.immediate_tolerance > 0 && draw_boolean(0.3)) {
-    record_outcome("check immediate sync", co_await check_immediate_sync(client, file));
   } else if (file.has_fixed_inode && draw_boolean(0.1)) {
     record_outcome("read open file", co_await read_open_file(client, file, scenario_.max_think_time / 4));
   } else {
