@@ -110,7 +110,10 @@ def test_lost_file_is_listed_and_restored_on_request(start_cluster: Callable[...
     for paths in ([], ["ridge:/file"]):
         cluster.run("resync", "wait", "--timeout", "2m", *paths, exit_code=3)
 
-    cluster.run("lost", "restore", "ridge:/file")
+    [preview] = cluster.run_json("lost", "restore", "--dry-run", "ridge:/file")
+    assert preview["restored_generation"] == 1 and preview["age_s"] > 0
+    assert preview["discarded_generation_count"] == layout["data_generation"] - 1
+    assert b" old (generation 1 of" in cluster.run("lost", "restore", "ridge:/file").stderr
     assert cluster.read_file("/file") == old_contents
     assert cluster.get_layout("/file")["data_generation"] > layout["data_generation"]
     cluster.wait_for_resync()

@@ -100,10 +100,10 @@ def test_sparse_file_reports_its_holes(directories: Directories, tmp_path: Path)
         os.pwrite(writer, b"data", data_offset)
         os.ftruncate(writer, 2 * data_offset)
     with open_descriptor(directories[1] / "sparse", os.O_RDONLY) as reader:
-        assert os.fstat(reader).st_blocks * 512 <= 8 * MIB
+        assert os.fstat(reader).st_blocks * 512 == 4096
         assert os.lseek(reader, 0, os.SEEK_DATA) == data_offset
         hole_offset = os.lseek(reader, data_offset, os.SEEK_HOLE)
-        assert data_offset + 4 <= hole_offset <= data_offset + 8 * MIB
+        assert hole_offset == data_offset + 4
         with expect_error(errno.ENXIO):
             os.lseek(reader, hole_offset, os.SEEK_DATA)
         assert os.pread(reader, 8, data_offset - 2) == b"\0\0data\0\0"
