@@ -5,12 +5,15 @@
  * Contents are the set of writes that they include. A copy is a set of layers of one blob each, and holds the
  * union of their contents. Every blob has a grant of its own. A d_step is one transaction of the shard, or one
  * request to a target. A write may carry a second copy, and resync may copy or merge only the newest
- * layers. Only one layer has parity at a time. Truncation, snapshots and placement are not modelled. 
+ * layers. Only one layer has parity at a time. Truncation, snapshots and placement are not modelled.
  * Each BUG_ macro removes one rule.
  */
 
 #ifndef WRITER_COUNT
 #define WRITER_COUNT 2
+#endif
+#ifndef HAS_SECOND_COPY
+#define HAS_SECOND_COPY 1
 #endif
 #ifndef WORKER_COUNT
 #define WORKER_COUNT 2
@@ -106,7 +109,7 @@ proctype writer(byte blob) {
   if
   :: d_step { IS_CURRENT(0) -> put_blob(blob, BIT(blob)) }
   :: d_step { IS_CURRENT(1) -> put_blob(blob, BIT(blob)); target_mirror = 1 }
-  :: d_step { blob == 3 -> put_blob(blob, BIT(blob)); put_blob(EXTRA_BLOB, BIT(blob)); target_mirror = PRIMARY }
+  :: d_step { HAS_SECOND_COPY && blob == 3 -> put_blob(blob, BIT(blob)); put_blob(EXTRA_BLOB, BIT(blob)); target_mirror = PRIMARY }
   fi;
   d_step {
 #ifndef BUG_CLIENT_PICKS_PRIMARY
@@ -279,7 +282,7 @@ proctype splitter(byte m) {
 /* A target asks for the state of a grant, and deletes the blob at any later time. */
 proctype collector() {
   byte blob;
-  atomic { select (blob : 0 .. BLOB_COUNT - 1) };
+  atomic { select (blob : 0 .. BLOB_COUNT - 2 + HAS_SECOND_COPY) };
 #ifndef BUG_COLLECT_OPEN_GRANT
   closed_grants = closed_grants | BIT(blob);
 #endif
@@ -290,7 +293,7 @@ proctype collector() {
 proctype failing_disk() {
   byte blob;
   atomic {
-    select (blob : 0 .. BLOB_COUNT - 1);
+    select (blob : 0 .. BLOB_COUNT - 2 + HAS_SECOND_COPY);
     if
     :: REFERENCED_BLOBS & BIT(blob) -> stored_blobs = stored_blobs & ~BIT(blob); lost_blobs = BIT(blob)
     :: else
