@@ -109,7 +109,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
     co_return co_await handle_repeated_lookup(request, std::move(link));
   }
   const Credentials credentials = request.get_credentials();
-  co_await request.get_context().prefetcher.prefetch_files(credentials, link);
+  co_await request.get_context().prefetcher.prefetch_entries(credentials, link);
   Result<InodeReply> reply =
       co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
   if (reply.has_error_code(ErrorCode::kPermissionDenied) && credentials.user_id != ::geteuid()) {
@@ -187,7 +187,6 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {
-  request.get_context().prefetcher.forget_directory(link.directory_id);
   return request.get_namespace().unlink(request.get_credentials(), link.directory_id, std::move(link.name));
 }
 

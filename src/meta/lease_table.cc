@@ -75,7 +75,8 @@ std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, Lease
     ++lease_count_;
   }
   lease->end_time = get_time() + kLeaseLifetimePeriodCount * get_wait_period();
-  lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? name_set_id_ : 0;
+  lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? header_->name_set_id : 0;
+  holder->change_epoch = std::max(holder->change_epoch, header_->change_epoch);
   extend_validity(context.transaction, *holder);
   return make_grant(*holder);
 }
@@ -129,9 +130,9 @@ void LeaseTable::send_recall(Holder& holder, LeaseKey key) {
   if (holder.recalled_keys.size() > kMaxLeaseCount) remove_holder(holder);
 }
 
-void LeaseTable::end_lease(LeaseKey key, const Lease& lease) {
+void LeaseTable::end_lease(LeaseKey key, const Lease& lease, bool may_be_open) {
   --lease_count_;
-  if (key.kind != LeaseKind::kInode) return;
+  if (key.kind != LeaseKind::kInode || !may_be_open) return;
   inode_release_hook_(lease.holder->session_id, key.inode_id,
                       std::max(get_time(), lease.holder->valid_until));
 }
@@ -141,17 +142,28 @@ void LeaseTable::record_read(InodeId inode_id) {
   if (barrier != inode_barriers_.end()) required_barrier_ = std::max(required_barrier_, barrier->second);
 }
 
-void LeaseTable::recall_leases(LeaseKey key) {
-  if (is_in_request_) changed_inode_ids_.push_back(key.inode_id);
+void LeaseTable::recall_leases(LeaseKey key, bool is_for_one_name) {
+  if (header_ != nullptr) changed_inode_ids_.push_back(key.inode_id);
   record_read(key.inode_id);
   const auto state = keys_.find(key);
   if (state == keys_.end()) return;
   const TimePoint now = get_time();
   for (Lease& lease : std::exchange(state->second.leases, {})) {
     Holder& holder = *lease.holder;
-    if (name_set_id_ != 0 && lease.name_set_id == name_set_id_ && holder.session_id == session_id_) {
-      state->second.leases.push_back(std::move(lease));
-      continue;
+    if (header_ != nullptr && holder.session_id == header_->session_id) {
+      const bool has_updated_cache = header_->change_epoch >= std::max<uint64_t>(holder.change_epoch, 1);
+      if (is_for_one_name && (key.kind == LeaseKind::kAbsentNames ? lease.name_set_id == header_->name_set_id
+                                                                  : has_updated_cache)) {
+        state->second.leases.push_back(std::move(lease));
+        continue;
+      }
+      const auto released =
+          std::ranges::find(header_->released_leases, key.inode_id, &ReleasedLease::inode_id);
+      if (has_updated_cache && key.kind == LeaseKind::kInode && released != header_->released_leases.end()) {
+        RIDGE_RECORD_BRANCH("lease released by its holder's change");
+        end_lease(key, lease, released->is_open);
+        continue;
+      }
     }
     RIDGE_RECORD_BRANCH("lease recalled");
     end_lease(key, lease);
@@ -170,9 +182,7 @@ void LeaseTable::recall_all_leases(InodeId inode_id) {
 }
 
 void LeaseTable::begin_request(const RequestHeader& header) {
-  is_in_request_ = true;
-  session_id_ = header.session_id;
-  name_set_id_ = header.name_set_id;
+  header_ = &header;
   required_barrier_ = 0;
 }
 
@@ -182,9 +192,7 @@ LeaseTable::Dependencies LeaseTable::finish_request(bool is_replay) {
     for (const InodeId inode_id : changed_inode_ids_) inode_barriers_[inode_id] = required_barrier_;
   }
   changed_inode_ids_.clear();
-  is_in_request_ = false;
-  name_set_id_ = 0;
-  session_id_ = {};
+  header_ = nullptr;
   Dependencies dependencies{std::max(required_barrier_, failover_barrier_),
                             std::exchange(invalidated_inode_ids_, {})};
   if (!is_replay) return dependencies;

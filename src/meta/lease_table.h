@@ -57,11 +57,13 @@ class LeaseTable {
   void release_holder(const RequestContext& context);
 
   void record_read(InodeId inode_id);
-  void recall_leases(LeaseKey key);
+  void recall_leases(LeaseKey key, bool is_for_one_name = false);
   void recall_all_leases(InodeId inode_id);
   // Recalls what a change of one of the directory's names conflicts with.
   void recall_name_leases(InodeId directory_id, bool name_exists) {
-    recall_leases({directory_id, name_exists ? LeaseKind::kPresentNames : LeaseKind::kAbsentNames});
+    recall_leases({directory_id, name_exists ? LeaseKind::kPresentNames : LeaseKind::kAbsentNames},
+                  /*is_for_one_name=*/true);
+    recall_leases({directory_id, LeaseKind::kInode});
   }
 
   void recall_content_leases(InodeId inode_id);
@@ -89,6 +91,7 @@ class LeaseTable {
     uint64_t id = 0;  // Zero once it is removed.
     SessionId session_id{};
     TimePoint valid_until;
+    uint64_t change_epoch = 0;  // The highest of any request that was granted a lease.
     uint64_t acknowledged_sequence = 0;
     std::deque<LeaseKey> recalled_keys;  // Not acknowledged yet.
     Condition changed;
@@ -130,7 +133,7 @@ class LeaseTable {
   LeaseGrant make_grant(const Holder& holder) const;
   void extend_validity(Transaction& transaction, Holder& holder);
   void send_recall(Holder& holder, LeaseKey key);
-  void end_lease(LeaseKey key, const Lease& lease);
+  void end_lease(LeaseKey key, const Lease& lease, bool may_be_open = true);
   void remove_holder(Holder& holder);
   uint64_t get_last_barrier() const { return passed_barrier_ + barriers_.size(); }
   void add_barrier(Barrier barrier);
@@ -172,9 +175,7 @@ class LeaseTable {
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
 
   // Of the present request.
-  bool is_in_request_ = false;
-  SessionId session_id_{};
-  uint64_t name_set_id_ = 0;
+  const RequestHeader* header_ = nullptr;  // Null outside a request.
   uint64_t required_barrier_ = 0;
   std::vector<InodeId> changed_inode_ids_;
   absl::InlinedVector<InodeId, 1> invalidated_inode_ids_;

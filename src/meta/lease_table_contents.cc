@@ -85,9 +85,9 @@ void LeaseTable::recall_content_leases(InodeId inode_id) {
   // This adds the files that were opened under a lease to the OpenTable.
   recall_leases({inode_id, LeaseKind::kInode});
   for (const SessionId session_id : opens_.list_sessions(inode_id)) {
-    if (session_id != session_id_) recall_contents(session_id, inode_id);
+    if (header_ == nullptr || session_id != header_->session_id) recall_contents(session_id, inode_id);
   }
-  if (is_in_request_ && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
+  if (header_ != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
 }
 
 void LeaseTable::recall_session_content_leases(SessionId session_id) {

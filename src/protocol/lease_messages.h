@@ -27,7 +27,7 @@ inline constexpr int kContentValidityPeriodCount = 5;
 inline constexpr InodeId kAllFiles{};
 
 enum class LeaseKind : uint8_t {
-  kInode = 0,     // The attributes and layout of an inode that is not a directory do not change.
+  kInode = 0,     // The attributes and layout of an inode do not change.
   kPresentNames,  // No name is removed from the directory or replaced, and its permissions do not change.
   kAbsentNames,   // The directory gets no name outside the holder's name set, and keeps its permissions.
   kContents,      // No other session changes the contents of a file that the session has open.

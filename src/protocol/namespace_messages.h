@@ -27,6 +27,9 @@ struct OpenOptions {
   uint32_t chunk_limit = 0;  // With kReadAccess, returns up to this many stored chunks from the file's start.
   // In a read, asks for leases. A leased file that the caller may read has its layout and first chunk.
   bool should_lease = false;
+  // Extends `should_lease` to a directory that the caller may list and search. Each change of one of its
+  // names then costs a recall, so it is for programs that walk a tree.
+  bool should_lease_directory = false;
 };
 
 struct InodeReply {

@@ -36,6 +36,12 @@ struct Credentials {
   }
 };
 
+// A LeaseKind::kInode lease that a mutation's sender has stopped using.
+struct ReleasedLease {
+  InodeId inode_id{};
+  bool is_open = false;  // The client has the file open.
+};
+
 // A request carries it in a member named `header`. ShardCaller fills the members about the session.
 //
 // A shard stores the result of a mutation, success or error, until the client acknowledges it, and returns
@@ -60,6 +66,11 @@ struct RequestHeader {
   // The reply does not wait for the content leases that the mutation recalls, and has
   // `is_invalidation_pending` instead. For a mutation on which the end of the sender's own leases may wait.
   bool defers_invalidation_wait = false;
+  // Counts, from 1, the mutations with this member whose outcome the client did not learn. If it is not zero
+  // in a mutation, the client has dropped `released_leases` and the request's names from its cache, so the
+  // shard does not recall them. That ends once the shard has granted a lease to a read with a higher value.
+  uint64_t change_epoch = 0;
+  std::vector<ReleasedLease> released_leases;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.

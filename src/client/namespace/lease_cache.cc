@@ -114,8 +114,42 @@ LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
   shard.last_end_time =
       std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * shard.validity_period);
   // Late in the period a request is confirmed, so that it renews the holder.
-  return {shard_id, shard.holder_change_count, get_time(), get_runtime().get_wall_time(),
-          shard.is_valid_for(shard.validity_period / 3) ? shard.holder_id : 0};
+  return {shard_id,
+          shard.holder_change_count,
+          get_time(),
+          get_runtime().get_wall_time(),
+          shard.is_valid_for(shard.validity_period / 3) ? shard.holder_id : 0,
+          own_changes_.get_finished_count()};
+}
+
+LeaseCache::ChangeScope::ChangeScope(LeaseCache& cache, ShardId shard_id, RequestHeader& header)
+    : cache_(cache), shard_id_(shard_id), header_(header) {
+  header_.change_epoch = cache_.own_changes_.get_epoch();
+  header_.released_leases.clear();
+}
+
+LeaseCache::ChangeScope::~ChangeScope() {
+  for (const uint64_t key : keys_) cache_.own_changes_.finish_change(key, is_applied_);
+}
+
+void LeaseCache::ChangeScope::add_name(InodeId directory_id, const std::string& name) {
+  cache_.own_changes_.begin_change(keys_.emplace_back(hash_name(directory_id, name)));
+  add_inode(directory_id);
+  ShardLeases& shard = cache_.get_shard(shard_id_);
+  const auto names = shard.present_names.find(directory_id);
+  if (names == shard.present_names.end()) return;
+  if (const auto entry = names->second.entries.extract(name)) add_inode(entry.mapped().inode_id);
+}
+
+void LeaseCache::ChangeScope::add_inode(InodeId inode_id) {
+  if (cache_.get_shard(shard_id_).inodes.erase(inode_id) == 0) return;
+  cache_.own_changes_.begin_change(keys_.emplace_back(to_integer(inode_id)));
+  header_.released_leases.push_back({inode_id, cache_.caller_.is_open(inode_id)});
+}
+
+bool LeaseCache::may_cache(const RequestStamp& stamp, uint64_t key) const {
+  return !own_changes_.has_overlapping_change(key, stamp.finished_change_count) ||
+         RIDGE_IS_BUG_PLANTED("lease-overlaps-own-change");
 }
 
 std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, const LeaseGrant& grant) {
@@ -148,12 +182,14 @@ void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& cred
   const std::optional<TimePoint> end_time = reply.lease ? accept_grant(stamp, *reply.lease) : std::nullopt;
   if (!end_time) return;
   ShardLeases& shard = get_shard(stamp.shard_id);
-  if (reply.lease->covers_inode) {
+  if (reply.lease->covers_inode && may_cache(stamp, to_integer(reply.attributes.inode_id))) {
     reserve_memory(shard, estimate_memory(reply));
     shard.inodes[reply.attributes.inode_id] = {*end_time, reply.layout ? reply.layout->layout_version : 0,
                                                credentials, reply};
   }
-  if (link == nullptr || !reply.lease->covers_name) return;
+  if (link == nullptr || !reply.lease->covers_name ||
+      !may_cache(stamp, hash_name(link->directory_id, link->name)))
+    return;
   reserve_memory(shard, kNameBytes + link->name.size());
   PresentNames& names = shard.present_names[link->directory_id];
   // The grant extends the lease of the other names only if that has not ended in between.
@@ -165,7 +201,7 @@ void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& cred
 void LeaseCache::insert_attributes(const RequestStamp& stamp, const LeaseGrant& grant,
                                    const Attributes& attributes, uint64_t layout_version) {
   const std::optional<TimePoint> end_time = accept_grant(stamp, grant);
-  if (!end_time) return;
+  if (!end_time || !may_cache(stamp, to_integer(attributes.inode_id))) return;
   ShardLeases& shard = get_shard(stamp.shard_id);
   reserve_memory(shard, kInodeBytes);
   CachedInode& inode = shard.inodes[attributes.inode_id];

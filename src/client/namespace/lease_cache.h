@@ -4,10 +4,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <memory>
 
+#include "client/namespace/own_changes.h"
 #include "client/namespace/shard_caller.h"
 #include "protocol/namespace_messages.h"
 
@@ -36,10 +38,31 @@ class LeaseCache {
     TimePoint send_time;
     WallTime send_wall_time;
     uint64_t valid_holder_id = 0;  // For the RequestHeader.
+    uint64_t finished_change_count = 0;
   };
   struct Entry {
     InodeId inode_id{};
     FileType type = FileType::kRegular;
+  };
+
+  // Spans one mutation of this client, which then needs no recall of the names and inodes that are added.
+  class ChangeScope {
+   public:
+    // `header` is that of the mutation, which goes to `shard_id`. All names that it changes must be added.
+    ChangeScope(LeaseCache& cache, ShardId shard_id, RequestHeader& header);
+    ChangeScope(const ChangeScope&) = delete;
+    ~ChangeScope();
+
+    void add_name(InodeId directory_id, const std::string& name);
+    void add_inode(InodeId inode_id);
+    void mark_as_applied() { is_applied_ = true; }
+
+   private:
+    LeaseCache& cache_;
+    const ShardId shard_id_;
+    RequestHeader& header_;
+    absl::InlinedVector<uint64_t, 6> keys_;
+    bool is_applied_ = false;
   };
 
   explicit LeaseCache(ShardCaller& caller) : caller_(caller) {}
@@ -64,6 +87,7 @@ class LeaseCache {
     stamp = stamp_request(shard_id);
     request.header.session_id = caller_.get_session_id();
     request.header.valid_holder_id = stamp.valid_holder_id;
+    request.header.change_epoch = own_changes_.get_epoch();
     // The request may make this client a holder, which must answer recalls even if it never gets the reply.
     absl::Cleanup learn_holder = [&] { request_renewal(get_shard(shard_id)); };
     auto reply = co_await caller_.get_connection().call_shard(shard_id, request);
@@ -142,6 +166,7 @@ class LeaseCache {
   bool use_lease(ShardLeases& shard, TimePoint end_time);
   // Returns when the granted leases end, or nullopt if they may have been recalled already.
   std::optional<TimePoint> accept_grant(const RequestStamp& stamp, const LeaseGrant& grant);
+  bool may_cache(const RequestStamp& stamp, uint64_t key) const;
   void reserve_memory(ShardLeases& shard, uint64_t size_bytes);
   void drop_entries(ShardLeases& shard);
   void set_holder(ShardLeases& shard, uint64_t holder_id);
@@ -156,6 +181,7 @@ class LeaseCache {
   ShardCaller& caller_;
   bool is_enabled_ = false;
   ContentRecallHandler* content_handler_ = nullptr;
+  OwnChanges own_changes_;
   uint64_t last_request_number_ = 0;
   uint64_t last_name_set_id_ = 0;
   uint64_t inserted_bytes_ = 0;

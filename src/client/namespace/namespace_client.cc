@@ -18,8 +18,9 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
                                                              const OpenOptions& open) {
   if (!is_read_only(open)) return std::nullopt;
   const InodeReply* reply = leases_.find_inode(credentials, inode_id);
-  if (reply == nullptr || (!reply->layout && (open.access != 0 || open.should_keep_open)))
-    return std::nullopt;
+  if (reply == nullptr) return std::nullopt;
+  if (reply->attributes.type == FileType::kDirectory) return *reply;
+  if (!reply->layout && (open.access != 0 || open.should_keep_open)) return std::nullopt;
   if (open.should_keep_open) caller_.add_open_reference(inode_id);
   return *reply;
 }
@@ -41,7 +42,15 @@ void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOpt
 template <typename Request>
 Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& request) {
   while (true) {
-    auto reply = co_await caller_.send_mutation(get_name_shard(request.directory_id, request.name), request);
+    const ShardId shard_id = get_name_shard(request.directory_id, request.name);
+    LeaseCache::ChangeScope scope(leases_, shard_id, request.header);
+    scope.add_name(request.directory_id, request.name);
+    if constexpr (std::same_as<Request, RenameRequest>) {
+      scope.add_name(request.new_directory_id, request.new_name);
+      request.header.name_set_id = leases_.add_to_name_set(request.new_directory_id, request.new_name);
+    }
+    auto reply = co_await caller_.send_mutation(shard_id, request);
+    if (reply) scope.mark_as_applied();
     if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
     router_.mark_partitioned(request.directory_id);
   }
@@ -108,7 +117,10 @@ Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials
                                                          AttributeChange change, OpenOptions open) {
   SetAttributesRequest request{{std::move(credentials)}, inode_id, change, open};
   const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
+  LeaseCache::ChangeScope scope(leases_, get_shard_id(inode_id), request.header);
+  scope.add_inode(inode_id);
   Result<InodeReply> reply = co_await caller_.send_mutation(get_shard_id(inode_id), request);
+  if (reply) scope.mark_as_applied();
   finish_open(reply, open);
   co_return reply;
 }

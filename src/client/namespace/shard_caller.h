@@ -63,6 +63,7 @@ class ShardCaller {
   void remove_open_reference(InodeId inode_id);
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
+  bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
   // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
   void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
 

@@ -8,12 +8,21 @@ namespace {
 // A larger directory gets no new name set, because listing it would delay the shard.
 constexpr uint64_t kMaxNameSetEntryCount = 2048;
 
+bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& directory) {
+  if (directory.directory->partition_count > 0 ||
+      !check_access(caller, directory, kReadAccess | kExecuteAccess))
+    return false;
+  // A prepared transaction has already recalled the leases.
+  return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
+}
+
 Result<InodeReply> load_and_open(Namespace& space, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, inode_id));
   RIDGE_TRY(check_open(space, context, inode, open));
   std::optional<LeaseGrant> lease;
-  if (open.should_lease && !inode.directory)
+  if (open.should_lease && (!inode.directory || (open.should_lease_directory &&
+                                                 can_lease_directory(space.shard, context.caller, inode))))
     lease = space.shard.get_leases().grant_lease(context, {inode_id});
   if (lease) lease->covers_inode = true;
   if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {

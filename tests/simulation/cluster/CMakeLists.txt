@@ -45,6 +45,7 @@ ridge_add_planted_bug_test(failed-save-not-marked "neither saved nor marked" --f
 ridge_add_planted_bug_test(ignore-log-write-error "stale read|wrong names|metadata log .* is damaged" --fault meta-write-errors)
 ridge_add_planted_bug_test(layout-change-not-logged "data loss by a restore")
 ridge_add_planted_bug_test(immediate-patch-with-one-copy "immediate file")
+ridge_add_planted_bug_test(lease-overlaps-own-change "stale read|wrong names")
 ridge_add_planted_bug_test(lease-used-after-expiry "stale read|wrong names" --fault isolate)
 ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
 ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file references")

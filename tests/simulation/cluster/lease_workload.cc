@@ -58,8 +58,14 @@ class LeaseWorkload final : public Workload {
   static std::string get_removed_name(uint64_t index) { return fmt::format("removed-{}", index); }
 
   Task<Status> change_value(Client& client) {
-    const uint32_t kind = draw_integer(0, 2);
-    if (kind == 0) {
+    const uint32_t kind = draw_integer(0, 3);
+    if (kind == 3) {
+      const uint64_t index = subdirectory_count_;
+      const Result<InodeReply> reply =
+          co_await client.get_namespace().make_directory({}, directory_id_, std::to_string(index), 0755);
+      if (!reply.has_error_code(ErrorCode::kAlreadyExists)) RIDGE_CO_TRY(reply);
+      subdirectory_count_ = std::max(subdirectory_count_, index + 1);
+    } else if (kind == 0) {
       const uint64_t index = added_count_;
       RIDGE_CO_TRY(co_await create_file(client, directory_id_, get_added_name(index)));
       added_count_ = std::max(added_count_, index + 1);
@@ -83,6 +89,12 @@ class LeaseWorkload final : public Workload {
     RIDGE_CO_ASSIGN(const InodeReply file, co_await names.get_inode({}, file_id_));
     EXPECT_GE(file.attributes.size, minimum_size) << "stale read: the size of the growing file";
     size_ = std::max(size_, file.attributes.size);
+    const uint64_t minimum_count = subdirectory_count_;
+    RIDGE_CO_ASSIGN(const InodeReply directory,
+                    co_await names.get_inode({}, directory_id_, {.should_lease_directory = true}));
+    EXPECT_TRUE(directory.attributes.partition_count > 0 ||
+                directory.attributes.link_count >= 2 + minimum_count)
+        << "stale read: the link count of the directory";
     RIDGE_CO_TRY(co_await check_names(names, get_added_name, added_count_, /*exists_after_change=*/true));
     co_return co_await check_names(names, get_removed_name, removed_count_, /*exists_after_change=*/false);
   }
@@ -108,6 +120,7 @@ class LeaseWorkload final : public Workload {
   uint64_t size_ = 0;
   uint64_t added_count_ = 0;
   uint64_t removed_count_ = 0;
+  uint64_t subdirectory_count_ = 0;
 };
 
 }  // namespace

@@ -215,6 +215,54 @@ SIMULATION_TEST_F(Leases, NameSetSurvivesOnlyTheHoldersOwnCreates) {
   EXPECT_OK(co_await get_names().lookup(root_user, kRootInode, "linked"));
 }
 
+SIMULATION_TEST_F(Leases, SurviveTheHoldersOwnRenameAndUnlink) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await get_names().create({.directory_id = kRootInode, .name = "kept"}));
+  for (const char* name : {"a", "kept", "absent"}) CO_ASSERT_OK(co_await lease_name(in_root(name)));
+  CO_ASSERT_OK(co_await get_names().rename(root_user, in_root("a"), in_root("b")));
+  EXPECT_ERROR(co_await get_names().lookup(root_user, kRootInode, "a"), ErrorCode::kNotFound);
+  EXPECT_OK(co_await get_names().lookup(root_user, kRootInode, "b"));
+  CO_ASSERT_OK(co_await get_names().unlink(root_user, kRootInode, "b"));
+  EXPECT_ERROR(co_await get_names().lookup(root_user, kRootInode, "b"), ErrorCode::kNotFound);
+  EXPECT_ERROR(co_await get_names().get_inode(root_user, file_id), ErrorCode::kStaleHandle);
+  for (const char* name : {"kept", "absent"}) EXPECT_TRUE(co_await is_lookup_cached(in_root(name)));
+}
+
+SIMULATION_TEST_F(Leases, KeepAFileThatTheHolderOpenedAndUnlinked) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await lease_name(in_root("a")));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, file_id, O_RDONLY));
+  CO_ASSERT_OK(co_await get_names().unlink(root_user, kRootInode, "a"));
+  co_await sleep_for(60s);
+  EXPECT_TRUE(has_bytes(co_await file.read(0, 10), "old"));
+}
+
+SIMULATION_TEST_F(Leases, AreRecalledByAnOwnChangeThatArrivesAfterItsCancellation) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await get_names().make_directory(root_user, kRootInode, "d", 0755));
+  RemoveRequest request{.directory_id = kRootInode, .name = "d", .is_directory = true};
+  LeaseCache::ChangeScope(get_names().get_leases(), get_shard_id(kRootInode), request.header)
+      .add_name(kRootInode, "d");
+  CO_ASSERT_OK(co_await lease_name(in_root("d")));
+  CO_ASSERT_OK(co_await client->get_shard_caller().call_mutation(get_shard_id(kRootInode), request));
+  EXPECT_ERROR(co_await get_names().lookup_entry(root_user, kRootInode, "d"), ErrorCode::kNotFound);
+}
+
+SIMULATION_TEST_F(Leases, CoverADirectoryUntilOneOfItsNamesChanges) {
+  CO_ASSERT_OK(co_await start_with_file());
+  for (Client* writer : {client.get(), other_client.get()}) {
+    CO_ASSERT_OK(co_await writer->get_namespace().make_directory(root_user, kRootInode, "d", 0755));
+    CO_ASSERT_ASSIGN(const InodeReply before,
+                     co_await get_names().get_inode(root_user, kRootInode, {.should_lease_directory = true}));
+    const TimePoint start_time = get_time();
+    CO_ASSERT_OK(co_await get_names().get_inode(root_user, kRootInode, {.access = kReadAccess}));
+    EXPECT_EQ(get_time(), start_time);
+    CO_ASSERT_OK(co_await writer->get_namespace().remove_directory(root_user, kRootInode, "d"));
+    CO_ASSERT_ASSIGN(const InodeReply after, co_await get_names().get_inode(root_user, kRootInode));
+    EXPECT_EQ(after.attributes.link_count, before.attributes.link_count - 1);
+  }
+}
+
 SIMULATION_TEST_F(Leases, AreRecalledOnEachShardOfARename) {
   CO_ASSERT_OK(co_await start_with_file());
   Link source = in_root("a");

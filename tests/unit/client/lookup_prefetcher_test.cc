@@ -33,7 +33,7 @@ class LookupPrefetching : public ClientFixture {
   }
 
   Task<Result<InodeReply>> look_up_entry(const DirectoryEntry& entry) {
-    co_await prefetcher->prefetch_files(root_user, in_root(entry.name));
+    co_await prefetcher->prefetch_entries(root_user, in_root(entry.name));
     co_return co_await client->get_namespace().lookup(root_user, kRootInode, entry.name);
   }
 
@@ -49,6 +49,23 @@ SIMULATION_TEST_F(LookupPrefetching, LookupsInListingOrderAreMostlyLeased) {
     CO_ASSERT_OK(co_await look_up_entry(entry));
   }
   EXPECT_GE(leased_count, kFileCount - 10);
+}
+
+SIMULATION_TEST_F(LookupPrefetching, LaterDirectoryOfAWalkNeedsOneBatch) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  CO_ASSERT_ASSIGN(const InodeReply directory,
+                   co_await other_client->get_namespace().make_directory(root_user, kRootInode, "d", 0755));
+  const InodeId directory_id = directory.attributes.inode_id;
+  for (const DirectoryEntry& entry : entries) {
+    CO_ASSERT_OK(co_await other_client->put_file(root_user, Link{directory_id, entry.name}, ByteChain()));
+    CO_ASSERT_OK(co_await look_up_entry(entry));
+  }
+  CO_ASSERT_ASSIGN(const DirectoryPage page,
+                   co_await client->get_namespace().read_directory(root_user, directory_id, 0, false));
+  for (const DirectoryEntry& entry : page.entries) prefetcher->add_entry(directory_id, entry);
+  co_await prefetcher->prefetch_entries(root_user, {directory_id, page.entries.front().name});
+  EXPECT_EQ(std::ranges::count_if(page.entries, std::bind_front(&LookupPrefetching::is_leased, this)),
+            kFileCount);
 }
 
 SIMULATION_TEST_F(LookupPrefetching, OtherLookupsLeaseOnlyTheirOwnFiles) {
