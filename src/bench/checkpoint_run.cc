@@ -19,6 +19,8 @@ constexpr size_t kKeptBurstCount = 3;
 
 TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
 
+double get_unix_time_s() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
+
 double get_quantile_ms(std::vector<uint32_t>& latencies_us, double fraction) {
   if (latencies_us.empty()) return 0;
   const auto position =
@@ -214,8 +216,12 @@ Status CheckpointRun::run_earlier_burst(const FileSet& burst) {
   RIDGE_TRY(analysts_.send_command(make_command(Action::kReadContinuously, plan_.analyst_files)));
   const NetworkUsage start_network = get_network_usage();
   const TimePoint start_time = get_steady_time();
-  RIDGE_TRY(run_command(Action::kWrite, burst));
-  nlohmann::ordered_json figures{{"time_to_durable_s", to_seconds(get_steady_time() - start_time)}};
+  const double start_unix_time_s = get_unix_time_s();
+  RIDGE_TRY(writers_.send_command(make_command(Action::kWrite, burst)));
+  RIDGE_ASSIGN(Report writes, finish_command(writers_, start_time));
+  nlohmann::ordered_json figures{{"start_unix_time_s", start_unix_time_s},
+                                 {"time_to_durable_s", to_seconds(writes.elapsed_time)},
+                                 {"close_max_ms", get_quantile_ms(writes.latencies_us, 1)}};
   if (options_.workload.workload != Workload::kSteady) {
     RIDGE_TRY(wait_until_protected());
     figures["time_to_protected_s"] = to_seconds(get_steady_time() - start_time);
@@ -226,6 +232,7 @@ Status CheckpointRun::run_earlier_burst(const FileSet& burst) {
   figures["unprotected_bytes"] = status.counts.unprotected_bytes;
   RIDGE_ASSIGN(Report reads, stop_analyst());
   figures["analyst_burst_p99_ms"] = get_quantile_ms(reads.latencies_us, 0.99);
+  figures["analyst_burst_max_ms"] = get_quantile_ms(reads.latencies_us, 1);
   result_["earlier_bursts"].push_back(std::move(figures));
   std::this_thread::sleep_for(options_.idle_period);
   return {};
@@ -260,6 +267,7 @@ Status CheckpointRun::run_timed_burst() {
   RIDGE_TRY(runtime_.run(hosts_->exchange_reports({})));
 
   const NetworkUsage start_network = get_network_usage();
+  result_["start_unix_time_s"] = get_unix_time_s();
   const Duration start_machine_cpu_time = get_machine_cpu_time();
   const TimePoint start_time = get_steady_time();
   RIDGE_TRY(writers_.send_command(make_command(Action::kWrite, burst), burst.is_rewritten ? 1 : 0));
