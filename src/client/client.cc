@@ -14,8 +14,6 @@ constexpr uint32_t kOpenChunkLimit = RIDGE_STEP_SIZE(8);
 constexpr uint32_t kGetChunkLimit = RIDGE_STEP_SIZE(64);
 // How often a get starts again because the file was replaced and deleted while it was being read.
 constexpr int kMaxGetAttemptCount = 8;
-// Grants that are not released in this time expire.
-constexpr Duration kReleaseTimeout = 2s;
 
 Result<OpenOptions> get_open_options(int flags) {
   const int access_mode = flags & O_ACCMODE;
@@ -52,11 +50,6 @@ Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& sour
   co_return co_await file.publish();
 }
 
-Task<> release_grants(GrantPool& pool, size_t& pending_count, Event& finished) {
-  co_await pool.close();
-  if (--pending_count == 0) finished.set();
-}
-
 }  // namespace
 
 class Client::Implementation {
@@ -79,7 +72,7 @@ class Client::Implementation {
     RIDGE_CO_TRY(require_layout(*reply));
     const bool is_created = reply->is_created;
     if ((options.access & kWriteAccess) != 0) {
-      context.get_grant_pool(get_shard_id(reply->attributes.inode_id)).prefetch_grant();
+      context.write_path.prefetch_grant(get_shard_id(reply->attributes.inode_id));
     }
     auto handle = std::make_unique<OpenFile::Handle>(context, credentials, options.access, std::move(*reply));
     if (should_truncate && !is_created) RIDGE_CO_TRY(co_await handle->truncate_on_open());
@@ -146,14 +139,7 @@ Task<Status> Client::close() {
   co_await context.tasks.join();
   context.retry_tasks.cancel_all();
 
-  size_t pending_count = context.grant_pools.size();
-  Event finished;
-  TaskGroup releases;
-  for (const auto& [shard_id, pool] : context.grant_pools) {
-    releases.spawn(release_grants(*pool, pending_count, finished));
-  }
-  if (pending_count > 0) co_await finished.wait_until(get_time() + kReleaseTimeout);
-  releases.cancel_all();
+  co_await context.write_path.close();
   context.names.get_leases().set_enabled(false);
   co_await context.caller.close();
 

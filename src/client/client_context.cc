@@ -13,12 +13,6 @@ bool is_server_outage(ErrorCode code) {
 
 }  // namespace
 
-GrantPool& ClientContext::get_grant_pool(ShardId shard_id) {
-  std::unique_ptr<GrantPool>& pool = grant_pools[shard_id];
-  if (!pool) pool = std::make_unique<GrantPool>(caller, shard_id);
-  return *pool;
-}
-
 Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& credentials, InodeId inode_id) {
   Result<GetLayoutReply> reply = co_await caller.call_read(
       get_shard_id(inode_id), GetLayoutRequest{.header = {credentials}, .inode_id = inode_id});

@@ -6,13 +6,11 @@
 #include <optional>
 
 #include "client/client_options.h"
-#include "client/grant_pool.h"
 #include "client/namespace/namespace_client.h"
 #include "client/space_checker.h"
 #include "client/write_budget.h"
-#include "protocol/file_messages.h"
+#include "client/write_path.h"
 #include "transfer/chunk_reader.h"
-#include "transfer/chunk_writer.h"
 
 namespace ridge {
 
@@ -26,7 +24,6 @@ struct ClientContext {
   ClientContext(ClientOptions client_options, std::unique_ptr<ClusterConnection> cluster_connection)
       : options(std::move(client_options)), connection(std::move(cluster_connection)) {}
 
-  GrantPool& get_grant_pool(ShardId shard_id);
   // The reply has the attributes and the layout, and no chunks.
   Task<Result<GetLayoutReply>> fetch_layout(const Credentials& credentials, InodeId inode_id);
   // Returns once the mirrors and parity hold everything that was committed before the call.
@@ -36,10 +33,9 @@ struct ClientContext {
   const std::unique_ptr<ClusterConnection> connection;
   ShardCaller caller{*connection};
   NamespaceClient names{caller};
-  ChunkWriter chunk_writer{*connection, options.connection.write_shape};
+  WritePath write_path{caller, names, options.connection};
   ChunkReader chunk_reader{*connection};
   SpaceChecker space_checker{*connection};
-  absl::btree_map<ShardId, std::unique_ptr<GrantPool>> grant_pools;
   WriteBudget write_budget{options.write_buffer_bytes};
   Semaphore put_budget{options.write_buffer_bytes};
   Semaphore read_ahead_budget{options.read_ahead_bytes};

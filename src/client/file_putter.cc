@@ -61,19 +61,19 @@ struct Upload {
     if (!data || data->empty()) co_return;
     RIDGE_ASSERT(data->size() <= range.size());
     ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data)};
-    Result<ChunkWrite> chunk = co_await writer.write_chunk(layout, std::move(chunk_data), lease);
+    auto chunk = co_await write_path.store_chunk(shard_id, layout, std::move(chunk_data));
     if (chunk) {
-      write.chunks.push_back(std::move(*chunk));
+      chunks.push_back(std::move(*chunk));
     } else {
       status = chunk.error();
     }
   }
 
-  ChunkWriter& writer;
+  WritePath& write_path;
+  ShardId shard_id;
   const FileLayout& layout;
   const FileSource& source;
-  GrantLease& lease;
-  FileWrite write;
+  StoredChunks chunks;
   Status status;
 };
 
@@ -136,11 +136,12 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
   for (int attempt_count = 1;; ++attempt_count) {
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
-    GrantLease lease(context_.get_grant_pool(shard_id));
-    RIDGE_CO_ASSIGN(FileWrite write,
-                    co_await store_source(fetched_layout ? *fetched_layout : layout, source, lease));
-    auto commit = remote_inode_id ? commit_by_inode(credentials, *remote_inode_id, std::move(write), options)
-                                  : commit_by_name(credentials, link, std::move(write), options);
+    RIDGE_CO_ASSIGN(StoredChunks chunks,
+                    co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source));
+    auto commit =
+        remote_inode_id
+            ? commit_by_inode(credentials, *remote_inode_id, source.size, std::move(chunks), options)
+            : commit_by_name(credentials, link, source.size, std::move(chunks), options);
     Result<InodeReply> reply = co_await commit;
     if (reply && reply->is_written) co_return reply;
     if (reply) {
@@ -150,21 +151,19 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
     }
     if (attempt_count >= kMaxCommitAttemptCount) co_return reply;
     const ErrorCode code = reply.error().code;
-    if (code == ErrorCode::kGrantClosed || code == ErrorCode::kSessionExpired) {
-      lease.retire_grants();
-    } else if (code == ErrorCode::kStaleHandle && remote_inode_id) {
+    if (code == ErrorCode::kStaleHandle && remote_inode_id) {
       remote_inode_id.reset();
     } else if (code == ErrorCode::kConflict) {
       RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));
-    } else {
+    } else if (!should_store_again(code)) {
       co_return reply;
     }
   }
 }
 
-Task<Result<FileWrite>> FilePutter::store_source(const FileLayout& layout, const FileSource& source,
-                                                 GrantLease& lease) {
-  Upload upload{context_.chunk_writer, layout, source, lease, {.minimum_size = source.size}};
+Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const FileLayout& layout,
+                                                    const FileSource& source) {
+  Upload upload{context_.write_path, shard_id, layout, source};
   TaskGroup group;
   for (uint64_t offset = 0; offset < source.size && upload.status; offset += kChunkSize) {
     const ByteRange range{offset, std::min(offset + kChunkSize, source.size)};
@@ -177,32 +176,33 @@ Task<Result<FileWrite>> FilePutter::store_source(const FileLayout& layout, const
   }
   co_await group.join();
   RIDGE_CO_TRY(upload.status);
-  std::ranges::sort(upload.write.chunks, {}, &ChunkWrite::index);
-  co_return std::move(upload.write);
+  co_return std::move(upload.chunks);
 }
 
 Task<Result<InodeReply>> FilePutter::commit_by_name(const Credentials& credentials, const Link& link,
-                                                    FileWrite write, const PutOptions& options) {
-  return context_.names.create({.header = {credentials},
-                                .directory_id = link.directory_id,
-                                .name = link.name,
-                                .create_mode = options.create_mode,
-                                .mode = options.mode,
-                                .open = {.access = kWriteAccess},
-                                .contents = std::move(write),
-                                .policy = options.policy,
-                                .modification_time = options.modification_time});
+                                                    uint64_t size, StoredChunks chunks,
+                                                    const PutOptions& options) {
+  return context_.write_path.commit(CreateRequest{.header = {credentials},
+                                                  .directory_id = link.directory_id,
+                                                  .name = link.name,
+                                                  .create_mode = options.create_mode,
+                                                  .mode = options.mode,
+                                                  .open = {.access = kWriteAccess},
+                                                  .contents = FileWrite{.minimum_size = size},
+                                                  .policy = options.policy,
+                                                  .modification_time = options.modification_time},
+                                    std::move(chunks));
 }
 
 Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credentials, InodeId inode_id,
-                                                     FileWrite write, const PutOptions& options) {
-  write.should_truncate = true;
+                                                     uint64_t size, StoredChunks chunks,
+                                                     const PutOptions& options) {
   CommitWriteRequest request{.header = {credentials},
                              .inode_id = inode_id,
-                             .write = std::move(write),
+                             .write = {.should_truncate = true, .minimum_size = size},
                              .modification_time = options.modification_time};
   RIDGE_CO_ASSIGN(ChangeContentsReply reply,
-                  co_await context_.caller.call_mutation(get_shard_id(inode_id), std::move(request)));
+                  co_await context_.write_path.commit(std::move(request), std::move(chunks)));
   co_return InodeReply{.attributes = reply.attributes, .layout = std::move(reply.layout), .is_written = true};
 }
 

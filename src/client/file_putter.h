@@ -26,11 +26,12 @@ class FilePutter {
   void store_hint(InodeId directory_id, std::shared_ptr<LayoutHint> hint);
   std::shared_ptr<LayoutHint> get_hint(const Credentials& credentials, InodeId directory_id,
                                        const PutOptions& options);
-  Task<Result<FileWrite>> store_source(const FileLayout& layout, const FileSource& source, GrantLease& lease);
-  Task<Result<InodeReply>> commit_by_name(const Credentials& credentials, const Link& link, FileWrite write,
-                                          const PutOptions& options);
-  Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, InodeId inode_id, FileWrite write,
-                                           const PutOptions& options);
+  Task<Result<StoredChunks>> store_source(ShardId shard_id, const FileLayout& layout,
+                                          const FileSource& source);
+  Task<Result<InodeReply>> commit_by_name(const Credentials& credentials, const Link& link, uint64_t size,
+                                          StoredChunks chunks, const PutOptions& options);
+  Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, InodeId inode_id, uint64_t size,
+                                           StoredChunks chunks, const PutOptions& options);
   Task<Result<InodeReply>> store_and_commit(const Credentials& credentials, const Link& link,
                                             const FileSource& source, const PutOptions& options,
                                             const FileLayout& layout);

@@ -26,8 +26,7 @@ struct FileWriter::Change {
   bool is_closing = false;
   int attempt_count = 0;
 
-  std::optional<GrantLease> lease;
-  std::optional<Result<std::vector<ChunkWrite>>> stored_chunks;
+  std::optional<Result<StoredChunks>> stored_chunks;
   TaskGroup store_task;
 };
 

@@ -40,9 +40,9 @@ std::vector<ChunkData> cut_chunks(const ExtentBuffer& buffer, uint64_t base_offs
   return chunks;
 }
 
-Result<std::vector<ChunkWrite>> collect_values(std::vector<Result<ChunkWrite>> results) {
-  std::vector<ChunkWrite> chunks;
-  for (Result<ChunkWrite>& result : results) {
+Result<StoredChunks> collect_values(std::vector<Result<std::unique_ptr<StoredChunk>>> results) {
+  StoredChunks chunks;
+  for (auto& result : results) {
     RIDGE_ASSIGN(chunks.emplace_back(), std::move(result));
   }
   return chunks;
@@ -96,15 +96,14 @@ Task<> FileWriter::run_first_operation() {
 
 void FileWriter::start_storing(Change& change) {
   change.stored_chunks.reset();
-  change.lease.emplace(context_.get_grant_pool(get_shard_id(inode_id_)));
   change.store_task.spawn(store_blobs(change));
 }
 
 Task<> FileWriter::store_blobs(Change& change) {
   const std::shared_ptr<const FileLayout> layout = layout_;
-  std::vector<Task<Result<ChunkWrite>>> tasks;
+  std::vector<Task<Result<std::unique_ptr<StoredChunk>>>> tasks;
   for (ChunkData& chunk : cut_chunks(change.buffer, change.base_offset)) {
-    tasks.push_back(context_.chunk_writer.write_chunk(*layout, std::move(chunk), *change.lease));
+    tasks.push_back(context_.write_path.store_chunk(get_shard_id(inode_id_), *layout, std::move(chunk)));
   }
   change.stored_chunks = collect_values(co_await when_all(std::move(tasks)));
   work_available_.notify_all();
@@ -124,7 +123,7 @@ Task<size_t> FileWriter::wait_for_batch() {
     }
     while (!change.stored_chunks) co_await work_available_.wait();
     if (change.is_append() || change.stored_chunks->has_error()) co_return change_count + 1;
-    const ChunkWrite& chunk = (*change.stored_chunks)->front();
+    const ChunkWrite& chunk = (*change.stored_chunks)->front()->upload.get_shape();
     blob_count += count_blobs(chunk);
     range_count += chunk.layer.ranges.size();
     if (blob_count > kMaxCommitBlobCount || range_count > kMaxBatchRangeCount) break;
@@ -138,17 +137,17 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   const Change& first_change = *queue_.front();
   CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
+  StoredChunks chunks;
   for (size_t index = 0; index < change_count; ++index) {
     Change& change = *queue_[index];
-    RIDGE_CO_ASSIGN(std::vector<ChunkWrite> chunks, std::move(*change.stored_chunks));
-    std::ranges::move(chunks, std::back_inserter(request.write.chunks));
+    RIDGE_CO_TRY(*change.stored_chunks);
+    std::ranges::move(**change.stored_chunks, std::back_inserter(chunks));
     request.is_closing |= change.is_closing;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
   }
-  std::ranges::sort(request.write.chunks, {}, &ChunkWrite::index);
 
   is_commit_in_flight_ = true;
-  auto reply = co_await context_.caller.call_mutation(get_shard_id(inode_id_), std::move(request));
+  auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));
   Status status;
   if (reply) {
     record_reply(std::move(*reply));
@@ -162,13 +161,12 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
 
 Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
   Change& first_change = *queue_.front();
-  const bool is_conflict = error.code == ErrorCode::kConflict;
   const bool is_outcome_unknown = error.code == ErrorCode::kSessionExpired;
-  if (!is_conflict && !is_outcome_unknown && error.code != ErrorCode::kGrantClosed) co_return error;
+  if (!should_store_again(error.code)) co_return error;
   const int max_attempt_count = first_change.is_append() ? kMaxAppendAttemptCount : kMaxCommitAttemptCount;
   if (++first_change.attempt_count >= max_attempt_count) co_return error;
 
-  if (first_change.is_append() || is_conflict) {
+  if (first_change.is_append() || error.code == ErrorCode::kConflict) {
     if (first_change.attempt_count > 1) co_await sleep_for(get_random_duration(0ms, kMaxConflictDelay));
     RIDGE_CO_ASSIGN(GetLayoutReply current,
                     co_await context_.fetch_layout(first_change.credentials, inode_id_));
@@ -180,7 +178,6 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
     layout_ = std::make_shared<FileLayout>(std::move(*current.layout));
     if (first_change.is_append()) first_change.base_offset = attributes_.size;
   }
-  for (size_t index = 0; index < change_count && !is_conflict; ++index) queue_[index]->lease->retire_grants();
   for (size_t index = 0; index < change_count; ++index) start_storing(*queue_[index]);
   co_return {};
 }

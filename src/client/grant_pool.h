@@ -8,7 +8,7 @@
 
 #include "client/namespace/shard_caller.h"
 #include "client/shared_result.h"
-#include "transfer/chunk_writer.h"
+#include "transfer/blob_writer.h"
 
 namespace ridge {
 
@@ -20,11 +20,11 @@ class GrantPool {
 
   // Starts acquiring a grant if few ids are left.
   void prefetch_grant();
-  // Releases all grants. No GrantLease may exist.
+  // Releases all grants. No BlobIdAllocator may exist.
   Task<> close();
 
  private:
-  friend class GrantLease;
+  friend class BlobIdAllocator;
 
   struct Grant {
     GrantId id{};
@@ -48,10 +48,10 @@ class GrantPool {
   TaskGroup tasks_;
 };
 
-// Allocates the blob ids of one commit, and keeps their grants open for as long as it exists.
-class GrantLease : public BlobIdSource {
+// Allocates the blob ids of one chunk, and keeps their grants open for as long as it exists.
+class BlobIdAllocator : public BlobIdSource {
  public:
-  explicit GrantLease(GrantPool& pool) : pool_(pool) {}
+  explicit BlobIdAllocator(GrantPool& pool) : pool_(pool) {}
 
   Task<Result<BlobId>> allocate_blob_id() override;
   uint64_t get_write_capability(BlobId blob_id) const override;

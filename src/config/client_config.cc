@@ -42,6 +42,7 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   reader.read_size("unstriped_below", options.write_shape.unstriped_below_bytes);
   reader.read_size("immediate_below", options.write_shape.immediate_below_bytes);
   reader.read_size("immediate_above", options.write_shape.immediate_above_bytes);
+  reader.read_size("resync_buffer", options.write_shape.resync_buffer_bytes);
   if (reader.has_key("key") == reader.has_key("key_file")) {
     reader.reject_value("key", "exactly one of key and key_file is required");
   }

@@ -27,7 +27,7 @@ unsigned char* to_isal_pointer(const char* data) {
 }
 
 // Returns one linear combination of `inputs` for each row of `coefficients`.
-std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::span<const Bytes> inputs,
+std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::vector<ByteChain> inputs,
                                  size_t unit_size) {
   const auto input_count = static_cast<int>(inputs.size());
   const auto output_count = static_cast<int>(coefficients.size() / inputs.size());
@@ -41,33 +41,41 @@ std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::spa
     outputs.push_back(buffer.share());
     output_pointers.push_back(to_isal_pointer(buffer.data()));
   }
-  std::vector<unsigned char*> input_pointers;
-  size_t common_size = unit_size;
-  for (const Bytes& input : inputs) {
+  for (ByteChain& input : inputs) {
     RIDGE_ASSERT(input.size() <= unit_size);
-    input_pointers.push_back(to_isal_pointer(input.data()));
-    common_size = std::min(common_size, input.size());
+    input.append_zeros(unit_size - input.size());
   }
-  ec_encode_data(static_cast<int>(common_size), input_count, output_count, tables.data(),
-                 input_pointers.data(), output_pointers.data());
 
-  // Only the part past the shortest unit is copied for padding.
-  const size_t tail_size = unit_size - common_size;
-  if (tail_size == 0) return outputs;
-  std::vector<char> tails(tail_size * inputs.size());
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    std::ranges::copy(inputs[index].view().substr(common_size), &tails[index * tail_size]);
-    input_pointers[index] = to_isal_pointer(&tails[index * tail_size]);
+  // Each step covers bytes that are contiguous in every input, so nothing is copied.
+  std::vector<std::string_view> remainders(inputs.size());
+  std::vector<size_t> slice_counts(inputs.size());
+  std::vector<unsigned char*> input_pointers(inputs.size());
+  for (size_t offset = 0; offset < unit_size;) {
+    size_t step_size = unit_size - offset;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (remainders[index].empty())
+        remainders[index] = inputs[index].get_slices()[slice_counts[index]++].view();
+      input_pointers[index] = to_isal_pointer(remainders[index].data());
+      step_size = std::min(step_size, remainders[index].size());
+    }
+    ec_encode_data(static_cast<int>(step_size), input_count, output_count, tables.data(),
+                   input_pointers.data(), output_pointers.data());
+    for (std::string_view& remainder : remainders) remainder.remove_prefix(step_size);
+    for (unsigned char*& pointer : output_pointers) pointer += step_size;
+    offset += step_size;
   }
-  for (unsigned char*& pointer : output_pointers) pointer += common_size;
-  ec_encode_data(static_cast<int>(tail_size), input_count, output_count, tables.data(), input_pointers.data(),
-                 output_pointers.data());
   return outputs;
 }
 
 }  // namespace
 
 std::vector<Bytes> compute_parity(std::span<const Bytes> data_units, size_t unit_size,
+                                  size_t parity_unit_count) {
+  return compute_parity(std::vector<ByteChain>(data_units.begin(), data_units.end()), unit_size,
+                        parity_unit_count);
+}
+
+std::vector<Bytes> compute_parity(const std::vector<ByteChain>& data_units, size_t unit_size,
                                   size_t parity_unit_count) {
   Matrix generator = make_generator_matrix(data_units.size() + parity_unit_count, data_units.size());
   return combine_units(std::span(generator).last(parity_unit_count * data_units.size()), data_units,
@@ -78,7 +86,7 @@ Bytes rebuild_data_unit(std::span<const std::optional<Bytes>> units, size_t data
                         size_t unit_index) {
   Matrix generator = make_generator_matrix(units.size(), data_unit_count);
   Matrix present_rows;
-  std::vector<Bytes> inputs;
+  std::vector<ByteChain> inputs;
   for (size_t index = 0; index < units.size() && inputs.size() < data_unit_count; ++index) {
     if (!units[index]) continue;
     inputs.push_back(*units[index]);

@@ -24,6 +24,13 @@ class ChunkStore {
   virtual void replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) = 0;
 };
 
+// What a commit says about the copies and parity of a chunk.
+enum class RedundancyMode : uint8_t {
+  kRequired = 0,  // Those that it has are part of the write.
+  kOptional,      // They are the result of background resync, so a pause discards them.
+  kClaimed,       // It has none, and the writer will send them with a CommitRedundancyRequest.
+};
+
 // Durable blobs with new bytes for one chunk. The shard assigns the generations and the mirrors.
 struct ChunkWrite {
   ChunkIndex index = 0;
@@ -31,6 +38,13 @@ struct ChunkWrite {
   // The same bytes for each further data mirror without nosync, in id order. Each is attached if its mirror
   // is current in the chunk or it replaces the whole chunk. Immediate sync requires them, and all parity.
   std::vector<Layer> extra_layers;
+  RedundancyMode redundancy_mode = RedundancyMode::kRequired;
+
+  bool has_redundancy() const { return layer.parity || !extra_layers.empty(); }
+  void remove_redundancy() {
+    layer.parity.reset();
+    extra_layers.clear();
+  }
 };
 
 // One atomic change of contents.
@@ -91,6 +105,10 @@ class LayoutEditor {
   // `snapshot` is the layout that the worker was given. Returns true if any part was accepted.
   // The caller must not commit it unless the grant of its new blobs is open.
   Result<bool> apply_resync(const FileLayout& snapshot, const ResyncScope& scope, ResyncResult result);
+  // The same for the copies and parity of `write`, whose first copy is committed. It accepts parity while the
+  // chunk has those very blobs, and copies while they are its last change. Returns true if it changed the
+  // layout.
+  bool add_redundancy(ChunkWrite write);
   // Visits up to `chunk_limit` chunks of the pending sweeps. Returns true if none remain.
   bool run_sweeps(size_t chunk_limit);
   // Marks the mirrors in `scope` whose chunks are all current as holding the present generation. It is the
@@ -126,6 +144,7 @@ class LayoutEditor {
   void finish_edit();
   Status check_targets(const Layer& layer) const;
 
+  Status check_layers(const ChunkWrite& write) const;
   Status check_write(const FileWrite& write) const;
   Status check_sweep_limit() const;
   bool has_full_redundancy(const ChunkWrite& write) const;

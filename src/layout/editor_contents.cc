@@ -57,6 +57,24 @@ bool visit_extra_layers(Layout& layout, Write& write, Visitor visitor) {
 
 }  // namespace
 
+Status LayoutEditor::check_layers(const ChunkWrite& write) const {
+  RIDGE_TRY(check_targets(write.layer));
+  for (const Layer& extra_layer : write.extra_layers) {
+    RIDGE_TRY(check_targets(extra_layer));
+    if (extra_layer.ranges != write.layer.ranges) {
+      return make_error(ErrorCode::kInvalidArgument, "the copies of chunk {} have different ranges",
+                        write.index);
+    }
+    if (extra_layer.unit_size == write.layer.unit_size &&
+        !std::ranges::equal(extra_layer.units, write.layer.units, {}, &BlobRef::checksum,
+                            &BlobRef::checksum)) {
+      return make_error(ErrorCode::kInvalidArgument, "the copies of chunk {} have different checksums",
+                        write.index);
+    }
+  }
+  return {};
+}
+
 Status LayoutEditor::check_write(const FileWrite& write) const {
   RIDGE_TRY(check_file_size(std::max(write.minimum_size, write.assumed_append_offset.value_or(0))));
   ChunkIndex next_index = 0;
@@ -66,14 +84,7 @@ Status LayoutEditor::check_write(const FileWrite& write) const {
       return make_error(ErrorCode::kInvalidArgument, "chunk {} of a write is out of order",
                         chunk_write.index);
     }
-    RIDGE_TRY(check_targets(chunk_write.layer));
-    for (const Layer& extra_layer : chunk_write.extra_layers) {
-      RIDGE_TRY(check_targets(extra_layer));
-      if (extra_layer.ranges != chunk_write.layer.ranges) {
-        return make_error(ErrorCode::kInvalidArgument, "the copies of chunk {} have different ranges",
-                          chunk_write.index);
-      }
-    }
+    RIDGE_TRY(check_layers(chunk_write));
     if (layout_.sync_mode == SyncMode::kImmediate && !has_full_redundancy(chunk_write)) {
       RIDGE_RECORD_BRANCH("immediate write without redundancy refused");
       return make_error(ErrorCode::kConflict,

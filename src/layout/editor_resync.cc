@@ -156,6 +156,44 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
   return is_accepted;
 }
 
+bool LayoutEditor::add_redundancy(ChunkWrite write) {
+  Chunk chunk;
+  if (!check_layers(write) || !load_chunk(write.index, chunk)) return false;
+  const MirrorId primary_id = get_primary_mirror(layout_).id;
+  const ChunkCopy* source = find_copy(chunk, primary_id);
+  if (source == nullptr) return false;
+  const auto written = std::ranges::find(source->layers, write.layer.units, &Layer::units);
+  if (written == source->layers.end() || count_bytes(written->ranges) != count_bytes(write.layer.ranges))
+    return false;
+  // Parity belongs to its layer. A copy needs the chunk's zeroed ranges as of the write, and only the present
+  // ones are known.
+  const bool is_newest = written->generation == chunk.generation && &*written == &source->layers.back();
+  const bool is_mislabelled = !is_newest && RIDGE_IS_BUG_PLANTED("writer-resync-ignores-later-writes");
+  if (!is_newest && !is_mislabelled) write.extra_layers.clear();
+
+  ResyncResult result{.chunk_index = chunk.index, .chunk_generation = chunk.generation};
+  if (written != source->layers.begin())
+    result.patch = {std::prev(written)->generation, written->ranges, source->data_ranges};
+  const auto add_copy = [&](MirrorId mirror_id, Layer& layer) {
+    assign_parity_mirror(mirror_id, layer);
+    layer.generation = is_mislabelled ? chunk.generation : written->generation;
+    layer.ranges = written->ranges;  // The commit may have moved an append.
+    result.copies.push_back(
+        {.mirror_id = mirror_id, .layer = std::move(layer), .has_new_data = mirror_id != primary_id});
+  };
+  add_copy(primary_id, write.layer);
+  auto extra_layer = write.extra_layers.begin();
+  for (const Mirror& mirror : layout_.mirrors) {
+    if (extra_layer == write.extra_layers.end()) break;
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id) continue;
+    const ChunkCopy* copy = find_copy(chunk, mirror.id);
+    if (copy == nullptr || copy->generation < chunk.generation) add_copy(mirror.id, *extra_layer);
+    ++extra_layer;
+  }
+  const Result<bool> is_accepted = apply_resync(layout_, {}, std::move(result));
+  return is_accepted && *is_accepted;
+}
+
 bool LayoutEditor::advance_current_mirrors(const ResyncScope& scope) {
   // The counters do not include a pending kZero sweep.
   if (has_sweep(layout_, Sweep::Kind::kZero)) return false;

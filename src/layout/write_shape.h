@@ -16,6 +16,10 @@ struct WriteShapeOptions {
   // them if the time to durable has slack (journal/075-immediate-sync-by-size.md).
   uint64_t immediate_below_bytes = 0;
   uint64_t immediate_above_bytes = UINT64_MAX;
+  // Bounds the copies and parity that the writer is storing in the background. The storage servers resync
+  // what does not fit. Zero leaves everything to them, which costs CPU time and traffic between the servers;
+  // set it where the client's network link limits its writes (journal/231-writer-resync.md).
+  uint64_t resync_buffer_bytes = uint64_t{128} << 20;
 };
 
 }  // namespace ridge

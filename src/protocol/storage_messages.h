@@ -19,6 +19,7 @@ enum class IoClass : uint8_t { kClient = 0, kResync, kScrub };
 struct PutBlobReply {
   // The cluster cannot promise space for `redundancy_bytes`, so the writer must store them before it commits.
   bool is_deferral_refused = false;
+  Duration disk_time{};  // From the arrival of the blob until it was durable.
 };
 
 // Stores a blob, and replies once it is durable. A retry with the same contents succeeds again.

@@ -71,6 +71,9 @@ class Network {
   virtual Task<Result<std::unique_ptr<RawStream>>> connect(Address address) = 0;
   // Returns how many outgoing connections one pool on this runtime may keep open.
   virtual size_t get_connection_limit() const = 0;
+  // Estimates the bytes of outgoing connections that wait for this host's network link. It costs a system
+  // call for each connection that was written to since the last call.
+  virtual uint64_t count_queued_bytes() = 0;
 };
 
 }  // namespace ridge

@@ -152,6 +152,14 @@ class SimulatedNetwork::Interface final : public Network {
   Interface(SimulatedNetwork& network, std::string host_name)
       : network_(network), host_name_(std::move(host_name)) {}
 
+  uint64_t count_queued_bytes() override {
+    const auto entry = network_.links_.find(host_name_);
+    if (entry == network_.links_.end()) return 0;
+    const Duration queue_time =
+        std::max(entry->second.idle_time - network_.scheduler_.get_time(), Duration());
+    return queue_time / 1us * entry->second.bytes_per_second / std::micro::den;
+  }
+
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
     Address bound_address{host_name_, address.port};
     if (address.port == 0) {
@@ -263,12 +271,18 @@ void SimulatedNetwork::send_segment(const std::shared_ptr<Pipe>& pipe, ByteChain
   scheduler_.record_in_trace(segment.size());
   pipe->unread_bytes += segment.size();
   pipe->segments_in_flight.push_back(std::move(segment));
-  schedule_delivery(pipe);
+  schedule_delivery(pipe, pipe->segments_in_flight.back().size());
 }
 
-void SimulatedNetwork::schedule_delivery(const std::shared_ptr<Pipe>& pipe) {
+void SimulatedNetwork::schedule_delivery(const std::shared_ptr<Pipe>& pipe, size_t byte_count) {
+  Duration send_time = scheduler_.get_time();
+  if (const auto entry = links_.find(pipe->source_host); entry != links_.end()) {
+    Link& link = entry->second;
+    send_time = link.idle_time =
+        std::max(send_time, link.idle_time) + Duration(byte_count * std::nano::den / link.bytes_per_second);
+  }
   // Each callback delivers the oldest segment, so their own order does not matter.
-  scheduler_.schedule_at(scheduler_.get_time() + scheduler_.draw_latency(latency_),
+  scheduler_.schedule_at(send_time + scheduler_.draw_latency(latency_),
                          [this, pipe] { deliver_segment(*pipe); });
 }
 

@@ -20,6 +20,10 @@ class SimulatedNetwork {
 
   // Sets the one-way latency. A stream never reorders its bytes.
   void set_latency(LatencyRange latency) { latency_ = latency; }
+  // Caps what the host sends to all others. Its writes leave in order.
+  void set_send_rate(const std::string& host_name, uint64_t bytes_per_second) {
+    links_[host_name].bytes_per_second = bytes_per_second;
+  }
   // Holds the bytes that `source_host` sends to `destination_host` until heal(), and prevents new
   // connections between the two. "*" matches every other host.
   void block(const std::string& source_host, const std::string& destination_host);
@@ -43,12 +47,16 @@ class SimulatedNetwork {
   class Socket;
   class ListeningSocket;
   class Interface;
+  struct Link {
+    uint64_t bytes_per_second = 0;
+    Duration idle_time{};  // When it has sent its queue.
+  };
 
   bool is_blocked(const std::string& source_host, const std::string& destination_host) const;
   std::shared_ptr<Pipe> make_pipe(const std::string& source_host, const std::string& destination_host);
   // An empty `segment` is the end of the stream.
   void send_segment(const std::shared_ptr<Pipe>& pipe, ByteChain segment);
-  void schedule_delivery(const std::shared_ptr<Pipe>& pipe);
+  void schedule_delivery(const std::shared_ptr<Pipe>& pipe, size_t byte_count = 0);
   void deliver_segment(Pipe& pipe);
   void release_held_segments();
 
@@ -57,6 +65,7 @@ class SimulatedNetwork {
   uint64_t sent_bytes_ = 0;
   double duplication_probability_ = 0;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Link> links_;
   std::set<std::string> hosts_without_power_;
   std::map<Address, ListeningSocket*> listeners_;
   // Each pipe stays at least until both ends are closed and nothing is in flight.

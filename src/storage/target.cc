@@ -69,17 +69,19 @@ class TargetService {
     const uint64_t redundancy_bytes = request.redundancy_bytes;
     const uint32_t domain_count = std::max(request.domain_count, 1U);
     const uint64_t map_epoch = request.map_epoch;
+    const TimePoint start_time = get_time();
     const Status status = co_await store_.put_blob(std::move(request));
     // Writes that failed on a full cluster have left blobs that no file references.
     if (status.has_error_code(ErrorCode::kNoSpace)) collector_.request_round();
     RIDGE_CO_TRY(status);
     collector_.record_put(blob_id);
-    if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count))
-      co_return PutBlobReply{};
+    PutBlobReply reply{.disk_time = get_time() - start_time};
+    if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count)) co_return reply;
     // The writer's map may have more targets with free space.
     if (connection_.get_map()->epoch < map_epoch)
       co_await with_timeout(kMapFetchTimeout, connection_.require_map_epoch(map_epoch));
-    co_return PutBlobReply{.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count)};
+    reply.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count);
+    co_return reply;
   }
 
   bool try_defer_redundancy(uint64_t byte_count, uint32_t domain_count) {

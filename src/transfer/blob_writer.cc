@@ -177,7 +177,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
     std::vector<PendingUnit> failed_units;
     for (size_t index = 0; index < units.size(); ++index) {
       if (replies[index]) {
-        stripe.is_deferral_refused |= replies[index]->is_deferral_refused;
+        stripe.reply.is_deferral_refused |= replies[index]->is_deferral_refused;
+        stripe.reply.disk_time = std::max(stripe.reply.disk_time, replies[index]->disk_time);
         continue;
       }
       const Error error = replies[index].error();
@@ -218,7 +219,7 @@ Task<Result<PutBlobReply>> BlobWriter::store_first_copy(std::vector<PendingUnit>
   for (Backoff backoff(20ms, 500ms);; co_await backoff.wait()) {
     stripe.has_busy_target = false;
     const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
-    if (status) co_return PutBlobReply{stripe.is_deferral_refused};
+    if (status) co_return stripe.reply;
     const Error& error = status.error();
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.

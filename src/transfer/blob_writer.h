@@ -61,8 +61,8 @@ class BlobWriter {
 
   struct Stripe {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
-    bool is_deferral_refused = false;
-    bool has_busy_target = false;  // In the last attempt.
+    PutBlobReply reply;              // The worst values of the stored units.
+    bool has_busy_target = false;    // In the last attempt.
   };
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
-#include "runtime/task_group.h"
 
 namespace ridge {
 namespace {
@@ -18,66 +17,84 @@ Status check_writable_domains(const ClusterMap& map, uint32_t required_count) {
   return make_error(ErrorCode::kRefused, "only {} are up and writable", domain_ids.size());
 }
 
-// Adds parity to `layer` if its mirror has parity.
-void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& layer) {
-  if (const Mirror* parity_mirror = find_parity_mirror(layout, mirror_id);
-      parity_mirror != nullptr && !parity_mirror->is_nosync)
-    add_parity_shape(layer, parity_mirror->id, parity_mirror->geometry.parity_unit_count);
+// For the blobs that the commit to a file with SyncMode::kDelayed waits for.
+StoreOptions make_store_options(const FileLayout& layout, uint64_t byte_count) {
+  return {.allows_weak_placement = true,
+          .retry_period = kStoreRetryPeriod,
+          .domain_count = get_required_domain_count(layout, byte_count)};
 }
 
-Error explain_store_error(const Error& error) {
-  if (error.code != ErrorCode::kRefused) return error;
-  return {ErrorCode::kUnreachable, "no storage server is up and writable; see 'ridge server list'"};
+// Adds parity to `layer` if its mirror has parity.
+void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& layer) {
+  const Mirror* parity_mirror = find_parity_mirror(layout, mirror_id);
+  if (parity_mirror != nullptr && !parity_mirror->is_nosync)
+    add_parity_shape(layer, parity_mirror->id, parity_mirror->geometry.parity_unit_count);
 }
 
 }  // namespace
 
-Task<Status> ChunkWriter::store_all_copies(const FileLayout& layout, const ByteChain& data,
-                                           bool is_first_copy_stored, ChunkWrite& write,
-                                           ChunkPlacement& placement, BlobIdSource& blob_ids,
-                                           StoreOptions options) {
-  const MirrorId primary_id = get_primary_mirror(layout).id;
-  add_mirror_parity(layout, primary_id, write.layer);
-  std::vector<std::vector<PendingUnit>> stripes;
-  if (!is_first_copy_stored || write.layer.parity) {
-    std::vector<PendingUnit> units = encode_layer(primary_id, write.layer, data);
-    if (is_first_copy_stored) units.erase(units.begin(), units.begin() + std::ssize(write.layer.units));
-    stripes.push_back(std::move(units));
-  }
-  // The pending units point into the layers.
-  write.extra_layers.reserve(layout.mirrors.size());
+// Adds the parity and the further copies to `write_`, whose data units have their checksums. The first stripe
+// is the parity of the first copy, and may be empty.
+Task<std::vector<ChunkUpload::Stripe>> ChunkUpload::encode_redundancy(const FileLayout& layout,
+                                                                      const ByteChain& data) {
+  write_.remove_redundancy();
+  add_mirror_parity(layout, primary_id_, write_.layer);
+  absl::InlinedVector<MirrorId, 2> mirror_ids;
   for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id) continue;
-    Layer& layer = write.extra_layers.emplace_back(
-        make_layer_shape(0, write.layer.ranges, get_mirror_geometry(layout, mirror.id)));
-    add_mirror_parity(layout, mirror.id, layer);
-    stripes.push_back(encode_layer(mirror.id, layer, data));
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync || mirror.id == primary_id_) continue;
+    mirror_ids.push_back(mirror.id);
+    write_.extra_layers.push_back(
+        make_layer_shape(0, write_.layer.ranges, get_mirror_geometry(layout, mirror.id)));
+    add_mirror_parity(layout, mirror.id, write_.extra_layers.back());
   }
+  std::vector<Stripe> stripes(1 + mirror_ids.size());
+  co_await run_bulk_work(write_.layer.parity ? data.size() : 0, [&] {
+    if (write_.layer.parity) stripes.front() = encode_parity(primary_id_, write_.layer, data);
+    for (size_t index = 0; index < mirror_ids.size(); ++index)
+      stripes[1 + index] = encode_layer(mirror_ids[index], write_.extra_layers[index], data, &write_.layer);
+  });
+  co_return stripes;
+}
+
+Task<Status> ChunkUpload::store_stripes(std::vector<Stripe> stripes, StoreOptions options) {
+  std::erase_if(stripes, [](const Stripe& stripe) { return stripe.empty(); });
+  BlobWriter& blob_writer = writer_.blob_writer;
+  if (stripes.size() == 1)
+    co_return co_await blob_writer.store_units(std::move(stripes.front()), placement_, blob_ids_, options);
   // get_required_domain_count() guarantees a placement only if the stripes with the fewest data units go
   // first.
   std::ranges::stable_sort(stripes, std::greater(),
-                           [](const auto& units) { return units.front().data.size(); });
+                           [](const Stripe& stripe) { return stripe.front().data.size(); });
   std::vector<Task<Status>> stores;
   stores.reserve(stripes.size());
-  for (std::vector<PendingUnit>& units : stripes)
-    stores.push_back(blob_writer_.store_units(std::move(units), placement, blob_ids, options));
+  for (Stripe& stripe : stripes)
+    stores.push_back(blob_writer.store_units(std::move(stripe), placement_, blob_ids_, options));
   for (const Status& status : co_await when_all(std::move(stores))) RIDGE_CO_TRY(status);
   co_return {};
 }
 
+// `first_copy` has the data units that are not stored yet.
+Task<Status> ChunkUpload::store_all_copies(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
+                                           StoreOptions options) {
+  std::vector<Stripe> stripes = co_await encode_redundancy(layout, data);
+  stripes.front().insert(stripes.front().begin(), first_copy.begin(), first_copy.end());
+  RIDGE_CO_TRY(co_await store_stripes(std::move(stripes), options));
+  is_redundancy_stored_ = true;
+  co_return {};
+}
+
 // Stores all copies and parity by the placement rule, and waits for the failure domains that this needs.
-Task<Status> ChunkWriter::store_protected(const FileLayout& layout, const ByteChain& data, ChunkWrite& write,
-                                          BlobIdSource& blob_ids) {
+Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteChain& data,
+                                          Stripe first_copy) {
   StoreOptions options{.domain_count = get_required_domain_count(layout, data.size())};
   const TimePoint deadline = get_time() + kStoreRetryPeriod;
   for (Backoff backoff(50ms, 500ms);; co_await backoff.wait()) {
-    Status status = check_writable_domains(*connection_.get_map(), options.domain_count);
+    Status status = check_writable_domains(*writer_.connection.get_map(), options.domain_count);
     if (status) {
       // All stripes are placed anew, because one may block another's failover.
-      ChunkPlacement placement;
+      placement_ = {};
       options.retry_period = deadline - get_time();
-      write.extra_layers.clear();
-      status = co_await store_all_copies(layout, data, false, write, placement, blob_ids, options);
+      status = co_await store_all_copies(layout, data, first_copy, options);
     }
     if (!status.has_error_code(ErrorCode::kRefused) && !status.has_error_code(ErrorCode::kUnreachable))
       co_return status;
@@ -91,40 +108,92 @@ Task<Status> ChunkWriter::store_protected(const FileLayout& layout, const ByteCh
   }
 }
 
-Task<Result<ChunkWrite>> ChunkWriter::write_chunk(const FileLayout& layout, ChunkData chunk_data,
-                                                  BlobIdSource& blob_ids) {
-  const uint64_t byte_count = chunk_data.data.size();
-  const bool is_immediate = layout.sync_mode == SyncMode::kImmediate ||
-                            byte_count < shape_.immediate_below_bytes ||
-                            byte_count > shape_.immediate_above_bytes;
-  const bool is_striped = is_immediate || byte_count >= shape_.unstriped_below_bytes;
-  const MirrorId primary_id = get_primary_mirror(layout).id;
-  ChunkWrite write{
+Task<> ChunkUpload::store_in_background(std::vector<Stripe> stripes,
+                                        [[maybe_unused]] WritePlanner::BufferCharge charge) {
+  // What cannot be placed at once is better left to the shard.
+  is_redundancy_stored_ = (co_await store_stripes(std::move(stripes), {})).has_value();
+  if (is_redundancy_stored_) write_.redundancy_mode = RedundancyMode::kOptional;
+  background_task_ended_.notify_all();
+}
+
+Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
+                                        RedundancyTiming timing) {
+  WritePlanner& planner = writer_.planner;
+  const uint64_t redundancy_bytes = get_redundancy_bytes(layout, data.size());
+  const bool is_concurrent =
+      timing == RedundancyTiming::kWithFirstCopy && planner.has_buffer_space(redundancy_bytes);
+  StoreOptions options = make_store_options(layout, data.size());
+  options.redundancy_bytes = redundancy_bytes;
+  options.should_cache = !is_concurrent && redundancy_bytes > 0;
+  const auto upload = planner.get_link_monitor().track_upload();
+  std::optional<Result<PutBlobReply>> reply;
+  TaskGroup first_store;
+  first_store.spawn(task_internal::store_result(
+      writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options), reply));
+  if (is_concurrent) {
+    auto charge = planner.charge_buffer(redundancy_bytes);
+    background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
+  }
+  co_await first_store.join();
+  RIDGE_CO_TRY(*reply);
+  planner.record_disk_time((*reply)->disk_time);
+
+  if ((*reply)->is_deferral_refused) {
+    RIDGE_RECORD_BRANCH("deferral of redundancy refused");
+    co_await wait_for_redundancy();
+    write_.redundancy_mode = RedundancyMode::kRequired;
+    if (is_redundancy_stored_) co_return {};
+    // This forgets the blobs of a background store that failed.
+    const Chunk chunk{.copies = {{.mirror_id = primary_id_, .layers = {get_write().layer}}}};
+    placement_ = ChunkPlacement(chunk, {}, *writer_.connection.get_map());
+    co_return co_await store_all_copies(layout, data, {}, make_store_options(layout, data.size()));
+  }
+  if (timing == RedundancyTiming::kAfterFirstCopy && planner.can_store_now(redundancy_bytes)) {
+    auto charge = planner.charge_buffer(redundancy_bytes);
+    background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
+  } else if (background_task_.size() > 0) {
+    // Its replies may have arrived together with those of the first copy.
+    co_await yield_now();
+  }
+  co_return {};
+}
+
+Task<Status> ChunkUpload::store(const FileLayout& layout, ChunkData chunk_data) {
+  const ByteChain& data = chunk_data.data;
+  const WritePlan plan = writer_.planner.plan_write(layout, chunk_data);
+  primary_id_ = get_primary_mirror(layout).id;
+  write_ = {
       .index = chunk_data.index,
       .layer = make_layer_shape(0, std::move(chunk_data.ranges),
-                                is_striped ? get_mirror_geometry(layout, primary_id) : Geometry{})};
-  if (layout.sync_mode == SyncMode::kImmediate) {
-    RIDGE_CO_TRY(co_await store_protected(layout, chunk_data.data, write, blob_ids));
-    co_return write;
-  }
-  ChunkPlacement placement;
-  const StoreOptions options{.allows_weak_placement = true,
-                             .retry_period = kStoreRetryPeriod,
-                             .domain_count = get_required_domain_count(layout, byte_count)};
-  if (!is_immediate) {
-    StoreOptions first_options = options;
-    first_options.redundancy_bytes = get_redundancy_bytes(layout, byte_count);
-    first_options.should_cache = first_options.redundancy_bytes > 0;
-    const Result<PutBlobReply> reply = co_await blob_writer_.store_first_copy(
-        encode_layer(primary_id, write.layer, chunk_data.data), placement, blob_ids, first_options);
-    if (!reply) co_return explain_store_error(reply.error());
-    if (!reply->is_deferral_refused) co_return write;
-    RIDGE_RECORD_BRANCH("deferral of redundancy refused");
-  }
-  const Status status =
-      co_await store_all_copies(layout, chunk_data.data, !is_immediate, write, placement, blob_ids, options);
-  if (!status) co_return explain_store_error(status.error());
-  co_return write;
+                                plan.is_striped ? get_mirror_geometry(layout, primary_id_) : Geometry{})};
+  Stripe units;
+  co_await run_bulk_work(data.size(), [&] { units = encode_layer(primary_id_, write_.layer, data); });
+  if (layout.sync_mode == SyncMode::kImmediate)
+    co_return co_await store_protected(layout, data, std::move(units));
+  Task<Status> task =
+      plan.timing == RedundancyTiming::kBeforeCommit
+          ? store_all_copies(layout, data, std::move(units), make_store_options(layout, data.size()))
+          : store_delayed(layout, data, std::move(units), plan.timing);
+  const Status status = co_await task;
+  if (!status.has_error_code(ErrorCode::kRefused)) co_return status;
+  co_return Error{ErrorCode::kUnreachable, "no storage server is up and writable; see 'ridge server list'"};
+}
+
+ChunkWrite ChunkUpload::get_write() const {
+  if (is_redundancy_stored_) return write_;
+  ChunkWrite write{.index = write_.index, .layer = write_.layer};
+  write.remove_redundancy();
+  if (background_task_.size() > 0) write.redundancy_mode = RedundancyMode::kClaimed;
+  return write;
+}
+
+Task<> ChunkUpload::wait_for_redundancy() {
+  while (background_task_.size() > 0) co_await background_task_ended_.wait();
+}
+
+void ChunkUpload::abandon_redundancy() {
+  background_task_.cancel_all();
+  background_task_ended_.notify_all();
 }
 
 }  // namespace ridge

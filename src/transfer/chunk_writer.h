@@ -2,44 +2,63 @@
 
 #include "cluster/connection.h"
 #include "layout/editor.h"
+#include "runtime/task_group.h"
 #include "transfer/blob_writer.h"
+#include "transfer/write_planner.h"
 
 namespace ridge {
 
 // How long a write waits for storage servers. It is enough for all of them to restart.
 inline constexpr Duration kStoreRetryPeriod = 60s;
 
-// Bytes for one chunk.
-struct ChunkData {
-  ChunkIndex index = 0;
-  RangeList ranges;  // Relative to the chunk. 1 to kMaxLayerRangeCount ranges.
-  ByteChain data;    // The bytes of `ranges`, concatenated.
+// What the uploads of one process share, so that its placement is sticky and its memory is bounded.
+struct ChunkWriter {
+  ChunkWriter(ClusterConnection& cluster_connection, WriteShapeOptions shape)
+      : connection(cluster_connection), blob_writer(connection), planner(connection, shape) {}
+
+  ClusterConnection& connection;
+  BlobWriter blob_writer;
+  WritePlanner planner;
 };
 
-// Places, cuts, encodes and stores the blobs of a client's writes, and fails over between targets.
-// A process uses one, so that its placement is sticky.
-class ChunkWriter {
+// Cuts, encodes, places and stores the blobs of one write to one chunk. Destroying it cancels its stores.
+class ChunkUpload {
  public:
-  explicit ChunkWriter(ClusterConnection& connection, WriteShapeOptions shape = {})
-      : connection_(connection), blob_writer_(connection), shape_(shape) {}
+  ChunkUpload(ChunkWriter& writer, BlobIdSource& blob_ids) : writer_(writer), blob_ids_(blob_ids) {}
 
-  // Returns once the blobs are durable. `layout` may be out of date: it only decides their shape, and with
-  // immediate sync the further copies and parity. It also stores those if the cluster
-  // cannot reserve space for them.
-  Task<Result<ChunkWrite>> write_chunk(const FileLayout& layout, ChunkData chunk_data,
-                                       BlobIdSource& blob_ids);
+  // Returns once the write can be committed: its first copy is durable, and so are its further copies and
+  // parity if they are required. Otherwise it may go on storing those in the background. `layout` may be out
+  // of date, because it only decides the shape of the blobs. Call it once.
+  Task<Status> store(const FileLayout& layout, ChunkData chunk_data);
+  // Returns the blobs that are durable now.
+  ChunkWrite get_write() const;
+  // Has as many layers and units as any later result of get_write().
+  const ChunkWrite& get_shape() const { return write_; }
+
+  // Waits until the background stores have finished, failed or been abandoned.
+  Task<> wait_for_redundancy();
+  void abandon_redundancy();
 
  private:
-  // Stores what `write` needs to be protected. `write.layer` has its shape, and holds `data`.
-  Task<Status> store_all_copies(const FileLayout& layout, const ByteChain& data, bool is_first_copy_stored,
-                                ChunkWrite& write, ChunkPlacement& placement, BlobIdSource& blob_ids,
-                                StoreOptions options);
-  Task<Status> store_protected(const FileLayout& layout, const ByteChain& data, ChunkWrite& write,
-                               BlobIdSource& blob_ids);
+  using Stripe = std::vector<PendingUnit>;
 
-  ClusterConnection& connection_;
-  BlobWriter blob_writer_;
-  WriteShapeOptions shape_;
+  Task<std::vector<Stripe>> encode_redundancy(const FileLayout& layout, const ByteChain& data);
+  Task<Status> store_stripes(std::vector<Stripe> stripes, StoreOptions options);
+  Task<Status> store_all_copies(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
+                                StoreOptions options);
+  Task<Status> store_protected(const FileLayout& layout, const ByteChain& data, Stripe first_copy);
+  Task<Status> store_delayed(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
+                             RedundancyTiming timing);
+  Task<> store_in_background(std::vector<Stripe> stripes, WritePlanner::BufferCharge charge);
+
+  ChunkWriter& writer_;
+  BlobIdSource& blob_ids_;
+  ChunkWrite write_;
+  MirrorId primary_id_{};
+  ChunkPlacement placement_;
+  bool is_redundancy_stored_ = false;
+  Condition background_task_ended_;
+  TaskGroup background_task_;
 };
 
 }  // namespace ridge

@@ -21,6 +21,11 @@ void add_parity_shape(Layer& layer, MirrorId parity_mirror_id, uint32_t parity_u
 
 // Cuts `data`, the bytes of `layer.ranges`, into the layer's data units, computes its parity if it has any,
 // and records all checksums in `layer`. Returns the data units, then the parity units; they point into it.
-std::vector<PendingUnit> encode_layer(MirrorId mirror_id, Layer& layer, const ByteChain& data);
+// `encoded_layer`, if given, has the same bytes and supplies the checksums of equal units.
+std::vector<PendingUnit> encode_layer(MirrorId mirror_id, Layer& layer, const ByteChain& data,
+                                      const Layer* encoded_layer = nullptr);
+
+// The same for the parity alone, of a layer whose data units have their checksums.
+std::vector<PendingUnit> encode_parity(MirrorId mirror_id, Layer& layer, const ByteChain& data);
 
 }  // namespace ridge

@@ -134,8 +134,17 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
     ++state_.statistics.throttled_write_count;
     return status;
   }
-  uint64_t byte_count = 0;
-  for (const ChunkWrite& chunk : write.chunks) byte_count += count_bytes(chunk.layer.ranges);
+  uint64_t deferred_bytes = 0;  // Of the chunks that the shard has to resync.
+  absl::InlinedVector<ChunkIndex, 1> claimed_indexes;
+  for (ChunkWrite& chunk : write.chunks) {
+    if (chunk.redundancy_mode != RedundancyMode::kRequired && state_.is_resync_paused()) {
+      chunk.remove_redundancy();
+    } else if (chunk.redundancy_mode == RedundancyMode::kClaimed) {
+      claimed_indexes.push_back(chunk.index);
+    } else if (!chunk.has_redundancy()) {
+      deferred_bytes += count_bytes(chunk.layer.ranges);
+    }
+  }
   FileEdit edit(state_, transaction, inode);
   FileLayout& layout = inode.contents.layout;
   if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
@@ -145,7 +154,8 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
                            [&] { return editor.apply_write(std::move(write)); }));
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
-  state_.pacer.record_commit(byte_count);
+  state_.pacer.record_commit(deferred_bytes);
+  for (const ChunkIndex index : claimed_indexes) state_.claims.add_claim(inode.id, index);
   edit.finish(get_write_queue_update(inode));
   return {};
 }

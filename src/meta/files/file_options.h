@@ -28,6 +28,9 @@ struct FileOptions {
   uint32_t max_worker_task_count = 256;
   uint64_t worker_window_bytes = 48 * kMiB;
   Duration task_timeout = 60s;
+  // How long the shard waits for the copies and parity that a writer has claimed, before it makes them
+  // itself.
+  Duration claim_timeout = 3s;
 
   // While clients write and tasks take longer than `contended_task_time`, resync writes at most this share of
   // the clients' bytes, unless the queue is older than `max_paced_age`. Zero puts resync first, which

@@ -9,6 +9,7 @@
 #include "meta/files/chunk_table.h"
 #include "meta/files/grant_table.h"
 #include "meta/files/map_tracker.h"
+#include "meta/files/resync_claims.h"
 #include "meta/files/resync_pacer.h"
 #include "meta/files/resync_queue.h"
 #include "meta/files/write_holds.h"
@@ -57,6 +58,7 @@ struct FileState {
   ChunkTable chunks;
   MapTracker map_tracker;
   ResyncQueue queue;
+  ResyncClaims claims{options.claim_timeout, queue.get_work_condition()};
   ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;

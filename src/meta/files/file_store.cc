@@ -10,6 +10,7 @@
 #include "meta/files/space_reclaimer.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/wait_service.h"
+#include "meta/files/writer_resync_service.h"
 
 namespace ridge {
 
@@ -30,6 +31,7 @@ class FileStore::Implementation {
   SpaceReclaimer space_reclaimer{*state};
   SpaceReporter space_reporter{state->shard.get_id(), state->totals, state->connection};
   ContentService content_service{*state, pass_runner, scheduler};
+  WriterResyncService writer_resync_service{*state};
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
@@ -54,6 +56,7 @@ FileStore::~FileStore() = default;
 
 void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->content_service.add_handlers(service);
+  implementation_->writer_resync_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
   implementation_->change_logger.add_handlers(service);

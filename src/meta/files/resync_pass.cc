@@ -62,12 +62,13 @@ std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const Pass
   return indexes;
 }
 
-bool PassRunner::is_selected(const FileLayout& layout, const Chunk& chunk, const PassOptions& options,
-                             PassResult& result) const {
+bool PassRunner::is_selected(InodeId inode_id, const FileLayout& layout, const Chunk& chunk,
+                             const PassOptions& options, PassResult& result) const {
   if (!options.scope.only_mirror_ids.empty()) return true;
   if (options.scope.is_repair_only ? !chunk.flags.needs_repair : !chunk.flags.needs_work()) return false;
-  const bool is_deferred =
-      options.deferral_rule && options.deferral_rule->should_defer(layout, chunk, state_.options);
+  const bool is_deferred = options.deferral_rule &&
+                           (options.deferral_rule->should_defer(layout, chunk, state_.options) ||
+                            (!chunk.flags.needs_repair && state_.claims.is_claimed(inode_id, chunk.index)));
   result.has_deferred_chunks |= is_deferred;
   return !is_deferred;
 }
@@ -75,7 +76,8 @@ bool PassRunner::is_selected(const FileLayout& layout, const Chunk& chunk, const
 std::optional<ChunkSnapshot> PassRunner::select_chunk(InodeId inode_id, ChunkIndex index,
                                                       const PassOptions& options, PassResult& result) {
   std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(inode_id, index);
-  if (snapshot && !is_selected(snapshot->layout, snapshot->chunk, options, result)) snapshot.reset();
+  if (snapshot && !is_selected(inode_id, snapshot->layout, snapshot->chunk, options, result))
+    snapshot.reset();
   return snapshot;
 }
 
@@ -100,7 +102,7 @@ Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {
   InodeContents& contents = inode.contents;
   if (contents.first_chunk && contents.layout.chunk_counts.total == 1) {
     normalize_chunk(contents.layout, *contents.first_chunk);
-    if (is_selected(contents.layout, *contents.first_chunk, options, result)) {
+    if (is_selected(inode.id, contents.layout, *contents.first_chunk, options, result)) {
       co_await run_chunk(inode.id, {std::move(contents.layout), std::move(*contents.first_chunk)}, options,
                          result, {});
     }

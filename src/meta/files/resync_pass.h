@@ -46,7 +46,7 @@ class PassRunner {
  private:
   std::vector<ChunkIndex> list_candidates(InodeId inode_id, const PassOptions& options,
                                           ChunkIndex first_index);
-  bool is_selected(const FileLayout& layout, const Chunk& chunk, const PassOptions& options,
+  bool is_selected(InodeId inode_id, const FileLayout& layout, const Chunk& chunk, const PassOptions& options,
                    PassResult& result) const;
   std::optional<ChunkSnapshot> select_chunk(InodeId inode_id, ChunkIndex index, const PassOptions& options,
                                             PassResult& result);

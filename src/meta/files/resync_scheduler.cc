@@ -132,6 +132,9 @@ std::optional<ResyncScheduler::NextFile> ResyncScheduler::pop_file() {
     return NextFile{expedited_inode_ids_.extract(expedited_inode_ids_.begin()).value(), true};
   }
   const bool is_paced = state_.pacer.should_wait();
+  // A file whose writer gave up has already waited for its turn.
+  if (const std::optional<InodeId> inode_id = is_paced ? std::nullopt : state_.claims.pop_file())
+    return NextFile{*inode_id};
   const uint64_t phase = pop_count_++ % kSharePeriod;
   const size_t first_section = phase == 0   ? to_integer(QueueSection::kRedundant)
                                : phase == 1 ? to_integer(QueueSection::kRetrying)
@@ -160,12 +163,14 @@ Task<> ResyncScheduler::dispatch_files() {
       for (const QueueSection section : kRunnableSections) state_.queue.rewind(section);
       is_retry_requested_ = true;
     }
-    const TimePoint retry_time = start_due_retries();
+    state_.claims.expire_claims();
+    const TimePoint retry_time = std::min(start_due_retries(), state_.claims.get_next_expiry_time());
     int started_count = 0;
     for (; started_count < kDispatchBatchSize && jobs_.size() < state_.options.max_job_count;
          ++started_count) {
       const std::optional<NextFile> file = pop_file();
       if (!file) break;
+      if (!file->is_expedited && state_.claims.postpone_file(file->inode_id)) continue;
       if (!jobs_.contains(file->inode_id)) job_tasks_.spawn(run_job(file->inode_id, file->is_expedited));
     }
     if (started_count > 0) {

@@ -1,6 +1,7 @@
 #include "runtime/real/real_network.h"
 
 #include <absl/container/inlined_vector.h>
+#include <linux/sock_diag.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -96,6 +97,8 @@ class SocketStream final : public RawStream {
   SocketStream(UniqueDescriptor socket, DescriptorWatcher watcher, const Endpoint& remote_endpoint)
       : socket_(std::move(socket)), watcher_(std::move(watcher)), remote_endpoint_(remote_endpoint) {}
 
+  SendQueue& get_send_queue() { return send_queue_; }
+
   Task<> wait_readable() override {
     if (!is_drained_ && ++read_count_ <= kMaxReadsWithoutSuspension) co_return;
     read_count_ = 0;
@@ -113,6 +116,7 @@ class SocketStream final : public RawStream {
   }
 
   Result<size_t> try_write(std::string_view data, bool is_more_pending) override {
+    send_queue_.may_have_bytes.store(true, std::memory_order_relaxed);
     return check_transfer(
         ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL | (is_more_pending ? MSG_MORE : 0)),
         "cannot send");
@@ -147,7 +151,8 @@ class SocketStream final : public RawStream {
 
  private:
   // Skips `offset` bytes of the first slice.
-  ssize_t send_slices(std::span<const Bytes> slices, size_t offset) const {
+  ssize_t send_slices(std::span<const Bytes> slices, size_t offset) {
+    send_queue_.may_have_bytes.store(true, std::memory_order_relaxed);
     absl::InlinedVector<iovec, 64> vectors;
     for (const Bytes& slice : slices.first(std::min<size_t>(slices.size(), IOV_MAX))) {
       vectors.push_back({const_cast<char*>(slice.data()) + offset, slice.size() - offset});
@@ -160,6 +165,7 @@ class SocketStream final : public RawStream {
   UniqueDescriptor socket_;
   DescriptorWatcher watcher_;
   Endpoint remote_endpoint_;
+  SendQueue send_queue_{.descriptor = socket_.get()};
   // The last read was short, so the next one would fail with EAGAIN unless it waits first.
   bool is_drained_ = true;
   int read_count_ = 0;
@@ -194,7 +200,7 @@ class SocketListener final : public Listener {
   DescriptorWatcher watcher_;
 };
 
-Task<Result<std::unique_ptr<RawStream>>> connect_to_endpoint(Endpoint endpoint) {
+Task<Result<std::unique_ptr<SocketStream>>> connect_to_endpoint(Endpoint endpoint) {
   const auto make_connect_error = [](int error_number) {
     return make_socket_error(error_number, "cannot connect");
   };
@@ -246,9 +252,27 @@ Task<Result<std::unique_ptr<RawStream>>> RealNetwork::connect(Address address) {
     }
   }
   for (size_t index = 0;; ++index) {
-    Result<std::unique_ptr<RawStream>> stream = co_await connect_to_endpoint((*endpoints)[index]);
-    if (stream || index + 1 == endpoints->size()) co_return stream;
+    Result<std::unique_ptr<SocketStream>> stream = co_await connect_to_endpoint((*endpoints)[index]);
+    if (!stream && index + 1 < endpoints->size()) continue;
+    RIDGE_CO_TRY(stream);
+    send_queues_.push_back((*stream)->get_send_queue());
+    co_return std::unique_ptr<RawStream>(std::move(*stream));
   }
+}
+
+uint64_t RealNetwork::count_queued_bytes() {
+  uint64_t byte_count = 0;
+  for (SendQueue& queue : send_queues_) {
+    if (!queue.may_have_bytes.exchange(false)) continue;
+    std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+    socklen_t length = sizeof(memory);
+    ::getsockopt(queue.descriptor, SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+    // These are the packets in the queues of the device. Without any, the socket waits for its peer instead.
+    if (memory[SK_MEMINFO_WMEM_ALLOC] == 0) continue;
+    byte_count += memory[SK_MEMINFO_WMEM_QUEUED];
+    queue.may_have_bytes = true;
+  }
+  return byte_count;
 }
 
 }  // namespace ridge

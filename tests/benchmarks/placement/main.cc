@@ -19,6 +19,8 @@ struct Options {
   uint64_t window_mib = 16;
   uint64_t stored_mib = 80;
   uint64_t disk_mib_per_second = 4;
+  uint64_t link_mib_per_second = 0;
+  uint64_t resync_buffer_mib = WriteShapeOptions().resync_buffer_bytes / kMiB;
   bool has_small_files = false;
   uint64_t seed = 1;
 };
@@ -37,9 +39,14 @@ class PlacementRun {
     for (const std::string& name : cluster_.get_storage_names())
       cluster_.get_host(name).get_disk().set_conditions(
           {.bytes_per_second = options_.disk_mib_per_second * kMiB});
+    if (options_.link_mib_per_second > 0) {
+      get_simulator().get_network().set_send_rate(get_simulator().get_executing_host()->get_name(),
+                                                  options_.link_mib_per_second * kMiB);
+    }
+    ConnectionOptions connection = cluster_.get_connection_options();
+    connection.write_shape.resync_buffer_bytes = options_.resync_buffer_mib * kMiB;
     for (uint32_t index = 0; index < options_.client_count; ++index) {
-      RIDGE_CO_ASSIGN(writers_.emplace_back().client,
-                      co_await Client::connect({.connection = cluster_.get_connection_options()}));
+      RIDGE_CO_ASSIGN(writers_.emplace_back().client, co_await Client::connect({.connection = connection}));
     }
     RIDGE_CO_TRY(co_await measure_burst());
     RIDGE_CO_TRY(co_await measure_layouts());
@@ -167,6 +174,8 @@ int main(int argc, char** argv) {
   command.add_option("--stored", options.stored_mib, "MiB for each server");
   command.add_option("--disk-rate", options.disk_mib_per_second, "MiB/s of each disk")
       ->check(CLI::PositiveNumber);
+  command.add_option("--link-rate", options.link_mib_per_second, "MiB/s that all writers together can send");
+  command.add_option("--resync-buffer", options.resync_buffer_mib, "MiB for each writer's copies and parity");
   command.add_flag("--small", options.has_small_files,
                    "Files of 32 KiB with 2 mirrors, instead of 3.75 MB with 8+2");
   command.add_option("--seed", options.seed);

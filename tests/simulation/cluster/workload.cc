@@ -48,8 +48,10 @@ Task<> WorkloadRunner::run_client() {
                           .uses_leases = draw_boolean(scenario_.lease_probability)};
     // A short timeout leaves requests in flight whose caller has given up.
     options.connection.shard_timeout = draw_value<Duration>({2s, 60s, 60s});
-    options.connection.write_shape = {.unstriped_below_bytes = draw_value<uint64_t>({0, 0, 0, 64 * kKiB}),
-                                      .immediate_below_bytes = draw_value<uint64_t>({0, 0, 0, 16 * kKiB})};
+    options.connection.write_shape = {
+        .unstriped_below_bytes = draw_value<uint64_t>({0, 0, 0, 64 * kKiB}),
+        .immediate_below_bytes = draw_value<uint64_t>({0, 0, 0, 16 * kKiB}),
+        .resync_buffer_bytes = draw_value<uint64_t>({0, 64 * kKiB, kGiB, kGiB})};
     const auto client = co_await Client::connect(std::move(options));
     if (!client) {
       record_outcome("connect", client.error());

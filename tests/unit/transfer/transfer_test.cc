@@ -25,7 +25,7 @@ class Transfer : public BlobIdSource {
     cluster.emplace(get_simulator(), SimulatedClusterOptions{.storage_count = storage_count});
     CO_ASSERT_OK(co_await cluster->start());
     reader.emplace(cluster->get_connection());
-    writer.emplace(cluster->get_connection());
+    writer.emplace(cluster->get_connection(), WriteShapeOptions{.resync_buffer_bytes = 0});
     layout = make_file_layout(policy);
   }
 
@@ -41,10 +41,9 @@ class Transfer : public BlobIdSource {
     const std::string text = make_random_text(size);
     contents.resize(std::max(contents.size(), offset + size));
     contents.replace(offset, size, text);
-    CO_ASSERT_ASSIGN(ChunkWrite chunk_write,
-                     co_await writer->write_chunk(
-                         layout, {0, {{offset, offset + size}}, Bytes::take_string(text)}, *this));
-    EXPECT_OK(LayoutEditor(layout, store, get_map()).apply_write({.chunks = {std::move(chunk_write)}}));
+    ChunkUpload upload(*writer, *this);
+    CO_ASSERT_OK(co_await upload.store(layout, {0, {{offset, offset + size}}, Bytes::take_string(text)}));
+    EXPECT_OK(LayoutEditor(layout, store, get_map()).apply_write({.chunks = {upload.get_write()}}));
   }
 
   // Runs one task on a server that is up, and commits its result.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <list>
+
+#include "client/stored_chunk.h"
+
+namespace ridge {
+
+// Commits the copies and parity that were still being stored when their chunk was committed. One request
+// covers all chunks of a shard that finished during the previous one.
+class RedundancyCommitter {
+ public:
+  explicit RedundancyCommitter(ShardCaller& caller) : caller_(caller) {}
+
+  // `chunk` was committed with RedundancyMode::kClaimed.
+  void add_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk);
+  // Waits briefly for the stores in progress, and leaves the unfinished ones to their shards.
+  Task<> close();
+
+ private:
+  struct FinishedChunk {
+    InodeId inode_id{};
+    std::unique_ptr<StoredChunk> chunk;
+  };
+
+  Task<> finish_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk);
+  Task<> send_chunks(ShardId shard_id);
+  // Returns true, because with_timeout() needs a value.
+  Task<bool> wait_until_idle();
+
+  ShardCaller& caller_;
+  // Has an entry for each shard whose send_chunks() is running.
+  absl::btree_map<ShardId, std::deque<FinishedChunk>> finished_chunks_;
+  std::list<ChunkUpload*> running_uploads_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

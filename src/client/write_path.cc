@@ -1,0 +1,101 @@
+#include "client/write_path.h"
+
+#include "protocol/writer_resync_messages.h"
+
+namespace ridge {
+namespace {
+
+// Grants that are not released in this time expire.
+constexpr Duration kReleaseTimeout = 2s;
+
+WriteShapeOptions get_write_shape(const ConnectionOptions& options) {
+  WriteShapeOptions shape = options.write_shape;
+  if (options.key.identity.role < CommitRedundancyRequest::kMinimumRole) shape.resync_buffer_bytes = 0;
+  return shape;
+}
+
+bool is_grant_lost(ErrorCode code) {
+  return code == ErrorCode::kGrantClosed || code == ErrorCode::kSessionExpired;
+}
+
+// The chunks of one commit.
+class PendingCommit {
+ public:
+  PendingCommit(StoredChunks chunks, FileWrite& write) : chunks_(std::move(chunks)) {
+    for (std::unique_ptr<StoredChunk>& chunk : chunks_) {
+      write.chunks.push_back(chunk->upload.get_write());
+      if (write.chunks.back().redundancy_mode == RedundancyMode::kClaimed)
+        chunk.swap(chunks_[claimed_count_++]);
+    }
+    std::ranges::sort(write.chunks, {}, &ChunkWrite::index);
+  }
+
+  void record_success(InodeId inode_id, RedundancyCommitter& committer) {
+    for (size_t index = 0; index < claimed_count_; ++index)
+      committer.add_chunk(inode_id, std::move(chunks_[index]));
+  }
+
+  void record_failure(ErrorCode code) {
+    if (!is_grant_lost(code)) return;
+    for (const std::unique_ptr<StoredChunk>& chunk : chunks_) chunk->blob_ids.retire_grants();
+  }
+
+ private:
+  StoredChunks chunks_;  // The claimed ones first.
+  size_t claimed_count_ = 0;
+};
+
+// Returns true, because when_all() needs a value.
+Task<bool> release_grants(GrantPool& pool) {
+  co_await pool.close();
+  co_return true;
+}
+
+}  // namespace
+
+bool should_store_again(ErrorCode code) { return code == ErrorCode::kConflict || is_grant_lost(code); }
+
+WritePath::WritePath(ShardCaller& caller, NamespaceClient& names, const ConnectionOptions& options)
+    : caller_(caller), names_(names), chunk_writer_(caller.get_connection(), get_write_shape(options)) {}
+
+GrantPool& WritePath::get_grant_pool(ShardId shard_id) {
+  std::unique_ptr<GrantPool>& pool = grant_pools_[shard_id];
+  if (!pool) pool = std::make_unique<GrantPool>(caller_, shard_id);
+  return *pool;
+}
+
+Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_id, const FileLayout& layout,
+                                                                  ChunkData data) {
+  auto chunk = std::make_unique<StoredChunk>(get_grant_pool(shard_id), chunk_writer_);
+  RIDGE_CO_TRY(co_await chunk->upload.store(layout, std::move(data)));
+  co_return chunk;
+}
+
+Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, StoredChunks chunks) {
+  PendingCommit pending(std::move(chunks), request.write);
+  Result<ChangeContentsReply> reply = co_await caller_.send_mutation(get_shard_id(request.inode_id), request);
+  if (reply)
+    pending.record_success(request.inode_id, redundancy_committer_);
+  else
+    pending.record_failure(reply.error().code);
+  co_return reply;
+}
+
+Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks) {
+  PendingCommit pending(std::move(chunks), *request.contents);
+  Result<InodeReply> reply = co_await names_.create(std::move(request));
+  if (!reply)
+    pending.record_failure(reply.error().code);
+  else if (reply->is_written)
+    pending.record_success(reply->attributes.inode_id, redundancy_committer_);
+  co_return reply;
+}
+
+Task<> WritePath::close() {
+  co_await redundancy_committer_.close();
+  std::vector<Task<bool>> releases;
+  for (const auto& [shard_id, pool] : grant_pools_) releases.push_back(release_grants(*pool));
+  co_await with_timeout(kReleaseTimeout, when_all(std::move(releases)));
+}
+
+}  // namespace ridge

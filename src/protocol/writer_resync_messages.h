@@ -1,0 +1,31 @@
+#pragma once
+
+// The request with which a writer ends the resync claims of its commits (docs/resync.md).
+
+#include "protocol/file_messages.h"
+
+namespace ridge {
+
+inline constexpr size_t kMaxRedundancyChunkCount = 256;
+
+struct ChunkRedundancy {
+  InodeId inode_id{};
+  // What the writer committed with RedundancyMode::kClaimed, now with its copies and parity. Without any, it
+  // leaves the chunk to the shard.
+  ChunkWrite write;
+};
+
+// Attaches each chunk's redundancy, unless the chunk has changed since or resync is paused. The shard does
+// whatever remains, so there is nothing to report. Its sequence number is zero, and it is safe to retry.
+//
+// A shard cannot check parity without its bytes, so it trusts only keys that could change any file anyway.
+struct CommitRedundancyRequest {
+  static constexpr MethodId kMethod = 511;
+  static constexpr Role kMinimumRole = Role::kMount;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  std::vector<ChunkRedundancy> chunks;  // Of files of one shard.
+};
+
+}  // namespace ridge

@@ -1,0 +1,58 @@
+#include "transfer/write_planner.h"
+
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+// Above this mean time for a put, the disks count as saturated.
+constexpr Duration kSaturatedDiskTime = 25ms;
+constexpr int kDiskTimeSampleCount = 16;
+constexpr Duration kEstimateLifetime = 2s;
+// Redundancy up to this share of the data is stored even on saturated disks and links. It covers 8+2 parity.
+constexpr uint64_t kUnconditionalSharePercent = 26;
+
+bool is_whole_chunk(const FileLayout& layout, const ChunkData& chunk_data) {
+  const uint64_t old_length = intersect_range(get_chunk_range(chunk_data.index), {0, layout.size}).size();
+  return chunk_data.ranges.front().begin == 0 && chunk_data.ranges.front().end >= old_length;
+}
+
+}  // namespace
+
+WritePlan WritePlanner::plan_write(const FileLayout& layout, const ChunkData& chunk_data) const {
+  const uint64_t byte_count = chunk_data.data.size();
+  if (layout.sync_mode == SyncMode::kImmediate || byte_count < shape_.immediate_below_bytes ||
+      byte_count > shape_.immediate_above_bytes) {
+    return {.is_striped = true, .timing = RedundancyTiming::kBeforeCommit};
+  }
+  if (byte_count < shape_.unstriped_below_bytes) return {};
+  return {.is_striped = true, .timing = choose_background_timing(layout, chunk_data)};
+}
+
+RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout,
+                                                        const ChunkData& chunk_data) const {
+  const uint64_t byte_count = chunk_data.data.size();
+  const uint64_t redundancy_bytes = get_redundancy_bytes(layout, byte_count);
+  if (redundancy_bytes == 0 || !has_buffer_space(redundancy_bytes) ||
+      connection_.get_settings().is_resync_paused)
+    return RedundancyTiming::kByServers;
+  if (100 * redundancy_bytes <= kUnconditionalSharePercent * byte_count)
+    return RedundancyTiming::kWithFirstCopy;
+  // A patch cannot update a stale copy, and the servers merge the patches of a busy file before they encode
+  // them.
+  if (has_stale_mirror(layout) && !is_whole_chunk(layout, chunk_data)) return RedundancyTiming::kByServers;
+  if (get_time() >= estimate_expiry_time_) return RedundancyTiming::kAfterFirstCopy;
+  return can_store_now(redundancy_bytes) ? RedundancyTiming::kWithFirstCopy : RedundancyTiming::kByServers;
+}
+
+void WritePlanner::record_disk_time(Duration disk_time) {
+  const bool is_expired = get_time() >= std::exchange(estimate_expiry_time_, get_time() + kEstimateLifetime);
+  mean_disk_time_ += (disk_time - mean_disk_time_) / (is_expired ? 1 : kDiskTimeSampleCount);
+}
+
+bool WritePlanner::can_store_now(uint64_t redundancy_bytes) const {
+  return mean_disk_time_ <= kSaturatedDiskTime && !link_monitor_.is_saturated() &&
+         has_buffer_space(redundancy_bytes);
+}
+
+}  // namespace ridge

@@ -1,0 +1,221 @@
+#include "admin/cluster_admin.h"
+#include "admin/file_admin.h"
+#include "client/stored_chunk.h"
+#include "protocol/writer_resync_messages.h"
+#include "unit/client/client_fixture.h"
+
+namespace ridge {
+namespace {
+
+// Its parity is small enough to be stored on saturated disks too.
+constexpr Policy kNarrowParity{.data_mirror_count = 1, .geometry = {4, 1}};
+
+class WriterResync : public ClientFixture {
+ public:
+  void set_disk_latency(Duration latency) {
+    for (const std::string& name : cluster.get_storage_names())
+      cluster.get_host(name).get_disk().set_conditions({.latency = {latency, latency}});
+  }
+
+  Task<InodeId> put_data(std::string name, Policy policy) {
+    const Result<Attributes> attributes =
+        co_await client->put_file(root_user, in_root(std::move(name)), to_chain(data), {.policy = policy});
+    EXPECT_OK(attributes);
+    co_return attributes ? attributes->inode_id : InodeId{};
+  }
+
+  // A client's first copy starts after its first put, so it is still being stored when this returns.
+  Task<InodeId> put_claimed_file() {
+    set_disk_latency(3ms);
+    const InodeId inode_id = co_await put_data("claimed", kTwoMirrors);
+    EXPECT_FALSE(co_await is_protected(inode_id));
+    co_return inode_id;
+  }
+
+  Task<bool> is_protected(InodeId inode_id) {
+    const Result<GetLayoutReply> reply = co_await get_layout(inode_id);
+    EXPECT_OK(reply);
+    co_return reply&& is_file_protected(*reply->layout);
+  }
+
+  Task<> check_mirrors(InodeId inode_id) {
+    EXPECT_TRUE(co_await is_protected(inode_id));
+    FileAdmin admin(other_client->get_shard_caller(), root_user);
+    CO_ASSERT_ASSIGN(const VerifyReport report, co_await admin.verify_mirrors(inode_id));
+    EXPECT_TRUE(report.findings.empty());
+  }
+
+  Task<uint64_t> count_server_tasks() {
+    const Result<ShardStatus> status =
+        co_await get_file_status(cluster.get_connection(), StatusDetail::kCounters);
+    EXPECT_OK(status);
+    co_return status ? status->statistics.completed_task_count : 0;
+  }
+
+  const std::string data = make_random_data(100'000);
+};
+
+SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
+  CO_ASSERT_OK(co_await start(kParity));
+  std::vector<InodeId> inode_ids;
+  for (int round = 0; round < 5; ++round) {
+    for (const Policy& policy : {kTwoMirrors, kParity, Policy{.data_mirror_count = 2, .geometry = {2, 1}}})
+      inode_ids.push_back(co_await put_data(std::to_string(inode_ids.size()), policy));
+  }
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, "/stream", O_WRONLY | O_CREAT));
+  for (uint64_t offset = 0; offset < 2 * kChunkSize; offset += data.size())
+    CO_ASSERT_OK(co_await file.write(offset, to_chain(data)));
+  CO_ASSERT_OK(co_await file.close());
+  inode_ids.push_back(file.get_inode_id());
+
+  co_await sleep_for(1s);
+  for (const InodeId inode_id : inode_ids) co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
+  EXPECT_OK(co_await check_consistency());
+}
+
+SIMULATION_TEST_F(WriterResync, FinishesAfterTheSaveHasReturned) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await put_claimed_file();
+  EXPECT_OK(co_await client->close());
+  co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
+}
+
+SIMULATION_TEST_F(WriterResync, ShardTakesOverFromADeadWriter) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await put_claimed_file();
+  client.reset();
+  co_await sleep_for(FileOptions().claim_timeout + 1s);
+  co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 1U);
+}
+
+SIMULATION_TEST_F(WriterResync, CommitsNothingWhileResyncIsPaused) {
+  CO_ASSERT_OK(co_await start());
+  std::vector<InodeId> inode_ids{co_await put_claimed_file()};
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+  // This client has not learned of the pause, so the parity of most of these is in their commits.
+  std::vector<Task<InodeId>> puts;
+  for (const char* name : {"a", "b", "c", "d", "e"}) puts.push_back(put_data(name, kNarrowParity));
+  std::ranges::copy(co_await when_all(std::move(puts)), std::back_inserter(inode_ids));
+  co_await sleep_for(20s);
+  for (const InodeId inode_id : inode_ids) EXPECT_FALSE(co_await is_protected(inode_id));
+
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  for (const InodeId inode_id : inode_ids) co_await check_mirrors(inode_id);
+  EXPECT_OK(co_await check_consistency());
+
+  co_await put_data("learns of the resume", kNarrowParity);
+  co_await sleep_for(1s);
+  const uint64_t task_count = co_await count_server_tasks();
+  co_await put_data("later", kNarrowParity);
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), task_count);
+}
+
+SIMULATION_TEST_F(WriterResync, LeavesCopiesToTheServersOnSaturatedDisks) {
+  CO_ASSERT_OK(co_await start());
+  set_disk_latency(50ms);
+  for (const char* name : {"a", "b"}) co_await put_data(name, kTwoMirrors);
+  co_await put_data("c", kNarrowParity);
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), 2U);
+}
+
+SIMULATION_TEST_F(WriterResync, LeavesCopiesToTheServersOnASaturatedLink) {
+  CO_ASSERT_OK(co_await start());
+  simulator.get_network().set_send_rate(simulator.get_executing_host()->get_name(), 10 * kMiB);
+  CO_ASSERT_OK(co_await client->put_file(root_user, "/a", to_chain(make_random_data(kMiB))));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), 1U);
+}
+
+SIMULATION_TEST_F(WriterResync, LeavesEverythingToTheServersWithoutMemoryOrTrust) {
+  CO_ASSERT_OK(co_await start());
+  ConnectionOptions small_buffer_options = cluster.get_connection_options();
+  small_buffer_options.write_shape.resync_buffer_bytes = data.size() / 5;
+  uint64_t file_count = 0;
+  for (const ConnectionOptions& options :
+       {small_buffer_options, cluster.get_connection_options({.role = Role::kUser, .group_ids = {0}})}) {
+    CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = options}));
+    co_await put_data(std::to_string(++file_count), kNarrowParity);
+    CO_ASSERT_OK(co_await wait_until_protected());
+    EXPECT_EQ(co_await count_server_tasks(), file_count);
+  }
+}
+
+// Stores chunks as a writer does, and lets the test change what is sent to the shard.
+class FaultyWriter : public WriterResync {
+ public:
+  Task<Result<ChunkWrite>> store_with_redundancy(std::string_view bytes, Policy policy) {
+    if (!writer) {
+      writer.emplace(client->get_connection(), WriteShapeOptions{.immediate_above_bytes = 0});
+      grants.emplace(client->get_shard_caller(), get_shard_id(kRootInode));
+    }
+    StoredChunk chunk(*grants, *writer);
+    RIDGE_CO_TRY(
+        co_await chunk.upload.store(make_file_layout(policy), {0, {{0, bytes.size()}}, to_chain(bytes)}));
+    co_return chunk.upload.get_write();
+  }
+
+  Task<Result<InodeId>> commit_first_copy(ChunkWrite write) {
+    write.remove_redundancy();
+    write.redundancy_mode = RedundancyMode::kClaimed;
+    CreateRequest request{.directory_id = kRootInode, .name = "a", .contents = FileWrite{.chunks = {write}}};
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client->get_namespace().create(std::move(request)));
+    co_return reply.attributes.inode_id;
+  }
+
+  Task<> commit_redundancy(InodeId inode_id, ChunkWrite write) {
+    const CommitRedundancyRequest request{.chunks = {{inode_id, std::move(write)}}};
+    EXPECT_OK(co_await client->get_shard_caller().call_read(get_shard_id(inode_id), request));
+  }
+
+  std::optional<ChunkWriter> writer;
+  std::optional<GrantPool> grants;
+};
+
+SIMULATION_TEST_F(FaultyWriter, CannotAttachOtherContentsOrTheBlobsOfAnotherFile) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId other_inode_id = co_await put_data("other", kTwoMirrors);
+  CO_ASSERT_ASSIGN(const GetLayoutReply other_file, co_await get_layout(other_inode_id));
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  CO_ASSERT_ASSIGN(const ChunkWrite wrong_write,
+                   co_await store_with_redundancy(make_random_data(data.size()), kTwoMirrors));
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
+
+  const CommitRedundancyRequest request{
+      .chunks = {{inode_id, wrong_write},
+                 {inode_id, {.layer = write.layer, .extra_layers = {wrong_write.layer}}},
+                 {inode_id,
+                  {.layer = write.layer, .extra_layers = other_file.chunks.front().copies.front().layers}}}};
+  CO_ASSERT_OK(co_await client->get_shard_caller().call_read(get_shard_id(inode_id), request));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), 1U);
+  co_await sleep_for(30s);
+  for (const InodeId id : {inode_id, other_inode_id}) co_await check_mirrors(id);
+  EXPECT_OK(co_await check_consistency());
+}
+
+SIMULATION_TEST_F(FaultyWriter, WrongParityIsFoundAndNeverReturnedAsData) {
+  CO_ASSERT_OK(co_await start(kNarrowParity));
+  CO_ASSERT_ASSIGN(ChunkWrite write, co_await store_with_redundancy(data, kNarrowParity));
+  CO_ASSERT_ASSIGN(const ChunkWrite wrong_write,
+                   co_await store_with_redundancy(make_random_data(data.size()), kNarrowParity));
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
+  write.layer.parity->units = wrong_write.layer.parity->units;
+  co_await commit_redundancy(inode_id, write);
+
+  FileAdmin admin(other_client->get_shard_caller(), root_user);
+  CO_ASSERT_ASSIGN(const VerifyReport report, co_await admin.verify_mirrors(inode_id));
+  CO_ASSERT_EQ(report.findings.size(), 1U);
+  EXPECT_EQ(report.findings.front().mirror_id, MirrorId{2});
+  cluster.get_host(get_server_name(*cluster.get_connection().get_map(), write.layer.units[0].target_id))
+      .kill();
+  EXPECT_ERROR(co_await other_client->get_file(root_user, "/a"), ErrorCode::kDataUnavailable);
+}
+
+}  // namespace
+}  // namespace ridge
