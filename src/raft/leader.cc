@@ -43,13 +43,15 @@ void Node::tick_leader() {
     follower.needs_heartbeat = true;
     retained_index_ = std::min(retained_index_, follower.durable_index);
   }
-  const auto is_active = [](const Follower& follower) {
-    return follower.silent_tick_count < kCheckQuorumTicks;
-  };
-  if (get_follower_quorum_value(1, is_active) == 0)
+  if (!has_heard_quorum(kCheckQuorumTicks))
     become_follower();
   else
     tick_transfer();
+}
+
+bool Node::has_heard_quorum(uint64_t tick_count) const {
+  return get_follower_quorum_value(
+             1, [&](const Follower& follower) { return follower.silent_tick_count < tick_count; }) != 0;
 }
 
 uint64_t Node::get_follower_quorum_value(uint64_t own_value,
@@ -92,6 +94,7 @@ void Node::receive_append_reply(const Member& sender, const Message& message) {
   Follower& follower = iterator->second;
   track_recovery(follower, message);
   follower.silent_tick_count = 0;
+  follower.is_slow = message.is_slow;
   follower.read_sequence = std::max(follower.read_sequence, std::min(message.read_sequence, read_sequence_));
   if (!message.is_accepted) return handle_rejection(follower, message);
 

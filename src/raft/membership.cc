@@ -67,14 +67,19 @@ void Node::tick_transfer() {
     if (!is_voter) become_follower();
     return;
   }
-  if (is_changing_members() || voters.front().id == options_.self.id) return;
-  const auto healthy_voter =
-      std::ranges::find_if(voters, [this](const Member& voter) { return is_caught_up(voter.id); });
+  if (is_changing_members()) return;
+  const auto successor = std::ranges::find_if(voters, [&](const Member& voter) {
+    return voter.id != options_.self.id && is_caught_up(voter.id) &&
+           !(is_voter && followers_.at(voter.id).is_slow);
+  });
   transfer_tick_count_ = 0;
-  if (!is_voter)
-    transfer_target_ = (healthy_voter == voters.end() ? voters.front() : *healthy_voter).id;
-  else if (followers_.at(voters.front().id).healthy_tick_count >= kTransferDelayTicks)
-    transfer_target_ = voters.front().id;
+  if (successor == voters.end()) {
+    if (!is_voter) transfer_target_ = voters.front().id;
+    return;
+  }
+  const bool is_preferred =
+      successor == voters.begin() && followers_.at(successor->id).healthy_tick_count >= kTransferDelayTicks;
+  if (!is_voter || is_slow_ || is_preferred) transfer_target_ = successor->id;
 }
 
 void Node::continue_transfer() {

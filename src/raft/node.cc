@@ -93,7 +93,10 @@ void Node::take_messages(std::vector<OutgoingMessage>& output) {
       ++read_sequence_;
       for (auto& [member_id, follower] : followers_) follower.needs_heartbeat |= !follower.is_probing;
     }
-    for (auto& [member_id, follower] : followers_) send_appends(follower);
+    // The heartbeats of a leader that can send but not receive would delay the election of its successor.
+    if (has_heard_quorum(kElectionTicks)) {
+      for (auto& [member_id, follower] : followers_) send_appends(follower);
+    }
     continue_transfer();
   } else if (leader_) {
     const uint64_t index = get_acknowledged_index();
@@ -281,7 +284,8 @@ Message Node::make_append_reply() const {
           .is_accepted = true,
           .is_recovering = is_recovering(),
           .matched_index = matched_index_,
-          .durable_index = acknowledged_index_};
+          .durable_index = acknowledged_index_,
+          .is_slow = is_slow_};
 }
 
 void Node::receive_removal(const Message& message) {

@@ -47,6 +47,8 @@ class Node {
   void receive_message(const Member& sender, Message message);
   // Hints that messages to the member were lost.
   void report_unreachable(MetaNodeId member_id);
+  // A slow leader hands over to a voter that is not slow, and a slow voter is not handed the leadership.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
   // Appends to `output`. Messages that promise a term or a vote are held until that is saved.
   void take_messages(std::vector<OutgoingMessage>& output);
 
@@ -124,6 +126,7 @@ class Node {
     uint64_t silent_tick_count = 0;
     uint64_t healthy_tick_count = 0;
     bool is_recovering = false;
+    bool is_slow = false;
     bool was_sent_admission = false;
     bool is_probing = false;  // No entries are sent until its log is known to match at next_index - 1.
     bool needs_snapshot = false;
@@ -171,6 +174,7 @@ class Node {
   // leader.cc
   void become_leader();
   void tick_leader();
+  bool has_heard_quorum(uint64_t tick_count) const;
   void update_followers();
   uint64_t get_follower_quorum_value(uint64_t own_value,
                                      absl::FunctionRef<uint64_t(const Follower&)> get_value) const;
@@ -197,6 +201,7 @@ class Node {
   uint64_t applied_index_ = 0;
   uint64_t retained_index_ = 0;
   bool is_removed_ = false;
+  bool is_slow_ = false;
   std::vector<OutgoingMessage> outbox_;
   std::vector<OutgoingMessage> held_messages_;
 

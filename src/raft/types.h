@@ -98,6 +98,7 @@ struct Message {
   MetaNodeId leader_id{};      // kHandshakeReply: the leader that the sender has heard from recently.
   // kHandshakeReply: the latest configuration, preceded by the one before it if it may be uncommitted.
   std::vector<Configuration> configurations;
+  bool is_slow = false;  // kAppendReply: see Node::set_slow().
 };
 
 }  // namespace ridge::raft

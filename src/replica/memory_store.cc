@@ -88,6 +88,8 @@ class MemoryStore final : public KeyValueStore {
   }
 
   bool try_write(std::span<const StoreWrite> batch) override {
+    // As in the real store, a slow flush stalls the writes.
+    if (flush_mutex_.get_used_count() > 0 && get_time() - flush_start_time_ > 200ms) return false;
     // Copy on write keeps open cursors valid.
     if (contents_.use_count() > 1) contents_ = std::make_shared<Contents>(*contents_);
     for (const StoreWrite& write : batch) {
@@ -105,6 +107,7 @@ class MemoryStore final : public KeyValueStore {
 
   Task<Status> flush() override {
     const Semaphore::Permit permit = co_await flush_mutex_.acquire();
+    flush_start_time_ = get_time();
     SavedContents saved;
     for (const auto& [key, value] : *contents_) saved.pairs.push_back({key, value});
     const std::string encoded = encode(saved);
@@ -119,6 +122,7 @@ class MemoryStore final : public KeyValueStore {
   std::string path_;
   std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   Semaphore flush_mutex_{1};
+  TimePoint flush_start_time_;
 };
 
 }  // namespace

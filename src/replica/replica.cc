@@ -10,6 +10,9 @@ namespace {
 
 // The staged part of a snapshot is erased after this time without a message.
 constexpr uint64_t kSnapshotTimeoutTicks = 600;
+// A replica is slow once its store has stalled for this long, and then stays slow for a while.
+constexpr uint64_t kMaxStallTicks = 12;
+constexpr uint64_t kSlowTicks = 100;
 
 raft::NodeOptions make_node_options(const ReplicaHostOptions& options) {
   uint64_t nonce = 0;
@@ -52,7 +55,20 @@ GroupStatus Replica::get_status() const {
           .lagging_members = node_.list_lagging_members()};
 }
 
+void Replica::track_stalls() {
+  if (is_apply_stalled_)
+    stall_tick_count_ = std::min(stall_tick_count_ + 1, kMaxStallTicks);
+  else if (stall_tick_count_ > 0)
+    --stall_tick_count_;
+  if (stall_tick_count_ == kMaxStallTicks && std::exchange(remaining_slow_ticks_, kSlowTicks) == 0)
+    spdlog::warn("group {}: the store is slow, so this node avoids the leadership", shard_id_);
+  // A follower reports at once, so that a leader does not hand over to one that has the same problem.
+  node_.set_slow(remaining_slow_ticks_ > 0 || (!node_.is_leader() && stall_tick_count_ > 0));
+  if (remaining_slow_ticks_ > 0) --remaining_slow_ticks_;
+}
+
 void Replica::tick() {
+  track_stalls();
   node_.tick();
   digest_checker_.tick();
   snapshot_sender_.tick();
@@ -117,7 +133,9 @@ Task<bool> Replica::apply_entries() {
     if (entry.is_digest_point) break;
   }
   if (index == applied_index) co_return false;
-  if (!store_.try_apply(write_lists, {log.get_position(index), log.get_configuration_at(index)})) {
+  is_apply_stalled_ =
+      !store_.try_apply(write_lists, {log.get_position(index), log.get_configuration_at(index)});
+  if (is_apply_stalled_) {
     co_await sleep_for(kStoreRetryInterval);
     co_return true;
   }
@@ -171,6 +189,7 @@ Status Replica::receive_snapshot_part(const SnapshotPartRequest& request) {
   incoming_snapshot_.reset();
   node_.install_snapshot(request.snapshot);
   batch_end_index_ = 0;
+  is_apply_stalled_ = false;
   context_.needs_store_flush = true;
   context_.request_processing(shard_id_);
   spdlog::info("group {}: installed a snapshot at index {}", shard_id_, request.snapshot.position.index);

@@ -32,6 +32,7 @@ class Replica {
     uint64_t idle_tick_count = 0;
   };
 
+  void track_stalls();
   void update_leader_term();
   Task<> run_applier();
   // Applies a bounded amount. Returns false if no committed batch is left.
@@ -47,6 +48,9 @@ class Replica {
   // The batch that is being applied. Its entries are applied in several steps if it is large.
   uint64_t batch_end_index_ = 0;
   Condition has_committed_entries_;
+  bool is_apply_stalled_ = false;
+  uint64_t stall_tick_count_ = 0;  // Ticks with a stall, less the ticks without one.
+  uint64_t remaining_slow_ticks_ = 0;
   std::optional<IncomingSnapshot> incoming_snapshot_;
   bool has_stale_staging_ = true;
   DigestChecker digest_checker_{context_, shard_id_, node_, store_};

@@ -68,8 +68,8 @@ class CounterService final : public LeaderService {
 
 class StallingStore final : public KeyValueStore {
  public:
-  StallingStore(std::unique_ptr<KeyValueStore> store, const double& stall_probability)
-      : store_(std::move(store)), stall_probability_(stall_probability) {}
+  StallingStore(std::unique_ptr<KeyValueStore> store, std::function<bool()> is_stalled)
+      : store_(std::move(store)), is_stalled_(std::move(is_stalled)) {}
 
   std::optional<std::string> get(std::string_view key) override { return store_->get(key); }
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) override {
@@ -79,7 +79,7 @@ class StallingStore final : public KeyValueStore {
     return store_->take_snapshot(prefix);
   }
   bool try_write(std::span<const StoreWrite> batch) override {
-    return !get_simulator().get_scheduler().draw_boolean(stall_probability_) && store_->try_write(batch);
+    return !is_stalled_() && store_->try_write(batch);
   }
   Task<Status> flush() override { return store_->flush(); }
   Task<Status> verify_files() override { return store_->verify_files(); }
@@ -87,7 +87,7 @@ class StallingStore final : public KeyValueStore {
 
  private:
   std::unique_ptr<KeyValueStore> store_;
-  const double& stall_probability_;
+  std::function<bool()> is_stalled_;
 };
 
 }  // namespace
@@ -119,7 +119,9 @@ Task<> CounterCluster::format_node(std::vector<GroupDefinition> groups) {
 
 Task<> CounterCluster::run_node(size_t index) {
   CO_ASSERT_ASSIGN(auto memory_store, co_await open_memory_store("/store"));
-  StallingStore store(std::move(memory_store), stall_probability);
+  StallingStore store(std::move(memory_store), [&] {
+    return stalled_node_index == index || get_simulator().get_scheduler().draw_boolean(stall_probability);
+  });
   CO_ASSERT_ASSIGN(auto listener, get_runtime().get_network().listen(get_member(index).address));
   RpcServer server(std::move(listener), secret_, {.is_tls_enabled = false});
   RpcClient client(derive_key(secret_, {.role = Role::kServer}), {.is_tls_enabled = false});

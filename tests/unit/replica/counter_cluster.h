@@ -59,6 +59,7 @@ class CounterCluster {
                              .fragment_bytes = 512};
   // The probability that the store refuses a write.
   double stall_probability = 0;
+  std::optional<size_t> stalled_node_index;  // Its store refuses every write.
   // The nodes that have exited because their host failed.
   std::map<size_t, ErrorCode> failures;
 

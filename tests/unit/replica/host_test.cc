@@ -89,6 +89,18 @@ SIMULATION_TEST_F(ReplicaHostTest, StalledStoresCauseNoElection) {
   EXPECT_EQ(cluster.get_status(0, kShard)->term, term);
 }
 
+SIMULATION_TEST_F(ReplicaHostTest, LeaderWithAStalledStoreHandsOver) {
+  co_await start_cluster(3);
+  cluster.stalled_node_index = 0;
+  for (int count = 0; count < 300; ++count) {
+    CO_ASSERT_TRUE(co_await with_timeout(2s, cluster.call_leader(kShard, kIncrement)));
+    co_await sleep_for(100ms);
+  }
+  EXPECT_NE(cluster.find_leader(kShard), 0);
+  cluster.stalled_node_index.reset();
+  EXPECT_TRUE(co_await wait_for_convergence());
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, OldDiskNamesTheAwaitedNodeUntilOverridden) {
   co_await start_cluster(3);
   const DiskSnapshot old_disk = cluster.get_host(1).get_disk().take_snapshot();

@@ -101,6 +101,7 @@ class FaultRun {
       case 3:
         return network.reset_connections(host.get_name());
       case 4:
+        if (draw_index(2) == 0) cluster_.stalled_node_index = index;
         return host.get_disk().set_conditions({.latency = {1ms, 400ms}});
       case 5:
       case 6:
@@ -125,6 +126,7 @@ class FaultRun {
 
   void heal_faults() {
     get_simulator().get_network().heal();
+    cluster_.stalled_node_index.reset();
     for (size_t index = 0; index < node_count_; ++index) {
       cluster_.get_host(index).resume();
       cluster_.get_host(index).get_disk().set_conditions({});
