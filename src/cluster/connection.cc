@@ -132,6 +132,7 @@ class ClusterConnection::Implementation {
     const size_t index = to_integer(shard_id);
     if (index >= locators_.size()) locators_.resize(index + 1);
     if (!locators_[index]) {
+      const DomainScope scope(TaskDomain::kShared);
       locators_[index] = std::make_unique<LeaderLocator>(
           router_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id));
     }

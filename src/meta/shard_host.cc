@@ -132,6 +132,8 @@ class ShardHost::Implementation {
     KeepAliveReply reply;
     for (const SessionReport& report : request.reports) {
       LeaderTimestamp& timestamp = reply.timestamps.emplace_back();
+      if (is_group_blocked(report.shard_id)) continue;
+      const DomainScope scope(get_task_domain(report.shard_id));
       if (const auto leader = leaders_.find(report.shard_id); leader != leaders_.end())
         timestamp = leader->second->get_lifetime().handle_report(caller, request.session_id, report);
     }

@@ -43,6 +43,7 @@ class MetaThread {
     tasks.spawn(task_internal::store_result(serve_requests(), status, &finished));
     tasks.spawn(task_internal::store_result(replica_host_->wait_for_failure(), disk_error, &finished));
     co_await finished.wait();
+    while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
     co_return disk_error ? Status(*disk_error) : *status;
   }
 
@@ -82,6 +83,8 @@ class MetaThread {
 
    private:
     Task<> create_service(Leadership& leadership) {
+      // Leaves the stack of the replica, so that Raft continues while the service loads its keys.
+      co_await yield_now();
       const MetaNodeOptions& options = thread_.options_;
       complete_restore(leadership, thread_.identity_.format);
       if (shard_id_ == kRootShard) {

@@ -74,6 +74,7 @@ class ThreadGroup {
     TaskGroup tasks;
     tasks.spawn(run_and_report(body, thread_index));
     co_await stop.wait();
+    while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
   }
 
   Task<> run_and_report(const ThreadBody& body, uint32_t thread_index) {

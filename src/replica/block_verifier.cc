@@ -4,6 +4,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "runtime/real/blocking_call.h"
+
 namespace ridge {
 namespace {
 
@@ -22,12 +24,15 @@ bool has_valid_trailer(std::string_view block) {
 
 class VerifyingFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
  public:
-  VerifyingFile(std::unique_ptr<rocksdb::FSRandomAccessFile> file, std::string path)
-      : FSRandomAccessFileOwnerWrapper(std::move(file)), path_(std::move(path)) {}
+  VerifyingFile(std::unique_ptr<rocksdb::FSRandomAccessFile> file, std::string path, Duration read_timeout)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)),
+        path_(std::move(path)),
+        read_timeout_(read_timeout) {}
 
   rocksdb::IOStatus Read(uint64_t offset, size_t length, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* scratch,
                          rocksdb::IODebugContext* debug_context) const override {
+    const BlockingCall call(read_timeout_);
     rocksdb::IOStatus status = target()->Read(offset, length, options, result, scratch, debug_context);
     if (scope_status == nullptr) return status;
     if (status.ok() && (result->size() != length || !has_valid_trailer(result->ToStringView())))
@@ -42,11 +47,13 @@ class VerifyingFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
 
  private:
   std::string path_;
+  Duration read_timeout_;
 };
 
 class VerifyingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  using FileSystemWrapper::FileSystemWrapper;
+  VerifyingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base, Duration read_timeout)
+      : FileSystemWrapper(base), read_timeout_(read_timeout) {}
 
   const char* Name() const override { return "VerifyingFileSystem"; }
 
@@ -54,12 +61,15 @@ class VerifyingFileSystem final : public rocksdb::FileSystemWrapper {
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                         rocksdb::IODebugContext* debug_context) override {
     rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, debug_context);
-    if (status.ok()) *file = std::make_unique<VerifyingFile>(std::move(*file), path);
+    if (status.ok()) *file = std::make_unique<VerifyingFile>(std::move(*file), path, read_timeout_);
     // RocksDB opens a table this late only if the first attempt failed.
     if (scope_status != nullptr && *scope_status)
       *scope_status = make_error(ErrorCode::kIo, "the table {} could not be opened", path);
     return status;
   }
+
+ private:
+  Duration read_timeout_;
 };
 
 }  // namespace
@@ -69,8 +79,8 @@ BlockVerificationScope::BlockVerificationScope(Status& status) { scope_status = 
 BlockVerificationScope::~BlockVerificationScope() { scope_status = nullptr; }
 
 std::shared_ptr<rocksdb::FileSystem> make_verifying_file_system(
-    const std::shared_ptr<rocksdb::FileSystem>& base) {
-  return std::make_shared<VerifyingFileSystem>(base);
+    const std::shared_ptr<rocksdb::FileSystem>& base, Duration read_timeout) {
+  return std::make_shared<VerifyingFileSystem>(base, read_timeout);
 }
 
 }  // namespace ridge

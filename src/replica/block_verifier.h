@@ -6,6 +6,7 @@
 #include <rocksdb/file_system.h>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace ridge {
 
@@ -18,8 +19,9 @@ class BlockVerificationScope {
   ~BlockVerificationScope();
 };
 
-// Returns a file system that applies BlockVerificationScope to the reads of `base`.
+// Returns a file system that applies BlockVerificationScope to the reads of `base`. Each read is a
+// BlockingCall.
 std::shared_ptr<rocksdb::FileSystem> make_verifying_file_system(
-    const std::shared_ptr<rocksdb::FileSystem>& base);
+    const std::shared_ptr<rocksdb::FileSystem>& base, Duration read_timeout);
 
 }  // namespace ridge

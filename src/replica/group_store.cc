@@ -56,11 +56,13 @@ std::string GroupStore::make_prefix(uint8_t space) const {
 }
 
 std::optional<std::string> GroupStore::get(std::string_view key) {
+  ++read_count_;
   keys_.assign(make_prefix(record_.active_space)).append(key);
   return store_.get(keys_);
 }
 
 std::unique_ptr<StoreCursor> GroupStore::scan(std::string_view begin, std::string_view end) {
+  ++read_count_;
   const std::string prefix = make_prefix(record_.active_space);
   return std::make_unique<GroupCursor>(store_.scan(make_key(prefix, begin), make_key(prefix, end)));
 }

@@ -26,6 +26,8 @@ class GroupStore {
 
   const raft::SnapshotMetadata& get_applied() const { return record_.snapshot; }
 
+  uint64_t get_read_count() const { return read_count_; }
+
   // These three are as in KeyValueStore, within the active space.
   std::optional<std::string> get(std::string_view key);
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end);
@@ -54,6 +56,7 @@ class GroupStore {
   ShardId shard_id_;
   Record record_;
   std::string record_key_;
+  uint64_t read_count_ = 0;
   // Reused between calls.
   std::vector<StoreWrite> batch_;
   std::string keys_;

@@ -207,7 +207,7 @@ class ReplicaHost::Implementation {
     Replica* replica = find_replica(shard_id);
     if (replica == nullptr) return;
     if (replica->get_node().is_removed()) {
-      if (!replica->get_store().try_erase_group()) return;
+      if (is_group_blocked(shard_id) || !replica->get_store().try_erase_group()) return;
       spdlog::info("group {}: this node was removed, and has deleted its replica", shard_id);
       replicas_.erase(shard_id);
       saving_shards_.erase(shard_id);

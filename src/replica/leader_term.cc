@@ -32,6 +32,7 @@ LeaderTerm::LeaderTerm(Options options, raft::Node& node, GroupStore& store,
 }
 
 Transaction& LeaderTerm::begin_transaction() {
+  RIDGE_ASSERT(!is_group_blocked(options_.shard_id));
   required_batch_ = 0;
   return *this;
 }
@@ -125,6 +126,7 @@ void LeaderTerm::seal_batch() {
   // An entry costs every replica messages and a share of a sync, whatever its size. While one is uncommitted
   // the followers' disks are busy anyway, so a small batch gains nothing by leaving now.
   if (committed_batch_ + 1 < batch.sequence && is_small(batch)) return;
+  const DomainScope scope(get_task_domain(options_.shard_id));
   if (service_) service_->flush_deferred_writes(begin_transaction());
   std::string list;
   const auto append_fragment = [&](bool is_continued) {

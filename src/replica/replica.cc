@@ -56,7 +56,10 @@ GroupStatus Replica::get_status() const {
 }
 
 void Replica::track_stalls() {
-  if (is_apply_stalled_)
+  // One slow read counts once.
+  const uint64_t read_count = store_.get_read_count();
+  if (is_apply_stalled_ ||
+      (is_group_blocked(shard_id_) && std::exchange(slow_read_number_, read_count) != read_count))
     stall_tick_count_ = std::min(stall_tick_count_ + 1, kMaxStallTicks);
   else if (stall_tick_count_ > 0)
     --stall_tick_count_;
@@ -80,6 +83,7 @@ void Replica::tick() {
 }
 
 void Replica::process(std::vector<raft::OutgoingMessage>& output) {
+  if (is_group_blocked(shard_id_)) return node_.take_messages(output);
   update_leader_term();
   if (leader_term_) {
     leader_term_->report_progress();
@@ -103,6 +107,7 @@ void Replica::update_leader_term() {
   leader_term_ = std::make_unique<LeaderTerm>(
       LeaderTerm::Options{shard_id_, options.max_uncommitted_bytes, options.fragment_bytes}, node_, store_,
       [this] { context_.request_processing(shard_id_); });
+  const DomainScope scope(get_task_domain(shard_id_));
   leader_term_->start_service(context_.factory);
 }
 
@@ -117,6 +122,7 @@ uint64_t Replica::find_batch_end(uint64_t index) const {
 }
 
 Task<bool> Replica::apply_entries() {
+  if (is_group_blocked(shard_id_)) co_return false;
   // The service must be gone before entries of a later term change the store below it.
   update_leader_term();
   const raft::Log& log = node_.get_log();
@@ -166,6 +172,7 @@ Status Replica::receive_snapshot_part(const SnapshotPartRequest& request) {
       incoming_snapshot_->next_part_index < request.part_index) {
     return stall_error;
   }
+  if (is_group_blocked(shard_id_)) return stall_error;
   const Bytes write_list = request.write_list.flatten();
   if (compute_checksum(write_list.view()) != request.checksum) {
     return make_error(ErrorCode::kCorrupt, "snapshot part {} has a wrong checksum", request.part_index);

@@ -50,6 +50,7 @@ class Replica {
   Condition has_committed_entries_;
   bool is_apply_stalled_ = false;
   uint64_t stall_tick_count_ = 0;  // Ticks with a stall, less the ticks without one.
+  uint64_t slow_read_number_ = 0;
   uint64_t remaining_slow_ticks_ = 0;
   std::optional<IncomingSnapshot> incoming_snapshot_;
   bool has_stale_staging_ = true;

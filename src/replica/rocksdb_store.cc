@@ -178,7 +178,7 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) override {
     std::unique_ptr<SeekableCursor> cursor =
         make_layered_cursor(buffer_, make_immutable_cursor(end, true, handle_read_failure_), end);
-    const std::string_view start_key = empty_ranges_.skip_empty_range(begin);
+    const std::string start_key(empty_ranges_.skip_empty_range(begin));
     const auto start_time = std::chrono::steady_clock::now();
     cursor->seek(start_key);
     if (start_key != begin || std::chrono::steady_clock::now() - start_time > kSlowSeekDuration) {
@@ -200,6 +200,8 @@ class RocksDbStore final : public KeyValueStore {
   bool try_write(std::span<const StoreWrite> batch) override {
     release_ingested_buffers();
     if (full_buffers_.size() >= kMaxFullBufferCount) return false;
+    // Another group is blocked in a scan, whose cursor needs the buffer unchanged.
+    if (buffer_->has_cursors()) start_ingestion();
     buffer_->write(batch);
     for (const StoreWrite& write : batch) {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
@@ -247,8 +249,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void start_ingestion() {
-    if (buffer_->get_size_bytes() == 0) return;
     std::shared_ptr<const WriteBuffer> buffer = std::exchange(buffer_, std::make_shared<WriteBuffer>());
+    if (buffer->get_size_bytes() == 0) return;
     std::shared_future<void> previous =
         full_buffers_.empty() ? std::shared_future<void>() : full_buffers_.back().ingested;
     auto ingested = std::async(std::launch::async, [this, &source = *buffer, previous]() mutable {
@@ -363,8 +365,8 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
                                                           RocksDbOptions options) {
   if (!options.handle_read_failure)
     options.handle_read_failure = [](const Error& error) { RIDGE_ASSERT(false, "{}", error.message); };
-  const std::shared_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(
-      make_verifying_file_system(options.file_system ? options.file_system : rocksdb::FileSystem::Default()));
+  const std::shared_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(make_verifying_file_system(
+      options.file_system ? options.file_system : rocksdb::FileSystem::Default(), options.read_timeout));
   const auto background_status = std::make_shared<BackgroundStatus>();
   rocksdb::Options database_options = make_database_options(options);
   database_options.env = environment.get();

@@ -62,7 +62,7 @@ class KeyValueStore {
   virtual ~KeyValueStore() = default;
 
   virtual std::optional<std::string> get(std::string_view key) = 0;
-  // Returns the keys in [begin, end). Destroy the cursor before the next write.
+  // Returns the keys in [begin, end). Destroy the cursor before the next write to that range.
   virtual std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) = 0;
   virtual std::unique_ptr<StoreSnapshot> take_snapshot(const std::string& prefix) = 0;
   // Writes the batch atomically. Returns false, having written nothing, if the write would have to wait.
@@ -86,6 +86,9 @@ struct RocksDbOptions {
   // Called when get() or a cursor of scan() meets a damaged or unreadable block. If it returns, the result of
   // that read is undefined. By default the process aborts.
   std::function<void(const Error&)> handle_read_failure;
+  // A slow read stops only its own group for this long. Then it stops the thread, which loses its
+  // leaderships.
+  Duration read_timeout = 2500ms;
   std::shared_ptr<rocksdb::FileSystem> file_system;  // Null means the operating system's.
 };
 

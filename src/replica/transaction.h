@@ -7,6 +7,7 @@
 // log carries the resulting writes, so followers never interpret them. If a transaction fails to commit,
 // the term is over and the leader's memory is discarded, so a transaction may update that memory too.
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,12 +15,22 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace ridge {
 
+// The domain of a group's LeaderService. A slow read of the store blocks only this domain.
+inline TaskDomain get_task_domain(ShardId shard_id) { return TaskDomain{to_integer(shard_id) + 1}; }
+
+// While this holds, the group is in the middle of a transaction, so its service must not be called or
+// destroyed.
+inline bool is_group_blocked(ShardId shard_id) {
+  return std::ranges::count(get_runtime().get_blocked_domains(), get_task_domain(shard_id)) > 0;
+}
+
 // Valid until the calling coroutine suspends. Writes cannot be rolled back: validate first, then write.
-// A local storage error aborts the process.
+// A failed read of the store does not return.
 class Transaction {
  public:
   // Returns false to stop the scan. It must not use the transaction.

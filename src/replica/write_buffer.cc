@@ -9,6 +9,8 @@ namespace {
 // Few are allowed in one buffer, because every read searches them linearly.
 constexpr uint64_t kRangeCostBytes = 512 * kKiB;
 
+}  // namespace
+
 class LayeredCursor final : public SeekableCursor {
  public:
   LayeredCursor(std::shared_ptr<const WriteBuffer> buffer, std::unique_ptr<SeekableCursor> older,
@@ -16,7 +18,11 @@ class LayeredCursor final : public SeekableCursor {
       : buffer_(std::move(buffer)),
         older_(std::move(older)),
         end_key_(end),
-        end_(buffer_->get_items().lower_bound(WriteBuffer::Item(end, 0))) {}
+        end_(buffer_->get_items().lower_bound(WriteBuffer::Item(end, 0))) {
+    ++buffer_->cursor_count_;
+  }
+  LayeredCursor(const LayeredCursor&) = delete;
+  ~LayeredCursor() override { --buffer_->cursor_count_; }
 
   bool is_valid() const override { return is_at_item_ || older_->is_valid(); }
   std::string_view get_key() const override { return is_at_item_ ? item_->get_key() : older_->get_key(); }
@@ -67,8 +73,6 @@ class LayeredCursor final : public SeekableCursor {
   WriteBuffer::Items::const_iterator item_;
   bool is_at_item_ = false;
 };
-
-}  // namespace
 
 WriteBuffer::Item::Item(std::string_view key, uint32_t value_size)
     : data_(key.data()), key_size_(static_cast<uint32_t>(key.size())), value_size_(value_size) {

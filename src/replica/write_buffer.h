@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <atomic>
 #include <memory_resource>
 #include <vector>
 
@@ -68,13 +69,17 @@ class WriteBuffer {
   const Items& get_items() const { return items_; }
   const std::vector<Range>& get_erased_ranges() const { return erased_ranges_; }
   uint64_t get_size_bytes() const { return size_bytes_; }
+  bool has_cursors() const { return cursor_count_ > 0; }
 
  private:
+  friend class LayeredCursor;
+
   std::shared_ptr<const WriteBuffer> source_;  // Of copy_range().
   std::pmr::monotonic_buffer_resource arena_;
   Items items_{&arena_};
   std::vector<Range> erased_ranges_;
   uint64_t size_bytes_ = 0;
+  mutable std::atomic<uint32_t> cursor_count_ = 0;
 };
 
 // Returns a cursor over `buffer` above `older`, for the keys before `end`. Call seek() first.

@@ -26,6 +26,8 @@ Task<> run_request(const RpcService::EncodedHandler& handler, IncomingRequest re
         request.call_id,
         make_error(ErrorCode::kNotLeader, "the service at route {} stopped", to_integer(request.route)));
   };
+  // A handler that may block leaves the stack of its connection first.
+  if (get_current_domain() != TaskDomain::kShared) co_await yield_now();
   Result<EncodedMessage> reply = co_await handler(request.origin->get_identity(), std::move(request.message));
   std::move(report_cancellation).Cancel();
   if (reply) {

@@ -1,5 +1,6 @@
 #include "runtime/runtime.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assertion.h"
@@ -11,9 +12,26 @@ thread_local Runtime* current_runtime = nullptr;
 
 }  // namespace
 
+TaskDomain get_current_domain() {
+  return current_runtime == nullptr ? TaskDomain::kShared : current_runtime->current_domain_;
+}
+
+DomainScope::DomainScope(TaskDomain domain) {
+  if (domain == previous_) return;
+  get_runtime().current_domain_ = domain;
+  ++get_runtime().foreign_scope_count_;
+}
+
+DomainScope::~DomainScope() {
+  if (get_current_domain() == previous_) return;
+  get_runtime().current_domain_ = previous_;
+  --get_runtime().foreign_scope_count_;
+}
+
 void Waiter::suspend(std::coroutine_handle<> handle, TimePoint deadline) {
   handle_ = handle;
   runtime_ = &get_runtime();
+  domain_ = runtime_->current_domain_;
   deadline_ = deadline;
   has_timed_out_ = false;
   if (deadline == TimePoint::min())
@@ -47,13 +65,29 @@ void Runtime::expire_timers() {
 }
 
 void Runtime::run_ready_waiters() {
-  WaiterList waiters;
-  waiters.swap(ready_waiters_);
-  while (!waiters.empty()) {
-    const std::coroutine_handle<> handle = waiters.front().handle_;
-    waiters.pop_front();
-    handle.resume();
+  resuming_waiters_.splice(resuming_waiters_.end(), ready_waiters_);
+  while (!resuming_waiters_.empty()) {
+    Waiter& waiter = resuming_waiters_.front();
+    resuming_waiters_.pop_front();
+    current_domain_ = waiter.domain_;
+    if (std::ranges::count(blocked_domains_, current_domain_) > 0)
+      blocked_waiters_.push_back(waiter);
+    else
+      waiter.handle_.resume();
   }
+  current_domain_ = TaskDomain::kShared;
+}
+
+TaskDomain Runtime::get_blockable_domain() const {
+  return foreign_scope_count_ == 0 ? current_domain_ : TaskDomain::kShared;
+}
+
+void Runtime::block_domain(absl::FunctionRef<void()> run_loop) {
+  blocked_domains_.push_back(std::exchange(current_domain_, TaskDomain::kShared));
+  run_loop();
+  current_domain_ = blocked_domains_.back();
+  blocked_domains_.pop_back();
+  ready_waiters_.splice(ready_waiters_.begin(), blocked_waiters_);
 }
 
 std::optional<TimePoint> Runtime::get_next_deadline() const {

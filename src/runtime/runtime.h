@@ -8,6 +8,7 @@
 #include <optional>
 #include <random>
 #include <span>
+#include <vector>
 
 #include "base/units.h"
 #include "runtime/task.h"
@@ -17,6 +18,23 @@ namespace ridge {
 class FileSystem;
 class Network;
 class Runtime;
+
+// A set of coroutines that stand still together while one of them is in a BlockingCall
+// (runtime/real/blocking_call.h). A coroutine belongs to the domain in which its TaskGroup was constructed.
+enum class TaskDomain : uint32_t { kShared = 0 };
+
+TaskDomain get_current_domain();
+
+// Makes `domain` the result of get_current_domain(). The scope must not suspend.
+class DomainScope {
+ public:
+  explicit DomainScope(TaskDomain domain);
+  DomainScope(const DomainScope&) = delete;
+  ~DomainScope();
+
+ private:
+  TaskDomain previous_ = get_current_domain();
+};
 
 // A suspended coroutine. It is in at most one WaiterList (that of a synchronization primitive, or the ready
 // queue) and may also have a deadline. Destroying it removes it from both.
@@ -38,6 +56,7 @@ class Waiter
   std::coroutine_handle<> handle_;
   Runtime* runtime_ = nullptr;
   TimePoint deadline_;
+  TaskDomain domain_{};
   bool has_timed_out_ = false;
 };
 
@@ -72,8 +91,14 @@ class Runtime {
   virtual Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function);
   // For placement, jitter and ids. Not for secrets.
   std::mt19937_64& get_random() { return random_; }
+  // While a domain is blocked, nobody may call into its objects or destroy them.
+  std::span<const TaskDomain> get_blocked_domains() const { return blocked_domains_; }
 
  protected:
+  // Returns the domain of the calling code if every coroutine on the stack belongs to it, or else kShared.
+  TaskDomain get_blockable_domain() const;
+  // Calls `run_loop`, during which the coroutines of get_blockable_domain() do not resume.
+  void block_domain(absl::FunctionRef<void()> run_loop);
   // Wakes the waiters whose deadline has passed.
   void expire_timers();
   // Resumes the coroutines that are ready now. Those that they wake run in the next call.
@@ -82,9 +107,16 @@ class Runtime {
   std::optional<TimePoint> get_next_deadline() const;
 
  private:
+  friend class DomainScope;
   friend class Waiter;
+  friend TaskDomain get_current_domain();
 
   WaiterList ready_waiters_;
+  WaiterList resuming_waiters_;  // Of the present run_ready_waiters().
+  WaiterList blocked_waiters_;   // Ready, but in a blocked domain.
+  std::vector<TaskDomain> blocked_domains_;
+  TaskDomain current_domain_{};
+  uint32_t foreign_scope_count_ = 0;  // The scopes on the stack that have changed the domain.
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
   std::mt19937_64 random_;
 };

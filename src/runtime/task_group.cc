@@ -27,7 +27,10 @@ struct TaskGroup::ChildCoroutine {
 
 TaskGroup::ChildCoroutine TaskGroup::run_child(TaskGroup& /*group*/, Task<> task) { co_await task; }
 
-void TaskGroup::spawn(Task<> task) { run_child(*this, std::move(task)); }
+void TaskGroup::spawn(Task<> task) {
+  const DomainScope scope(domain_);
+  run_child(*this, std::move(task));
+}
 
 void TaskGroup::cancel_all() {
   while (!children_.empty()) children_.back().handle.destroy();

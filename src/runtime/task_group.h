@@ -33,6 +33,7 @@ class TaskGroup {
 
   boost::intrusive::list<Child> children_;
   Condition child_finished_;
+  TaskDomain domain_ = get_current_domain();
 };
 
 namespace task_internal {

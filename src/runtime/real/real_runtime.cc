@@ -132,20 +132,33 @@ void RealRuntime::run_loop(Task<> task) {
                                [this] { implementation_->alarm_deadline = TimePoint::max(); }));
   TaskGroup group;
   group.spawn(std::move(task));
-  while (group.size() > 0) {
-    if (!has_ready_waiters()) {
-      implementation_->file_system->submit_queued_operations();
-      if (const auto deadline = get_next_deadline()) implementation_->set_alarm(*deadline);
-    }
-    // Input is delivered before timeouts, so that a reply that arrived during a pause wins over its deadline.
-    implementation_->poller.poll_descriptors(!has_ready_waiters());
-    expire_timers();
-    const TimePoint poll_deadline = get_time() + kMaxTimeWithoutPoll;
-    do {
-      run_ready_waiters();
-    } while (has_ready_waiters() && get_time() < poll_deadline);
+  while (group.size() > 0) run_iteration();
+}
+
+void RealRuntime::run_iteration() {
+  ++iteration_count_;
+  if (!has_ready_waiters()) {
     implementation_->file_system->submit_queued_operations();
+    if (const auto deadline = get_next_deadline()) implementation_->set_alarm(*deadline);
   }
+  // Input is delivered before timeouts, so that a reply that arrived during a pause wins over its deadline.
+  implementation_->poller.poll_descriptors(!has_ready_waiters());
+  expire_timers();
+  const TimePoint poll_deadline = get_time() + kMaxTimeWithoutPoll;
+  do {
+    run_ready_waiters();
+  } while (has_ready_waiters() && get_time() < poll_deadline);
+  implementation_->file_system->submit_queued_operations();
+}
+
+void RealRuntime::run_other_domains(const std::atomic<bool>& is_in_call, TimePoint deadline) {
+  const Scope scope(*this);
+  block_domain([&] {
+    do {
+      implementation_->set_alarm(deadline);
+      run_iteration();
+    } while (is_in_call && get_time() < deadline);
+  });
 }
 
 void RealRuntime::post(absl::AnyInvocable<void()> function) {

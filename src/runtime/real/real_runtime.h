@@ -59,11 +59,16 @@ class RealRuntime final : public Runtime {
   Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> function) override;
 
  private:
+  friend class BlockingCall;
   struct Implementation;
 
   void run_loop(Task<> task);
+  void run_iteration();
+  // Runs the loop on the calling thread, without the domain that is in a BlockingCall.
+  void run_other_domains(const std::atomic<bool>& is_in_call, TimePoint deadline);
 
   std::unique_ptr<Implementation> implementation_;
+  uint64_t iteration_count_ = 0;
 };
 
 // Returns get_runtime(), which must be a RealRuntime.
