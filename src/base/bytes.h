@@ -62,7 +62,9 @@ class ByteChain {
   ByteChain(Bytes bytes) { append(std::move(bytes)); }
   ByteChain(const ByteChain&) = default;
   ByteChain& operator=(const ByteChain&) = default;
-  ByteChain(ByteChain&& other) noexcept { *this = std::move(other); }
+  ByteChain(ByteChain&& other) noexcept {
+    if (!other.empty()) *this = std::move(other);
+  }
   ByteChain& operator=(ByteChain&& other) noexcept;
 
   size_t size() const { return size_; }

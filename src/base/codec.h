@@ -14,7 +14,7 @@
 #include <boost/pfr/core.hpp>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
+#include <protozero/varint.hpp>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
@@ -56,55 +56,71 @@ T from_varint(uint64_t value) {
     return static_cast<T>(value);
 }
 
+// protozero's writer appends byte by byte and moves every nested message, which was 6% of a metadata node's
+// CPU time (journal/202-metadata-cpu.md).
 class Encoder {
  public:
   explicit Encoder(ByteChain* attachments) : attachments_(attachments) {}
+  Encoder(const Encoder&) = delete;
 
   template <typename Message>
-  void write_fields(protozero::pbf_writer& writer, const Message& message) {
+  void write_fields(const Message& message) {
     static_assert(std::is_class_v<Message>, "the codec does not support this field type");
-    protozero::pbf_tag_type tag = 0;
-    boost::pfr::for_each_field(message, [&](const auto& field) { write_field(writer, ++tag, field); });
+    uint32_t tag = 0;
+    boost::pfr::for_each_field(message, [&](const auto& field) { write_field(++tag, field); });
   }
+
+  std::string take_output();
 
  private:
+  // Of a key and a varint.
+  static constexpr size_t kMaxFieldHeaderBytes = 15;
+
   template <typename T>
-  void write_field(protozero::pbf_writer& writer, protozero::pbf_tag_type tag, const T& field) {
+  void write_field(uint32_t tag, const T& field) {
     if constexpr (Optional<T>) {
-      if (field) write_value(writer, tag, *field, true);
+      if (field) write_value(tag, *field, true);
     } else if constexpr (Repeated<T>) {
-      for (const auto& element : field) write_value(writer, tag, element, true);
+      for (const auto& element : field) write_value(tag, element, true);
     } else {
-      write_value(writer, tag, field, false);
+      write_value(tag, field, false);
     }
   }
 
   template <typename T>
-  void write_value(protozero::pbf_writer& writer, protozero::pbf_tag_type tag, const T& value,
-                   bool is_required) {
+  void write_value(uint32_t tag, const T& value, bool is_required) {
     if constexpr (Scalar<T>) {
-      if (is_required || value != T{}) writer.add_uint64(tag, to_varint(value));
+      if (is_required || value != T{})
+        write_varint_field(tag, protozero::pbf_wire_type::varint, to_varint(value));
     } else if constexpr (std::same_as<T, std::string> || CharArray<T>) {
-      if (is_required || !value.empty()) writer.add_bytes(tag, value.data(), value.size());
+      if (is_required || !value.empty()) write_bytes(tag, {value.data(), value.size()});
     } else if constexpr (std::same_as<T, ByteChain>) {
       RIDGE_ASSERT(attachments_ != nullptr);
-      write_value(writer, tag, value.size(), is_required);
+      write_value(tag, value.size(), is_required);
       attachments_->append(value);
     } else {
-      const size_t previous_size = output.size();
-      {
-        protozero::pbf_writer nested_writer(writer, tag);
-        write_fields(nested_writer, value);
-      }
-      // protozero removes an empty nested message.
-      if (is_required && output.size() == previous_size) writer.add_bytes(tag, "", 0);
+      const size_t field_offset = size_;
+      write_varint_field(tag, protozero::pbf_wire_type::length_delimited, 0);
+      const size_t contents_offset = size_;
+      write_fields(value);
+      if (size_ > contents_offset)
+        write_nested_length(contents_offset);
+      else if (!is_required)
+        size_ = field_offset;
     }
   }
 
-  ByteChain* attachments_;
+  void write_varint_field(uint32_t tag, protozero::pbf_wire_type type, uint64_t value);
+  void write_bytes(uint32_t tag, std::string_view bytes);
+  // Replaces the one-byte length before the message that starts at `contents_offset`.
+  void write_nested_length(size_t contents_offset);
+  void reserve_bytes(size_t byte_count);
 
- public:
-  std::string output;
+  ByteChain* attachments_;
+  std::array<char, kKiB> small_buffer_;
+  std::string large_buffer_;
+  std::span<char> buffer_ = small_buffer_;
+  size_t size_ = 0;
 };
 
 // Throws std::exception on malformed input; decode() converts it to an Error.
@@ -195,10 +211,8 @@ class Decoder {
 template <typename Message>
 std::string encode(const Message& message, ByteChain* attachments = nullptr) {
   codec_internal::Encoder encoder(attachments);
-  encoder.output.reserve(128);
-  protozero::pbf_writer writer(encoder.output);
-  encoder.write_fields(writer, message);
-  return std::move(encoder.output);
+  encoder.write_fields(message);
+  return encoder.take_output();
 }
 
 // Safe on any input. Enumeration values are not validated. ByteChain fields become slices of `attachments`.
