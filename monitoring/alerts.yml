@@ -104,6 +104,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} metadata nodes are down. Run 'ridge metadata list'."
+      - alert: RidgeMetadataSpaceIsLow
+        expr: max(ridge_cluster_low_space_meta_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disks of {{ $value }} metadata nodes are filling. Run 'ridge status'."
+      - alert: RidgeMetadataDiskIsFull
+        expr: max(ridge_cluster_full_meta_nodes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A metadata disk is full, so new files are refused. Run 'ridge status'."
       - alert: RidgeSpaceIsLow
         expr: max(ridge_cluster_available_bytes / ridge_cluster_capacity_bytes) < 0.1
         for: 15m

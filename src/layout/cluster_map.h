@@ -48,6 +48,12 @@ struct ServerInfo {
   uint32_t max_format_version = 0;  // Of the program that registered last.
 };
 
+enum class MetaDiskState : uint8_t {
+  kNormal = 0,
+  kLow,
+  kFull,  // The shards with a replica on this disk refuse new files.
+};
+
 struct MetaNodeInfo {
   MetaNodeId id{};
   uint64_t epoch = 0;
@@ -56,6 +62,7 @@ struct MetaNodeInfo {
   bool is_up = false;
   bool is_removed = false;
   uint32_t max_format_version = 0;  // Of the program that registered last.
+  MetaDiskState disk_state = MetaDiskState::kNormal;
 };
 
 struct ShardInfo {

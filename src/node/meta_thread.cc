@@ -6,6 +6,7 @@
 #include "cluster/map_changes.h"
 #include "cluster/relay_service.h"
 #include "meta/shard_host.h"
+#include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
@@ -18,9 +19,11 @@ namespace {
 class MetaThread {
  public:
   MetaThread(const MetaNodeOptions& options, const MetaIdentity& identity, uint32_t thread_index,
-             std::unique_ptr<Listener> listener, std::unique_ptr<KeyValueStore> store)
+             std::unique_ptr<Listener> listener, std::unique_ptr<KeyValueStore> store,
+             const std::optional<MetaDiskMonitor>& disk_monitor)
       : options_(options),
         identity_(identity),
+        disk_monitor_(disk_monitor),
         thread_index_(thread_index),
         address_(get_thread_address(options.node.address, thread_index)),
         store_(std::move(store)),
@@ -153,12 +156,14 @@ class MetaThread {
                                                          GetReplicaStatusRequest request) {
     if (connection_ && connection_->get_map()->epoch < request.minimum_map_epoch)
       co_await with_timeout(1s, connection_->require_map_epoch(request.minimum_map_epoch));
-    co_return GetReplicaStatusReply{.node_id = identity_.node_id,
-                                    .groups = replica_host_->get_status(),
-                                    .served_shards = {served_shards_.begin(), served_shards_.end()},
-                                    .map_epoch = connection_ ? connection_->get_map()->epoch : 0,
-                                    .name = options_.node.name,
-                                    .thread_count = identity_.thread_count};
+    co_return GetReplicaStatusReply{
+        .node_id = identity_.node_id,
+        .groups = replica_host_->get_status(),
+        .served_shards = {served_shards_.begin(), served_shards_.end()},
+        .map_epoch = connection_ ? connection_->get_map()->epoch : 0,
+        .name = options_.node.name,
+        .thread_count = identity_.thread_count,
+        .disk_state = disk_monitor_ ? disk_monitor_->get_state() : MetaDiskState::kNormal};
   }
 
   Task<Result<EmptyReply>> override_replica(const Identity& caller, OverrideReplicaRequest request) {
@@ -171,6 +176,7 @@ class MetaThread {
 
   const MetaNodeOptions& options_;
   const MetaIdentity& identity_;
+  const std::optional<MetaDiskMonitor>& disk_monitor_;
   uint32_t thread_index_;
   Address address_;
   std::unique_ptr<KeyValueStore> store_;
@@ -193,6 +199,8 @@ bool is_disk_error(ErrorCode code) {
 
 Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity& identity,
                              uint32_t thread_index, StoreOpener open_store, bool should_verify_store) {
+  std::optional<MetaDiskMonitor> disk_monitor;
+  if (thread_index == 0) disk_monitor.emplace(options.data_directory, identity.thread_count);
   std::optional<std::string> unmarked_damage;
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
     Status status;
@@ -208,7 +216,8 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity&
       if (store && should_verify_store) status = co_await (*store)->verify_files();
       if (status) {
         RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-        MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store));
+        MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store),
+                          disk_monitor);
         status = co_await thread.run();
       }
     }

@@ -247,6 +247,7 @@ struct GetReplicaStatusReply {
   uint64_t map_epoch = 0;
   std::string name;
   uint32_t thread_count = 0;
+  MetaDiskState disk_state = MetaDiskState::kNormal;
 };
 
 // To any thread of a metadata node. It needs no leader. Safe to retry.

@@ -229,7 +229,7 @@ class ReplicaHost::Implementation {
       while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
       while (std::exchange(context_.needs_store_flush, false)) RIDGE_CO_TRY(co_await context_.store.flush());
       const Semaphore::Permit permit = co_await log_mutex_.acquire();
-      const bool is_segment_full = log_file_.get_appended_bytes() >= context_.options.segment_bytes;
+      const bool is_segment_full = log_file_.is_segment_full(context_.options.segment_bytes);
       RIDGE_CO_TRY(co_await save_log(is_segment_full && truncation_tasks_.size() == 0));
     }
   }

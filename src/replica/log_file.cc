@@ -16,6 +16,7 @@ namespace {
 constexpr uint32_t kMagic = 0x474c4452;  // "RDLG"
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kSuffix[] = ".log";
+constexpr Duration kNoSpaceRetryInterval = 100ms;
 constexpr uint64_t kMaxAllocationStepBytes = 16 * kMiB;
 // The first write to an allocated block also syncs file system metadata. A small batch that must pay for this
 // writes zeros after itself, so that the next ones do not. See journal/041-log-and-batching.md.
@@ -221,11 +222,24 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
   std::memcpy(buffer.data(), &header, sizeof(header));
 
   written_bytes_ = std::max(written_bytes_, header.offset + buffer.size());
-  if (written_bytes_ > allocated_bytes_) {
-    allocated_bytes_ = written_bytes_ + std::min(written_bytes_, kMaxAllocationStepBytes);
-    RIDGE_CO_TRY(co_await file_->allocate(allocated_bytes_));
-  }
+  if (written_bytes_ > allocated_bytes_) RIDGE_CO_TRY(co_await allocate_space());
   co_return co_await file_->write_durably(header.offset, buffer.share());
+}
+
+Task<Status> LogFile::allocate_space() {
+  FileSystem& file_system = get_runtime().get_file_system();
+  for (;; co_await sleep_for(kNoSpaceRetryInterval)) {
+    RIDGE_CO_ASSIGN(const DiskSpace space, file_system.get_space(directory_));
+    available_bytes_ = space.available_bytes;
+    allocated_bytes_ =
+        written_bytes_ + std::min({written_bytes_, kMaxAllocationStepBytes, available_bytes_ / 64});
+    const Status status = co_await file_->allocate(allocated_bytes_);
+    if (!status.has_error_code(ErrorCode::kNoSpace)) co_return status;
+  }
+}
+
+bool LogFile::is_segment_full(uint64_t segment_bytes) const {
+  return end_offset_ - checkpoint_bytes_ >= std::min(segment_bytes, std::max(available_bytes_ / 16, kMiB));
 }
 
 Task<Status> LogFile::remove_old_segments() {

@@ -31,8 +31,8 @@ class LogFile {
   // Call it once the store is flushed past the last checkpoint, and do not start a segment meanwhile.
   Task<Status> remove_old_segments();
 
-  // Returns the size of the present segment without its checkpoint.
-  uint64_t get_appended_bytes() const { return end_offset_ - checkpoint_bytes_; }
+  // True once `segment_bytes` follow the checkpoint, or fewer on a disk that is nearly full.
+  bool is_segment_full(uint64_t segment_bytes) const;
 
  private:
   using ReplayedLogs = absl::btree_map<ShardId, raft::LogRecord>;
@@ -40,6 +40,8 @@ class LogFile {
   std::string make_path(uint64_t sequence) const;
   Task<Status> replay_segment(uint64_t sequence, bool is_last, ReplayedLogs& logs);
   Task<Status> write_batch(std::vector<GroupLogRecord> records, uint64_t previous_segment_bytes);
+  // Waits while the disk is full.
+  Task<Status> allocate_space();
 
   std::string directory_;
   std::vector<uint64_t> old_sequences_;
@@ -49,6 +51,7 @@ class LogFile {
   uint64_t written_bytes_ = 0;  // With the zeros after the last batch.
   uint64_t allocated_bytes_ = 0;
   uint64_t checkpoint_bytes_ = 0;
+  uint64_t available_bytes_ = 0;  // On the disk, at the last allocation.
 };
 
 }  // namespace ridge

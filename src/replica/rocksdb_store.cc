@@ -275,6 +275,19 @@ class RocksDbStore final : public KeyValueStore {
       std::this_thread::sleep_for(10ms);
     if (is_closing_) return {};
     const std::string path = database_->GetName() + "/ingestion.tmp";
+    Status status = write_table(buffer, path);
+    for (; status.has_error_code(ErrorCode::kNoSpace) && !is_closing_; status = write_table(buffer, path)) {
+      database_->GetEnv()->DeleteFile(path).PermitUncheckedError();
+      std::this_thread::sleep_for(1s);
+    }
+    RIDGE_TRY(status);
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    return convert_status(database_->IngestExternalFile({path}, options));
+  }
+
+  Status write_table(const WriteBuffer& buffer, const std::string& path) {
     // After a crash the name may be a second link to a live file, which opening it would truncate.
     rocksdb::Env& environment = *database_->GetEnv();
     if (!environment.FileExists(path).IsNotFound()) RIDGE_TRY(convert_status(environment.DeleteFile(path)));
@@ -288,12 +301,7 @@ class RocksDbStore final : public KeyValueStore {
     // A range deletion does not hide the keys of its own file.
     for (const auto& [begin, end] : buffer.get_erased_ranges())
       RIDGE_TRY(convert_status(writer.DeleteRange(begin, end)));
-    RIDGE_TRY(convert_status(writer.Finish()));
-
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    return convert_status(database_->IngestExternalFile({path}, options));
+    return convert_status(writer.Finish());
   }
 
   int count_level_zero_files() {

@@ -35,6 +35,7 @@ std::string summarize_safety(const Json& status) {
     text = problems.empty() ? fmt::format("all {} files are protected", file_count)
                             : fmt::format("of {} files, {}", file_count, fmt::join(problems, ", "));
   }
+  if (!status.at("full_meta_nodes").empty()) text += "; a metadata disk is full, so new files are refused";
   if (!status.at("failed_disks").empty())
     text += fmt::format("; {} disks have failed", status.at("failed_disks").size());
   return status.at("resync_paused") && !problems.empty() ? text + "; resync is paused" : text;
@@ -59,6 +60,8 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
                  {"slow_servers", Json::array()},
                  {"half_connected_servers", Json::array()},
                  {"down_meta_nodes", Json::array()},
+                 {"low_space_meta_nodes", Json::array()},
+                 {"full_meta_nodes", Json::array()},
                  {"mass_outage", cluster.is_mass_outage}};
   for (size_t index = 0; index < servers.size(); ++index) {
     if (servers[index].is_removed) continue;
@@ -78,6 +81,8 @@ Json describe_nodes(const GetClusterStatusReply& cluster) {
   }
   for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
     if (!node.is_up && !node.is_removed) object["down_meta_nodes"].push_back(node.name);
+    if (node.disk_state >= MetaDiskState::kLow) object["low_space_meta_nodes"].push_back(node.name);
+    if (node.disk_state == MetaDiskState::kFull) object["full_meta_nodes"].push_back(node.name);
   }
   return object;
 }

@@ -179,7 +179,8 @@ std::vector<MetaNodeId> MetaMembership::get_eligible_nodes() const {
   return ids;
 }
 
-Task<Status> MetaMembership::probe_node(MetaNodeId id) {
+Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id) {
+  MetaDiskState disk_state{};
   const Address address = state_.get_meta_node(id).info.address;
   for (uint32_t index = 0; index < state_.get_header().thread_count; ++index) {
     RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
@@ -187,8 +188,9 @@ Task<Status> MetaMembership::probe_node(MetaNodeId id) {
                                           GetReplicaStatusRequest{}, kProbeCallOptions));
     if (reply.node_id != id)
       co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
+    disk_state = std::max(disk_state, reply.disk_state);
   }
-  co_return {};
+  co_return disk_state;
 }
 
 Task<> MetaMembership::monitor_node(MetaNodeId id) {
@@ -197,7 +199,7 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
   TimePoint verdict_time;
   while (!state_.get_meta_node(id).info.is_removed || state_.get_meta_node(id).info.is_up) {
     co_await sleep_for(draw_probe_delay(failed_probe_count > 0));
-    const Status status = co_await probe_node(id);
+    const Result<MetaDiskState> status = co_await probe_node(id);
     if (status.has_error_code(ErrorCode::kBusy)) continue;
     failed_probe_count = status ? 0 : failed_probe_count + 1;
     if (failed_probe_count == kFailedProbeLimit) verdict_time = get_time();
@@ -208,6 +210,7 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
     if (!node.info.is_up && status) spdlog::info("{} is up", node.info.name);
     const bool was_evicted = node.is_evicted;
     node.info.is_up = status.has_value();
+    node.info.disk_state = status ? *status : MetaDiskState::kNormal;
     node.is_evicted = !status && (was_evicted || get_time() - verdict_time >= options_.meta_failure_delay);
     state_.put_record(node);
     const size_t eligible_count = get_eligible_nodes().size();

@@ -31,7 +31,7 @@ class MetaMembership {
   uint32_t get_replica_count(size_t node_count) const;
   void place_replicas();
   std::vector<MetaNodeId> get_eligible_nodes() const;
-  Task<Status> probe_node(MetaNodeId id);
+  Task<Result<MetaDiskState>> probe_node(MetaNodeId id);
   Task<> monitor_node(MetaNodeId id);
 
   RootState& state_;

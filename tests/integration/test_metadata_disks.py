@@ -1,8 +1,12 @@
 """Damaged and full disks of metadata nodes, with the real store."""
 
+import os
+import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from harness import Cluster, wait_until
 
 FILE_COUNT = 3000
@@ -57,3 +61,39 @@ def test_only_copy_is_kept(start_cluster: Callable[..., Cluster]) -> None:
     (thread_directory / "damaged").unlink()
     cluster.run_local("start", "meta-0")
     assert cluster.read_file("/contents") == b"saved contents"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_full_disk_warns_refuses_files_and_allows_deletion(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(storage_count=1)
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    shutil.copytree(disk, tmp_path / "copy")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", disk], check=True)
+    try:
+        shutil.copytree(tmp_path / "copy", disk, dirs_exist_ok=True, ignore=shutil.ignore_patterns("reserve"))
+        cluster.run_local("start", "meta-0")
+        fill_cluster(cluster, tmp_path / "source")
+        assert cluster.get_status()["low_space_meta_nodes"] == []
+        (disk / "first-filler").write_bytes(bytes(90 << 20))
+        wait_until(lambda: cluster.get_status()["low_space_meta_nodes"] == ["meta-0"], "the warning")
+        cluster.run("mkdir", "ridge:/accepted")
+
+        subprocess.run(["cp", "--sparse=never", "/dev/zero", disk / "second-filler"], capture_output=True)
+        wait_until(lambda: cluster.get_status()["full_meta_nodes"] == ["meta-0"], "the disk is full")
+        wait_until(
+            lambda: b"metadata disk of meta-0 is full"
+            in cluster.run("mkdir", f"ridge:/{os.urandom(8).hex()}", exit_code=None).stderr,
+            "new directories are refused",
+        )
+        cluster.run_local("kill", "meta-0")
+        cluster.run_local("start", "meta-0")
+        cluster.run("rm", "-r", "ridge:/files")
+        assert cluster.read_file("/contents") == b"saved contents"
+
+        (disk / "second-filler").unlink()
+        wait_until(lambda: cluster.run("mkdir", "ridge:/again", exit_code=None).returncode == 0, "space is free")
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)

@@ -31,6 +31,17 @@ Status validate_request(const Namespace& space, const CreateRequest& request) {
   return validate_policy(*request.policy, count_usable_domains(space.shard.get_map()));
 }
 
+Status check_metadata_space(const Shard& shard) {
+  const ClusterMap& map = shard.get_map();
+  for (const MetaNodeId node_id : map.shards[to_integer(shard.get_id())].replicas) {
+    const MetaNodeInfo& node = map.meta_nodes[to_integer(node_id) - 1];
+    if (node.disk_state != MetaDiskState::kFull) continue;
+    return make_error(ErrorCode::kNoSpace,
+                      "the metadata disk of {} is full; delete files, or enlarge that disk", node.name);
+  }
+  return {};
+}
+
 Inode make_inode(InodeId inode_id, FileType type, WallTime now) {
   return {.id = inode_id, .type = type, .access_time = now, .modification_time = now, .change_time = now};
 }
@@ -62,6 +73,7 @@ Result<InodeReply> store_new_inode(Namespace& space, RequestContext& context, Cr
     return make_error(ErrorCode::kNotPermitted, "only root may create the device {}",
                       quote_name(request.name));
   }
+  RIDGE_TRY(check_metadata_space(space.shard));
   Inode inode = make_requested_inode(context.caller, request, directory, inode_id, context.now);
   if (inode.type == FileType::kRegular) {
     if (request.open.should_keep_open) RIDGE_TRY(space.lifetime.register_session(context));
@@ -158,6 +170,7 @@ Task<Status> plan_create(Namespace& space, Plan& plan, const CreateRequest& requ
   RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
   planned.parent = inspection.directory;
   if (request.type == FileType::kDirectory) {
+    RIDGE_CO_TRY(check_metadata_space(space.shard));
     RIDGE_CO_ASSIGN(planned.inode_id, co_await space.allocator.allocate_directory_id());
     Inode directory = make_requested_inode(plan.caller, request, planned.parent, planned.inode_id,
                                            get_runtime().get_wall_time());

@@ -62,6 +62,8 @@ function listProblems(status) {
     ...countFiles("down", status.unplaceable_file_count, "cannot be placed. Add failure domains or free space."),
     ...listNames("down", status.down_servers, "Servers that are down", "Start them, or run 'ridge server fail NODE'."),
     ...listNames("down", status.down_meta_nodes, "Metadata nodes that are down", "Start them."),
+    ...listNames("failed", status.full_meta_nodes, "Full metadata disks", "New files are refused."),
+    ...listNames("slow", status.low_space_meta_nodes, "Metadata nodes that are low on disk space", "Delete files, or enlarge their disks."),
     ...listNames("slow", status.slow_servers, "Slow servers", "Run 'ridge server list --targets'."),
     ...listNames("half-connected", status.half_connected_servers, "Half-connected servers", "Check their network."),
     ...listNames("draining", status.failed_servers, "Failed servers", "Their blobs are rebuilt on other servers."),
@@ -82,7 +84,7 @@ function showStatus(status) {
   for (const [state, text] of problems) addChild(problemList, "li", text, { class: state });
   const hasUnreadableFiles = status.lost_file_count + status.unavailable_file_count + status.unavailable_shards.length > 0;
   const hasRisk = status.unprotected_file_count + status.degraded_file_count + status.failed_disks.length +
-    status.down_servers.length + status.down_meta_nodes.length > 0 || status.counts_are_lower_bounds;
+    status.down_servers.length + status.down_meta_nodes.length + status.low_space_meta_nodes.length > 0 || status.counts_are_lower_bounds;
   showSummary(status.summary, hasUnreadableFiles ? "failed" : hasRisk ? "down" : "up");
   const timeLeft = status.resync_time_left_s === null ? "unknown" : formatDuration(status.resync_time_left_s);
   const formatFileCount = (count) => {

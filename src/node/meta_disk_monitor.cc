@@ -1,0 +1,55 @@
+#include "node/meta_disk_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/file_system.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kCheckInterval = 500ms;
+// For a log segment, a flush and a compaction.
+constexpr uint64_t kWorkingBytesPerThread = 256 * kMiB;
+constexpr uint64_t kMaxWarningBytes = 16 * kGiB;
+constexpr uint64_t kMaxReserveBytes = 64 * kMiB;
+
+}  // namespace
+
+MetaDiskMonitor::MetaDiskMonitor(std::string directory, uint32_t thread_count)
+    : directory_(std::move(directory)), thread_count_(thread_count) {
+  tasks_.spawn(run());
+}
+
+Task<> MetaDiskMonitor::run() {
+  for (;; co_await sleep_for(kCheckInterval)) {
+    if (const Status status = co_await check_space(); !status) spdlog::debug("{}", status.error().message);
+  }
+}
+
+Task<Status> MetaDiskMonitor::check_space() {
+  FileSystem& file_system = get_runtime().get_file_system();
+  RIDGE_CO_ASSIGN(const DiskSpace space, file_system.get_space(directory_));
+  const uint64_t full_bytes = std::min(space.total_bytes / 4, thread_count_ * kWorkingBytesPerThread);
+  const uint64_t low_bytes = std::max(2 * full_bytes, std::min(space.total_bytes / 10, kMaxWarningBytes));
+  const MetaDiskState state = space.available_bytes < full_bytes  ? MetaDiskState::kFull
+                              : space.available_bytes < low_bytes ? MetaDiskState::kLow
+                                                                  : MetaDiskState::kNormal;
+  if (std::exchange(state_, state) < state) {
+    spdlog::warn("the metadata disk of {} is {}: {} MiB are free, and new files are refused below {} MiB",
+                 directory_, state == MetaDiskState::kFull ? "full" : "filling", space.available_bytes / kMiB,
+                 full_bytes / kMiB);
+  }
+  const std::string reserve_path = directory_ + "/reserve";
+  const uint64_t reserve_bytes = std::min(full_bytes / 2, kMaxReserveBytes);
+  if (space.available_bytes < reserve_bytes / 8) {
+    has_allocated_reserve_ = false;
+    co_return co_await file_system.remove(reserve_path);
+  }
+  if (has_allocated_reserve_ || state != MetaDiskState::kNormal) co_return {};
+  RIDGE_CO_ASSIGN(const auto file, co_await file_system.open(reserve_path, {.should_create = true}));
+  RIDGE_CO_TRY(co_await file->allocate(reserve_bytes));
+  has_allocated_reserve_ = true;
+  co_return {};
+}
+
+}  // namespace ridge

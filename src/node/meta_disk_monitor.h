@@ -1,0 +1,27 @@
+#pragma once
+
+#include "layout/cluster_map.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Watches the free space of a metadata node's directory. It keeps a reserve file there, which it removes when
+// the disk is exhausted, so that files can still be deleted. A node has one, on thread 0.
+class MetaDiskMonitor {
+ public:
+  MetaDiskMonitor(std::string directory, uint32_t thread_count);
+
+  MetaDiskState get_state() const { return state_; }
+
+ private:
+  Task<> run();
+  Task<Status> check_space();
+
+  std::string directory_;
+  uint32_t thread_count_;
+  MetaDiskState state_ = MetaDiskState::kNormal;
+  bool has_allocated_reserve_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge
