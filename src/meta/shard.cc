@@ -74,7 +74,8 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
 
 Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& identity,
                                                             const RequestHeader& header, InodeId subject_id,
-                                                            bool is_mutation, RequestBody<std::string> body) {
+                                                            bool is_mutation, RequestBody<std::string> body,
+                                                            ReplyBarrier* barrier) {
   const Caller caller = make_caller(identity, header.credentials);
   Status reachability;
   if (caller.is_user_key && subject_id != InodeId{}) {
@@ -94,7 +95,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     leases_.begin_request(header);
     Result<std::string> result =
         is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
-    const LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
+    LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
     const bool should_wait = intent_locks_->take_wait_request();
     if (result.has_error_code(ErrorCode::kBusy)) {
       leadership_.commit_transaction_without_waiting();
@@ -102,27 +103,37 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
       if (should_wait && co_await intent_locks_->wait_for_release(*deadline)) continue;
       co_return result;
     }
-    const uint64_t inode_version = inodes_.get_version();
-    co_await (leases_.has_holder(header.valid_holder_id) ? leadership_.commit_transaction_unconfirmed()
-                                                         : leadership_.commit_transaction());
-    // A successful mutation is a write, so every earlier transaction is committed with it.
-    if (is_mutation && result) inodes_.mark_committed(inode_version);
-    if (!leases_.has_passed(dependencies.barrier)) co_await leases_.wait_for_barrier(dependencies.barrier);
-    for (const InodeId inode_id : dependencies.invalidated_inode_ids) {
-      if (!header.defers_invalidation_wait)
-        co_await leases_.wait_for_invalidation(inode_id, header.session_id);
-    }
-    if (is_mutation && acknowledgement_hook_) co_await acknowledgement_hook_();
+    if (header.defers_invalidation_wait) dependencies.invalidated_inode_ids.clear();
+    Task<> wait = wait_until_revealable(
+        leases_.has_holder(header.valid_holder_id) ? leadership_.commit_transaction_unconfirmed()
+                                                   : leadership_.commit_transaction(),
+        {std::move(dependencies), header.session_id, inodes_.get_version(), is_mutation, result.has_value()});
+    if (barrier != nullptr)
+      barrier->emplace(std::move(wait));
+    else
+      co_await wait;
     if (is_replay || !result) co_return result;
     co_return std::nullopt;
   }
 }
 
+Task<> Shard::wait_until_revealable(Task<> commit, PendingResult result) {
+  co_await commit;
+  // A successful mutation is a write, so every earlier transaction is committed with it.
+  if (result.is_mutation && result.is_success) inodes_.mark_committed(result.inode_version);
+  const LeaseTable::Dependencies& dependencies = result.dependencies;
+  if (!leases_.has_passed(dependencies.barrier)) co_await leases_.wait_for_barrier(dependencies.barrier);
+  for (const InodeId inode_id : dependencies.invalidated_inode_ids)
+    co_await leases_.wait_for_invalidation(inode_id, result.session_id);
+  if (result.is_mutation && acknowledgement_hook_) co_await acknowledgement_hook_();
+}
+
 Task<Result<std::string>> Shard::run_encoded_mutation(const Identity& identity, const RequestHeader& header,
-                                                      InodeId subject_id, RequestBody<std::string> body) {
+                                                      InodeId subject_id, RequestBody<std::string> body,
+                                                      ReplyBarrier* barrier) {
   Result<std::string> result;
   const auto keep_result = [&](RequestContext& context) { return result = body(context); };
-  auto stored = co_await run_encoded(identity, header, subject_id, true, keep_result);
+  auto stored = co_await run_encoded(identity, header, subject_id, true, keep_result, barrier);
   co_return stored ? std::move(*stored) : std::move(result);
 }
 

@@ -38,9 +38,15 @@ struct RequestContext {
 template <typename Reply>
 using RequestBody = absl::FunctionRef<Result<Reply>(RequestContext&)>;
 
-// In the methods below, `subject_id` is the inode that the request names by number, or InodeId{}. A user key
-// gets kPermissionDenied if it may not search the directories above it.
-// All arguments must outlive the task, so call them as `co_return co_await shard.run_mutation<Reply>(...)`.
+// The wait until a request's result may be revealed. A handler that receives one ends without waiting, and
+// its caller waits with only the encoded reply. The handler's large frames are then reused while they are in
+// the CPU's cache.
+using ReplyBarrier = std::optional<Task<>>;
+
+// With a `barrier`, the methods below store their final wait in it, so their result must go only into the
+// reply. `subject_id` is the inode that the request names by number, or InodeId{}. A user key gets
+// kPermissionDenied if it may not search the directories above it. All arguments must outlive the task, so
+// call them as `co_return co_await shard.run_mutation<Reply>(...)`.
 class Shard {
  public:
   Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
@@ -66,17 +72,18 @@ class Shard {
   // result is durable. It stores the result unless is_transient_error() holds. The reply has no ByteChain.
   template <typename Reply>
   Task<Result<Reply>> run_mutation(const Identity& identity, const RequestHeader& header, InodeId subject_id,
-                                   RequestBody<Reply> body);
+                                   RequestBody<Reply> body, ReplyBarrier* barrier = nullptr);
 
   // Runs `body` as one transaction, and returns once its result may be revealed. `body` may write, if running
   // it again for a retry is harmless.
   template <typename Reply>
   Task<Result<Reply>> run_read(const Identity& identity, const RequestHeader& header, InodeId subject_id,
-                               RequestBody<Reply> body);
+                               RequestBody<Reply> body, ReplyBarrier* barrier = nullptr);
 
   // run_mutation() for a body that encodes its reply itself.
   Task<Result<std::string>> run_encoded_mutation(const Identity& identity, const RequestHeader& header,
-                                                 InodeId subject_id, RequestBody<std::string> body);
+                                                 InodeId subject_id, RequestBody<std::string> body,
+                                                 ReplyBarrier* barrier = nullptr);
   // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
   Task<Status> check_reachability(const Caller& caller, InodeId inode_id);
 
@@ -100,6 +107,14 @@ class Shard {
  private:
   friend class AuditScope;
 
+  struct PendingResult {
+    LeaseTable::Dependencies dependencies;
+    SessionId session_id{};
+    uint64_t inode_version = 0;
+    bool is_mutation = false;
+    bool is_success = false;
+  };
+
   template <typename Reply>
   static Result<Reply> decode_result(const Result<std::string>& stored);
 
@@ -107,7 +122,8 @@ class Shard {
   // encoded reply. Returns the stored result, if there is one, or the error that stopped `body` from running.
   Task<std::optional<Result<std::string>>> run_encoded(const Identity& identity, const RequestHeader& header,
                                                        InodeId subject_id, bool is_mutation,
-                                                       RequestBody<std::string> body);
+                                                       RequestBody<std::string> body, ReplyBarrier* barrier);
+  Task<> wait_until_revealable(Task<> commit, PendingResult result);
 
   // The transaction of run_encoded(). Sets `is_replay` if it returns a stored result or a refusal.
   Result<std::string> execute_mutation(RequestContext& context, const RequestHeader& header,
@@ -138,13 +154,13 @@ Result<Reply> Shard::decode_result(const Result<std::string>& stored) {
 
 template <typename Reply>
 Task<Result<Reply>> Shard::run_mutation(const Identity& identity, const RequestHeader& header,
-                                        InodeId subject_id, RequestBody<Reply> body) {
+                                        InodeId subject_id, RequestBody<Reply> body, ReplyBarrier* barrier) {
   std::optional<Result<Reply>> result;
   const auto encode_reply = [&](RequestContext& context) -> Result<std::string> {
     if (!result.emplace(body(context))) return result->error();
     return encode(**result);
   };
-  const auto stored = co_await run_encoded(identity, header, subject_id, true, encode_reply);
+  const auto stored = co_await run_encoded(identity, header, subject_id, true, encode_reply, barrier);
   Result<Reply> reply = stored ? decode_result<Reply>(*stored) : std::move(*result);
   if constexpr (requires { reply->is_invalidation_pending; }) {
     if (reply && header.defers_invalidation_wait)
@@ -156,13 +172,13 @@ Task<Result<Reply>> Shard::run_mutation(const Identity& identity, const RequestH
 
 template <typename Reply>
 Task<Result<Reply>> Shard::run_read(const Identity& identity, const RequestHeader& header, InodeId subject_id,
-                                    RequestBody<Reply> body) {
+                                    RequestBody<Reply> body, ReplyBarrier* barrier) {
   std::optional<Result<Reply>> result;
   const auto keep_reply = [&](RequestContext& context) -> Result<std::string> {
     if (!result.emplace(body(context))) return result->error();
     return std::string();
   };
-  const auto refusal = co_await run_encoded(identity, header, subject_id, false, keep_reply);
+  const auto refusal = co_await run_encoded(identity, header, subject_id, false, keep_reply, barrier);
   co_return refusal ? decode_result<Reply>(*refusal) : std::move(*result);
 }
 

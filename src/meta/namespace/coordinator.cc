@@ -60,7 +60,7 @@ TransactionId Coordinator::start_transaction() {
 
 Task<Result<std::string>> Coordinator::run(const Identity& identity, const RequestHeader& header,
                                            InodeId subject_id, Planner planner,
-                                           RequestBody<std::string> decide) {
+                                           RequestBody<std::string> decide, ReplyBarrier* barrier) {
   const TimePoint deadline = get_time() + kMaxConflictRetryDuration;
   for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
     Plan plan{.caller = make_caller(identity, header.credentials)};
@@ -78,8 +78,10 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
         return Result<std::string>(Error{ErrorCode::kBusy, result.error().message});
       return result;
     };
-    Result<std::string> result =
-        co_await space_.shard.run_encoded_mutation(identity, header, subject_id, run_decision);
+    // Other shards may learn a decision only once it is committed.
+    const bool is_local = attempt.participants.empty() && !plan.directory_move_lock_id;
+    Result<std::string> result = co_await space_.shard.run_encoded_mutation(
+        identity, header, subject_id, run_decision, is_local ? barrier : nullptr);
     finish(std::move(attempt));
     if (plan.directory_move_lock_id) finish({*plan.directory_move_lock_id, {{get_shard_id(kRootInode)}}});
     if (!has_conflict || get_time() >= deadline) co_return result;

@@ -50,7 +50,8 @@ class Coordinator {
   // before this shard's changes are applied. It may write, or refuse with an error; kConflict starts another
   // attempt.
   Task<Result<std::string>> run(const Identity& identity, const RequestHeader& header, InodeId subject_id,
-                                Planner planner, RequestBody<std::string> decide);
+                                Planner planner, RequestBody<std::string> decide,
+                                ReplyBarrier* barrier = nullptr);
   // For a planner. No other directory changes its parent until the attempt ends.
   Task<Status> lock_directory_moves(Plan& plan);
 
@@ -83,13 +84,13 @@ class Coordinator {
 template <typename Reply>
 Task<Result<Reply>> run_planned(Coordinator& coordinator, const Identity& identity,
                                 const RequestHeader& header, InodeId subject_id, Coordinator::Planner planner,
-                                RequestBody<Reply> decide) {
+                                RequestBody<Reply> decide, ReplyBarrier* barrier = nullptr) {
   const auto encode_reply = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_ASSIGN(const Reply reply, decide(context));
     return encode(reply);
   };
   RIDGE_CO_ASSIGN(const std::string reply,
-                  co_await coordinator.run(identity, header, subject_id, planner, encode_reply));
+                  co_await coordinator.run(identity, header, subject_id, planner, encode_reply, barrier));
   co_return decode<Reply>(reply);
 }
 

@@ -207,14 +207,16 @@ Task<Status> plan_named_file(Namespace& space, Plan& plan, const Link& link, Ses
 
 }  // namespace
 
-Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request) {
+Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest& request,
+                                       ReplyBarrier& barrier) {
   request.open.chunk_limit = 0;  // The reply is stored.
   const AuditScope audit_scope(space.shard, identity, request);
   if (request.type != FileType::kDirectory) {
     bool needs_plan = false;
     Result<InodeReply> reply = co_await space.shard.run_mutation<InodeReply>(
         identity, request.header, request.directory_id,
-        [&](RequestContext& context) { return create_on_this_shard(space, context, request, needs_plan); });
+        [&](RequestContext& context) { return create_on_this_shard(space, context, request, needs_plan); },
+        &barrier);
     if (!needs_plan) co_return reply;
   }
   co_return co_await create_by_plan(space, identity, request);

@@ -65,7 +65,8 @@ InodeReply open_inode(Namespace& space, RequestContext& context, const Inode& in
   return reply;
 }
 
-Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest request) {
+Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest& request,
+                                       ReplyBarrier& barrier) {
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(const NameSlot slot, find_name(space, context, request.directory_id, request.name));
     if (!slot.entry.exists()) return make_not_found_error(request.name);
@@ -84,8 +85,8 @@ Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identit
     }
     return reply;
   };
-  co_return co_await space.shard.run_read<InodeReply>(identity, request.header, request.directory_id,
-                                                      look_up);
+  co_return co_await space.shard.run_read<InodeReply>(identity, request.header, request.directory_id, look_up,
+                                                      &barrier);
 }
 
 Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity,

@@ -1,5 +1,6 @@
 #include "meta/namespace/namespace.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
 
@@ -10,6 +11,37 @@ template <typename Request>
 void add_operation(RpcService& service, Namespace& space,
                    Task<Result<typename Request::Reply>> (*handler)(Namespace&, const Identity&, Request)) {
   service.add_handler<Request>(std::bind_front(handler, std::ref(space)));
+}
+
+template <typename Request>
+using BarrierHandler = Task<Result<typename Request::Reply>> (*)(Namespace&, const Identity&, Request&,
+                                                                 ReplyBarrier&);
+
+template <typename Request>
+Task<Result<EncodedMessage>> prepare_reply(Namespace& space, BarrierHandler<Request> handler,
+                                           const Identity& identity, ReceivedMessage message,
+                                           ReplyBarrier& barrier) {
+  Result<Request> request = decode<Request>(message.fields.view(), std::move(message.attachments));
+  RIDGE_CO_TRY(request);
+  const Result<typename Request::Reply> reply = co_await handler(space, identity, *request, barrier);
+  RIDGE_CO_TRY(reply);
+  co_return encode_message(*reply);
+}
+
+template <typename Request>
+Task<Result<EncodedMessage>> run_with_barrier(Namespace& space, BarrierHandler<Request> handler,
+                                              const Identity& identity, ReceivedMessage message) {
+  ReplyBarrier barrier;
+  Result<EncodedMessage> reply =
+      co_await prepare_reply(space, handler, identity, std::move(message), barrier);
+  if (barrier && !RIDGE_IS_BUG_PLANTED("reply-before-commit")) co_await *barrier;
+  co_return reply;
+}
+
+template <typename Request>
+void add_operation(RpcService& service, Namespace& space, BarrierHandler<Request> handler) {
+  service.add_encoded_handler(Request::kMethod, Request::kMinimumRole,
+                              std::bind_front(run_with_barrier<Request>, std::ref(space), handler));
 }
 
 }  // namespace

@@ -6,7 +6,8 @@
 
 namespace ridge {
 
-Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest request);
+Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest& request,
+                                       ReplyBarrier& barrier);
 Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity,
                                           GetInodeRequest request);
 Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,
@@ -15,8 +16,10 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Id
                                                       LeaseNameSetRequest request);
 Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity& identity,
                                                SetAttributesRequest request);
-Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest request);
-Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest request);
+Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest& request,
+                                       ReplyBarrier& barrier);
+Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest& request,
+                                       ReplyBarrier& barrier);
 Task<Result<InodeReply>> handle_link(Namespace& space, const Identity& identity, LinkRequest request);
 Task<Result<EmptyReply>> handle_rename(Namespace& space, const Identity& identity, RenameRequest request);
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& space, const Identity& identity,

@@ -19,11 +19,12 @@ Task<Status> plan_remove(Namespace& space, Plan& plan, const RemoveRequest& requ
 
 }  // namespace
 
-Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest request) {
+Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest& request,
+                                       ReplyBarrier& barrier) {
   co_return co_await run_planned<EmptyReply>(
       space.coordinator, identity, request.header, request.directory_id,
       [&](Plan& plan) { return plan_remove(space, plan, request); },
-      [](RequestContext&) { return EmptyReply{}; });
+      [](RequestContext&) { return EmptyReply{}; }, &barrier);
 }
 
 }  // namespace ridge

@@ -60,6 +60,7 @@ ridge_add_planted_bug_test(patch-keeps-zeroed-bytes "stale read|two versions|wro
 ridge_add_planted_bug_test(patch-on-stale-copy "stale read|two versions|wrong mirror|corrupt read")
 ridge_add_planted_bug_test(read-from-deposed-leader "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(read-from-stale-mirror "stale read|two versions")
+ridge_add_planted_bug_test(reply-before-commit "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(reply-before-recall "stale read|wrong names")
 ridge_add_planted_bug_test(report-overtakes-open "open file erased" --fault delay-messages)
 ridge_add_planted_bug_test(resync-ignores-later-writes "stale read|two versions")
