@@ -28,7 +28,7 @@ Task<> MetaDiskMonitor::run() {
 
 Task<Status> MetaDiskMonitor::check_space() {
   FileSystem& file_system = get_runtime().get_file_system();
-  RIDGE_CO_ASSIGN(const DiskSpace space, file_system.get_space(directory_));
+  RIDGE_CO_ASSIGN(const DiskSpace space, co_await file_system.query_space(directory_));
   const uint64_t full_bytes = std::min(space.total_bytes / 4, thread_count_ * kWorkingBytesPerThread);
   const uint64_t low_bytes = std::max(2 * full_bytes, std::min(space.total_bytes / 10, kMaxWarningBytes));
   const MetaDiskState state = space.available_bytes < full_bytes  ? MetaDiskState::kFull

@@ -192,7 +192,8 @@ class MetaThread {
 };
 
 bool is_disk_error(ErrorCode code) {
-  return code == ErrorCode::kIo || code == ErrorCode::kNoSpace || code == ErrorCode::kCorrupt;
+  return code == ErrorCode::kIo || code == ErrorCode::kNoSpace || code == ErrorCode::kCorrupt ||
+         code == ErrorCode::kBusy;
 }
 
 }  // namespace

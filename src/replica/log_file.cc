@@ -229,7 +229,7 @@ Task<Status> LogFile::write_batch(std::vector<GroupLogRecord> records, uint64_t 
 Task<Status> LogFile::allocate_space() {
   FileSystem& file_system = get_runtime().get_file_system();
   for (;; co_await sleep_for(kNoSpaceRetryInterval)) {
-    RIDGE_CO_ASSIGN(const DiskSpace space, file_system.get_space(directory_));
+    RIDGE_CO_ASSIGN(const DiskSpace space, co_await file_system.query_space(directory_));
     available_bytes_ = space.available_bytes;
     allocated_bytes_ =
         written_bytes_ + std::min({written_bytes_, kMaxAllocationStepBytes, available_bytes_ / 64});
