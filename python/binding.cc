@@ -223,7 +223,8 @@ Object close_file(PyObject* file, PyObject* /*arguments*/) {
 
 Object connect_client(PyObject* /*module*/, PyObject* arguments) {
   ridge_options options{};
-  parse_tuple(arguments, "yKK", options.config_path, options.unavailable_timeout_ms, options.disables_leases);
+  parse_tuple(arguments, "yKKK", options.config_path, options.unavailable_timeout_ms, options.disables_leases,
+              options.cache_bytes);
   return Class<Client>::create_instance(call_without_gil([&] { return Client(options); }));
 }
 

@@ -39,6 +39,7 @@ class Settings(NamedTuple):
     config_path: str
     unavailable_timeout_ms: int
     uses_leases: bool
+    cache_bytes: int
 
 
 _clients: dict[Settings, _binding.Client] = {}
@@ -71,7 +72,7 @@ def get_client(settings: Settings) -> _binding.Client:
             try:
                 _clients[settings] = _binding.connect(
                     os.fsencode(settings.config_path), settings.unavailable_timeout_ms,
-                    not settings.uses_leases)
+                    not settings.uses_leases, settings.cache_bytes)
             except OSError as error:
                 raise ConnectError(error.strerror) from error
         return _clients[settings]

@@ -63,9 +63,10 @@ def _make_info(path: str, attributes: _binding.Attributes, is_link: bool = False
 class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """The store that the client configuration `config` names (default: $RIDGE_CONFIG).
 
-    Nothing is cached, and calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
+    Calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
     missing parent directories. A read waits `unavailable_timeout_s` for a server with its bytes to return.
-    With `use_leases=False`, every read asks the metadata service.
+    With `use_leases=False`, every read asks the metadata service. `cache_bytes` bounds the cache of file
+    contents, which never returns old bytes.
     An instance may be pickled, shared by threads, and used after a fork.
     """
 
@@ -73,11 +74,13 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     root_marker = "/"
 
     def __init__(self, config: Path | None = None, auto_mkdir: bool = True,
-                 unavailable_timeout_s: float = 30, use_leases: bool = True, **options: Any) -> None:
+                 unavailable_timeout_s: float = 30, use_leases: bool = True, cache_bytes: int = 512 << 20,
+                 **options: Any) -> None:
         super().__init__(**options)
         self._config = "" if config is None else os.path.abspath(config)
         self._unavailable_timeout_ms = max(round(unavailable_timeout_s * 1000), 1)
         self._uses_leases = use_leases
+        self._cache_bytes = max(cache_bytes, 1)
         self._create_flags = _binding.CREATE_PARENTS if auto_mkdir else 0
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -90,7 +93,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     @property
     def settings(self) -> Settings:
         return Settings(self._config or os.environ.get("RIDGE_CONFIG", ""), self._unavailable_timeout_ms,
-                        self._uses_leases)
+                        self._uses_leases, self._cache_bytes)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

@@ -29,11 +29,13 @@ Result<ClientOptions> load_options(const ridge_options& given) {
   if (std::ranges::any_of(given.reserved, std::identity())) {
     return Error{ErrorCode::kInvalidArgument, "options.reserved must be zero"};
   }
-  ClientOptions options{.unavailable_timeout = kDefaultUnavailableTimeout,
+  ClientOptions options{.cache_bytes = kDefaultCacheBytes,
+                        .unavailable_timeout = kDefaultUnavailableTimeout,
                         .uses_leases = given.disables_leases == 0};
   RIDGE_ASSIGN(options.connection, load_client_config(given.config_path == nullptr ? "" : given.config_path));
   if (given.write_buffer_bytes != 0) options.write_buffer_bytes = given.write_buffer_bytes;
   if (given.read_ahead_bytes != 0) options.read_ahead_bytes = given.read_ahead_bytes;
+  if (given.cache_bytes != 0) options.cache_bytes = given.cache_bytes < kMiB ? 0 : given.cache_bytes;
   if (given.unavailable_timeout_ms != 0) {
     options.unavailable_timeout =
         std::chrono::milliseconds(std::min(given.unavailable_timeout_ms, kMaxTimeoutMs));

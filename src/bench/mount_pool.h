@@ -16,7 +16,8 @@ class MountPool {
   MountPool(const MountPool&) = delete;
   ~MountPool();
 
-  // Returns once `count` mounts with default options serve, each on a new temporary directory.
+  // Returns once `count` mounts serve, each on a new temporary directory. They have the default options but
+  // no data cache, because their only reads verify the servers.
   Status start_mounts(const std::string& config_path, uint32_t count);
   const std::vector<std::string>& get_mount_points() const { return mount_points_; }
   const std::vector<pid_t>& get_pids() const { return pids_; }

@@ -22,7 +22,7 @@ struct MountArguments {
   bool is_foreground = false;
   std::string log_path;
   // Programs cannot retry EIO, so a read waits long enough for a server to restart.
-  ClientOptions client{.unavailable_timeout = 30s};
+  ClientOptions client{.cache_bytes = kDefaultCacheBytes, .unavailable_timeout = 30s};
 };
 
 Result<std::string> resolve_mount_point(const std::string& path) {
@@ -129,6 +129,9 @@ void add_mount_command(CommandLine& command_line) {
       ->type_name("SIZE");
   add_parsed_option(command, "--read-ahead", arguments->client.read_ahead_bytes, parse_size,
                     "Memory for read-ahead (default 128MiB)")
+      ->type_name("SIZE");
+  add_parsed_option(command, "--cache", arguments->client.cache_bytes, parse_size,
+                    "Memory for data that was read (default 512MiB)")
       ->type_name("SIZE");
   add_parsed_option(command, "--unavailable-timeout", arguments->client.unavailable_timeout, parse_duration,
                     "How long a read waits for a server with its bytes to return (default 30s)")

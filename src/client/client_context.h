@@ -34,7 +34,9 @@ struct ClientContext {
   ShardCaller caller{*connection};
   NamespaceClient names{caller};
   WritePath write_path{caller, names, options.connection};
-  ChunkReader chunk_reader{*connection};
+  ChunkReader chunk_reader{*connection,
+                           {options.cache_bytes + options.read_ahead_bytes, options.cache_bytes > 0,
+                            options.read_ahead_bytes / 2}};
   SpaceChecker space_checker{*connection};
   WriteBudget write_budget{options.write_buffer_bytes};
   Semaphore put_budget{options.write_buffer_bytes};

@@ -9,12 +9,18 @@
 
 namespace ridge {
 
+// The cache of a mount and of the C library.
+inline constexpr uint64_t kDefaultCacheBytes = 512 * kMiB;
+
 struct ClientOptions {
   ConnectionOptions connection;
   // Bounds the uncommitted bytes of all open files, and separately the bytes that puts have in flight.
   uint64_t write_buffer_bytes = 256 * kMiB;
   // Bounds the bytes that were read ahead for all open files. Zero disables read-ahead.
   uint64_t read_ahead_bytes = 128 * kMiB;
+  // Keeps this many bytes of earlier reads in memory (journal/221-data-cache.md). With zero, a repeated read
+  // asks the targets again, which suits a client that reads each byte once or that checks the servers.
+  uint64_t cache_bytes = 0;
   // Without a sync, a buffered write is saved after between half of this time and all of it. A chunk that a
   // streaming writer is filling waits until it is full.
   Duration write_back_delay = 1600ms;

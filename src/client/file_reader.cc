@@ -1,24 +1,25 @@
 #include "client/file_reader.h"
 
+#include "layout/health.h"
+
 namespace ridge {
 namespace {
 
 constexpr size_t kMaxCachedEntryCount = 2048;
 constexpr size_t kMaxConcurrentChunkCount = 16;
 constexpr uint32_t kSeekPageSize = 64;
+// A request for the layout also asks for this many chunks after those that are needed.
+constexpr ChunkIndex kExtraChunkCount = 7;
 // How often a read starts again at once, and past its timeout, because the layout has changed.
 constexpr int kMaxLayoutChangeCount = 16;
 // A target that was declared failed rarely returns, so a long `unavailable_timeout` would only delay the
 // error.
 constexpr Duration kLostChunkTimeout = 3s;
+// The factor on `unavailable_timeout` for servers that are up, but too busy to answer.
+constexpr int kBusyTimeoutFactor = 4;
 
 Task<> store_data(Task<Result<ByteChain>> task, std::optional<Result<ByteChain>>& data) {
   data = co_await task;
-}
-
-bool has_lost_chunk(const LayoutView& view, ByteRange range) {
-  return std::ranges::any_of(view.find_chunks(range),
-                             [](const Chunk* chunk) { return chunk->flags.is_lost; });
 }
 
 // Returns the first offset in `range` that is data, or a hole.
@@ -41,7 +42,8 @@ FileReader::FileReader(ClientContext& context, Credentials credentials, InodeRep
     : context_(context),
       credentials_(std::move(credentials)),
       initial_attributes_(reply.attributes),
-      read_ahead_(context) {
+      read_ahead_(context.read_ahead_budget, context.options.cache_bytes,
+                  std::bind_front(&FileReader::prefetch_range, this)) {
   ChunkIndex end_index = reply.chunks.empty() ? 0 : reply.chunks.back().index + 1;
   if (reply.chunks.size() == reply.layout->chunk_counts.total) end_index = UINT64_MAX;
   cached_view_ = std::make_shared<LayoutView>(std::move(*reply.layout));
@@ -63,7 +65,7 @@ Task<Result<FileReader::Snapshot>> FileReader::fetch_snapshot(ByteRange range, u
                            .inode_id = inode_id,
                            .known_layout_version = is_cached ? layout_version : 0,
                            .first_chunk_index = range.begin / kChunkSize,
-                           .end_chunk_index = divide_rounding_up(range.end, kChunkSize),
+                           .end_chunk_index = divide_rounding_up(range.end, kChunkSize) + kExtraChunkCount,
                            .chunk_limit = chunk_limit,
                            .should_lease = leases.is_enabled()};
   RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await leases.call_read(get_shard_id(inode_id), request, stamp));
@@ -88,16 +90,14 @@ Task<Result<FileReader::Snapshot>> FileReader::fetch_snapshot(ByteRange range, u
 }
 
 Task<Result<FileContents>> FileReader::read(ByteRange range) {
-  const uint64_t window_end = read_ahead_.record_read(range);
   FileContents contents;
   for (ByteRange rest = range; !rest.empty();) {
-    RIDGE_CO_ASSIGN(const FileContents page, co_await read_page(rest, window_end, std::nullopt));
+    RIDGE_CO_ASSIGN(const FileContents page, co_await read_page(rest, std::nullopt));
     contents.attributes = page.attributes;
     contents.data.append(page.data);
     rest.begin += page.data.size();
     if (rest.begin >= page.attributes.size) break;
   }
-  read_ahead_.release_blocks(range);
   co_return contents;
 }
 
@@ -114,7 +114,7 @@ Task<Result<FileContents>> FileReader::read_atomically(ByteRange range) {
                            "{} bytes exceed the limit of {} for one get; read it in ranges", rest.size(),
                            kMaxReadSize);
     }
-    RIDGE_CO_ASSIGN(const FileContents page, co_await read_page(rest, rest.end, std::exchange(snapshot, {})));
+    RIDGE_CO_ASSIGN(const FileContents page, co_await read_page(rest, std::exchange(snapshot, {})));
     if (page.attributes.data_generation == contents.attributes.data_generation || contents.data.empty()) {
       contents.data.append(page.data);
     } else {
@@ -128,13 +128,12 @@ Task<Result<FileContents>> FileReader::read_atomically(ByteRange range) {
 }
 
 // Returns a prefix of `range` that is empty only at the end of the file.
-Task<Result<FileContents>> FileReader::read_page(ByteRange range, uint64_t window_end,
-                                                 std::optional<Snapshot> snapshot) {
+Task<Result<FileContents>> FileReader::read_page(ByteRange range, std::optional<Snapshot> snapshot) {
   std::optional<TimePoint> first_failure_time;
   Backoff backoff(20ms, 500ms);
   uint64_t failed_layout_version = 0;
   for (int layout_change_count = 0;; snapshot.reset()) {
-    Result<ByteChain> data = co_await confirm_and_read(range, window_end, snapshot);
+    Result<ByteChain> data = co_await confirm_and_read(range, snapshot);
     if (data) co_return FileContents{snapshot->attributes, std::move(*data)};
     if (!snapshot || data.error().code != ErrorCode::kDataUnavailable) co_return data.error();
 
@@ -144,24 +143,33 @@ Task<Result<FileContents>> FileReader::read_page(ByteRange range, uint64_t windo
         ++layout_change_count <= kMaxLayoutChangeCount) {
       continue;
     }
-    Duration timeout = context_.options.unavailable_timeout;
-    if (has_lost_chunk(*snapshot->view, range)) timeout = std::min(timeout, kLostChunkTimeout);
-    if (get_time() >= *first_failure_time + timeout) co_return data.error();
+    if (get_time() >= *first_failure_time + get_failure_timeout(*snapshot->view, range))
+      co_return data.error();
     co_await backoff.wait();
   }
 }
 
+Duration FileReader::get_failure_timeout(const LayoutView& view, ByteRange range) const {
+  const Duration timeout = context_.options.unavailable_timeout;
+  bool has_all_sources = true;
+  for (const Chunk* chunk : view.find_chunks(range)) {
+    if (chunk->flags.is_lost) return std::min(timeout, kLostChunkTimeout);
+    const ChunkHealth health = assess_chunk(view.get_layout(), *chunk, *context_.connection->get_map());
+    has_all_sources &= health.lost_ranges.empty() && health.unavailable_ranges.empty();
+  }
+  return has_all_sources ? kBusyTimeoutFactor * timeout : timeout;
+}
+
 // Sets `snapshot` to the current layout, unless it is set already, and reads with it.
-Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, uint64_t window_end,
-                                                     std::optional<Snapshot>& snapshot) {
+Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, std::optional<Snapshot>& snapshot) {
   if (!snapshot) {
     const std::shared_ptr<const LayoutView> view = cached_view_;
     const bool is_cached = view->get_known_prefix(range) == range;
     std::optional<Result<ByteChain>> speculative_data;
     TaskGroup speculation;
     if (is_cached) speculation.spawn(store_data(read_view(view, range), speculative_data));
-    RIDGE_CO_ASSIGN(snapshot, co_await fetch_snapshot({range.begin, window_end}));
-    read_ahead_.prefetch_blocks(snapshot->view);
+    read_ahead_.record_read(range, view->get_layout().size);
+    RIDGE_CO_ASSIGN(snapshot, co_await fetch_snapshot(range));
     if (is_cached && snapshot->view->get_layout().layout_version == view->get_layout().layout_version) {
       co_await speculation.join();
       co_return std::move(*speculative_data);
@@ -170,14 +178,21 @@ Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, uint64_t w
   co_return co_await read_view(snapshot->view, range);
 }
 
-Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> view, ByteRange range) {
+Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
+                                              ReadPurpose purpose) {
   range = view->get_readable_prefix(range);
+  if (purpose == ReadPurpose::kDemand && view->get_layout().size > context_.options.cache_bytes &&
+      read_ahead_.is_streaming())
+    purpose = ReadPurpose::kScan;
   const std::vector<const Chunk*> chunks = view->find_chunks(range);
   std::vector<std::optional<Result<ByteChain>>> parts(chunks.size());
   const auto has_failed = [](const auto& part) { return part && part->has_error(); };
   TaskGroup group;
   for (size_t index = 0; index < chunks.size() && std::ranges::none_of(parts, has_failed); ++index) {
-    group.spawn(store_data(read_ahead_.read_chunk(view->get_layout(), *chunks[index], range), parts[index]));
+    const Chunk& chunk = *chunks[index];
+    group.spawn(store_data(context_.chunk_reader.read_chunk(view->get_layout(), chunk,
+                                                            get_range_in_chunk(range, chunk.index), purpose),
+                           parts[index]));
     co_await group.join(kMaxConcurrentChunkCount - 1);
   }
   co_await group.join();
@@ -191,6 +206,15 @@ Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> 
   }
   data.append_zeros(range.size() - data.size());
   co_return data;
+}
+
+// It needs no confirmed layout, because a read takes from the cache only the blobs that its own layout names.
+Task<> FileReader::prefetch_range(ByteRange range) {
+  if (cached_view_->get_known_prefix(range) != range) {
+    const Semaphore::Permit permit = co_await prefetch_layout_mutex_.acquire();
+    if (cached_view_->get_known_prefix(range) != range && !co_await fetch_snapshot(range)) co_return;
+  }
+  (void)co_await read_view(cached_view_, range, ReadPurpose::kPrefetch);  // The read itself reports an error.
 }
 
 Task<Result<std::optional<uint64_t>>> FileReader::seek(uint64_t offset, SeekTarget target) {

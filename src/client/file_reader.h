@@ -32,16 +32,18 @@ class FileReader {
   };
 
   Task<Result<Snapshot>> fetch_snapshot(ByteRange range, uint32_t chunk_limit = kMaxChunkPageSize);
-  Task<Result<FileContents>> read_page(ByteRange range, uint64_t window_end,
-                                       std::optional<Snapshot> snapshot);
-  Task<Result<ByteChain>> confirm_and_read(ByteRange range, uint64_t window_end,
-                                           std::optional<Snapshot>& snapshot);
-  Task<Result<ByteChain>> read_view(std::shared_ptr<const LayoutView> view, ByteRange range);
+  Task<Result<FileContents>> read_page(ByteRange range, std::optional<Snapshot> snapshot);
+  Task<Result<ByteChain>> confirm_and_read(ByteRange range, std::optional<Snapshot>& snapshot);
+  Task<Result<ByteChain>> read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
+                                    ReadPurpose purpose = ReadPurpose::kDemand);
+  Task<> prefetch_range(ByteRange range);
+  Duration get_failure_timeout(const LayoutView& view, ByteRange range) const;
 
   ClientContext& context_;
   const Credentials credentials_;
   const Attributes initial_attributes_;
   std::shared_ptr<LayoutView> cached_view_;
+  Semaphore prefetch_layout_mutex_{1};
   ReadAhead read_ahead_;
 };
 

@@ -260,31 +260,6 @@ Task<Status> FileWriter::sync(const Caller& caller) {
   co_return {};
 }
 
-Task<FileWriter::Overlay> FileWriter::get_overlay(ByteRange range) {
-  if (open_append_) seal_buffer(*open_append_);
-  // A commit in flight may have been applied, and overwritten by another client's finished sync.
-  Overlay overlay{.barrier_sequence = barrier_sequence_};
-  co_await wait_for_sequence(std::max(barrier_sequence_, sent_sequence_));
-
-  const auto collect_extents = [&](const Change& change) {
-    if (!change.chunk_index) return;
-    const uint64_t base_offset = change.base_offset;
-    const ByteRange overlap = intersect_range(range, get_chunk_range(*change.chunk_index));
-    if (overlap.empty()) return;
-    const size_t first_index = overlay.extents.size();
-    change.buffer.collect_extents({overlap.begin - base_offset, overlap.end - base_offset}, overlay.extents);
-    for (BufferedExtent& extent : std::span(overlay.extents).subspan(first_index))
-      extent.offset += base_offset;
-  };
-  for (const auto& change : queue_) collect_extents(*change);
-  for (auto entry = open_chunks_.lower_bound(range.begin / kChunkSize);
-       entry != open_chunks_.end() && entry->second->base_offset < range.end; ++entry) {
-    collect_extents(*entry->second);
-  }
-  overlay.end_offset = get_buffered_end_offset();
-  co_return overlay;
-}
-
 uint64_t FileWriter::get_buffered_end_offset() const {
   const auto get_end_offset = [](const Change& change) {
     return change.chunk_index ? change.base_offset + change.buffer.get_end_offset() : 0;

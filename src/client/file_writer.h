@@ -73,7 +73,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> flush();
   Task<Status> sync(const Caller& caller);
 
+  // It commits buffered appends, and waits for the changes in flight.
   Task<Overlay> get_overlay(ByteRange range);
+  // The same without `end_offset`, for a `range` that does not pass the end of the file. Returns nullopt
+  // instead of waiting.
+  std::optional<Overlay> find_overlay(ByteRange range) const;
   // False if a change that an overlay cannot express was made since.
   bool is_overlay_valid(const Overlay& overlay) const {
     return overlay.barrier_sequence == barrier_sequence_;
@@ -97,6 +101,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
   Task<Result<Attributes>> run_in_order(Operation operation);
   Task<> wait_for_sequence(uint64_t sequence);
+  // Fills the empty `extents`. Returns the sequence of the first queued change among them, or UINT64_MAX.
+  uint64_t collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
   uint64_t get_buffered_end_offset() const;
   uint64_t get_projected_size() const;
 

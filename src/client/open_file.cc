@@ -8,6 +8,17 @@ namespace {
 // Bounds the retries of a read that races with this client's own truncations and appends.
 constexpr int kMaxOverlayAttemptCount = 3;
 
+bool is_fully_buffered(ByteRange range, const FileWriter::Overlay& overlay) {
+  RangeList ranges;
+  for (const BufferedExtent& extent : overlay.extents)
+    ranges.push_back({extent.offset, extent.offset + extent.bytes.size()});
+  std::ranges::sort(ranges, {}, &ByteRange::begin);
+  for (const ByteRange buffered : ranges) {
+    if (buffered.begin <= range.begin) range.begin = std::max(range.begin, buffered.end);
+  }
+  return range.begin >= range.end;
+}
+
 }  // namespace
 
 Status check_file_range(uint64_t offset, uint64_t size) {
@@ -97,6 +108,16 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   if (size == 0 || offset >= kMaxFileSize) co_return ByteChain();
   const ByteRange range{offset, std::min(offset + size, kMaxFileSize)};
 
+  if (const std::optional<FileWriter::Overlay> overlay = handle.writer->find_overlay(range)) {
+    RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
+    if (is_fully_buffered(range, *overlay)) co_return overlay_extents(range, {}, overlay->extents);
+    if (range.end <= handle.writer->get_committed_attributes().size) {
+      Result<FileContents> contents = co_await handle.reader.read(range);
+      if (!contents) co_return co_await handle.describe_error(contents.error());
+      if (contents->data.size() == range.size() && handle.writer->is_overlay_valid(*overlay))
+        co_return overlay_extents(range, std::move(contents->data), overlay->extents);
+    }
+  }
   for (int attempt_count = 1;; ++attempt_count) {
     FileWriter::Overlay overlay;
     if (attempt_count < kMaxOverlayAttemptCount) {

@@ -1,100 +1,128 @@
 #include "client/read_ahead.h"
 
+#include <algorithm>
+
+#include "base/units.h"
+
 namespace ridge {
 namespace {
 
 // The unit size of a full chunk at 8+2, so that a block comes from one server.
 constexpr uint64_t kBlockSize = 1 * kMiB;
-constexpr uint64_t kMinSequentialBytes = 32 * kKiB;
+// Transferring this many bytes costs about as much as one more request.
+constexpr uint64_t kMaxStreamGapBytes = 128 * kKiB;
+constexpr uint64_t kMinStreamBytes = 32 * kKiB;
 constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+constexpr size_t kMaxStreamCount = 8;
+constexpr uint32_t kMaxStridePrefetchCount = 64;
+constexpr uint32_t kMinRandomReadCount = 16;
 // An idle handle returns its share of the budget after this time.
 constexpr Duration kIdleTimeout = 2s;
 
 }  // namespace
 
-uint64_t ReadAhead::record_read(ByteRange range) {
-  if (range.begin == next_offset_) {
-    sequential_bytes_ += range.size();
-  } else {
-    sequential_bytes_ = 0;
-    blocks_.clear();
-  }
-  next_offset_ = range.end;
+void ReadAhead::record_read(ByteRange range, uint64_t file_size) {
+  range = intersect_range(range, {0, file_size});
+  if (range.empty() || range.size() == file_size) return;
   last_read_time_ = get_time();
-  return get_window_end();
+  const bool is_stream = follow_stream(range, file_size);
+  if (!is_stream && !follow_stride(range, file_size)) load_surrounding_block(range, file_size);
 }
 
-uint64_t ReadAhead::get_window_end() const {
-  if (sequential_bytes_ < kMinSequentialBytes) return next_offset_;
-  return round_up(next_offset_ + std::min(2 * sequential_bytes_, kMaxWindowBytes), kBlockSize);
+bool ReadAhead::follow_stream(ByteRange range, uint64_t file_size) {
+  const auto match = std::ranges::find_if(streams_, [&](const Stream& stream) {
+    return range.begin <= stream.last_read.end + kMaxStreamGapBytes &&
+           stream.last_read.begin <= range.end + kMaxStreamGapBytes;
+  });
+  if (match == streams_.end()) {
+    if (streams_.size() == kMaxStreamCount) streams_.pop_back();
+    streams_.emplace_front(range, range);
+    return false;
+  }
+  streams_.splice(streams_.begin(), streams_, match);
+  Stream& stream = *match;
+  const bool is_adjacent = range.begin == std::exchange(stream.last_read, range).end;
+  const bool is_forward = range.begin >= stream.first_read.begin;
+  const uint64_t distance =
+      is_forward ? range.begin - stream.first_read.begin : stream.first_read.begin - range.begin;
+  if ((++stream.read_count < 3 && !is_adjacent) || distance < kMinStreamBytes) return true;
+
+  const uint64_t window_size = std::min(2 * distance, kMaxWindowBytes);
+  const uint64_t alignment = std::min(std::bit_ceil(window_size), kBlockSize);
+  const ByteRange window =
+      is_forward
+          ? ByteRange{range.end, std::min(round_up(range.end + window_size, alignment), file_size)}
+          : ByteRange{round_down(range.begin - std::min(range.begin, window_size), alignment), range.begin};
+  load_window(stream, window, is_forward);
+  return true;
 }
 
-std::shared_ptr<ReadAhead::Block> ReadAhead::find_block(uint64_t offset, Generation generation) const {
-  const auto entry = blocks_.upper_bound(offset);
-  if (entry == blocks_.end() || entry->second->range.begin > offset) return nullptr;
-  return entry->second->generation == generation ? entry->second : nullptr;
-}
-
-void ReadAhead::prefetch_blocks(const std::shared_ptr<const LayoutView>& view) {
-  const ByteRange window = view->get_readable_prefix({next_offset_, get_window_end()});
-  for (const Chunk* chunk : view->find_chunks(window)) {
-    const ByteRange chunk_window = intersect_range(window, get_chunk_range(chunk->index));
-    for (uint64_t offset = chunk_window.begin; offset < chunk_window.end;) {
-      const ByteRange range{offset, std::min(round_down(offset, kBlockSize) + kBlockSize, chunk_window.end)};
-      offset = range.end;
-      if (find_block(range.begin, chunk->generation)) continue;
-      release_blocks(range);
-      if (context_.read_ahead_budget.get_available_count() < range.size()) return;
-      const auto block = blocks_[range.end] = std::make_shared<Block>(range, chunk->generation);
-      block->read_task.spawn(read_block(*block, view, *chunk));
-      if (idle_timer_.size() == 0) idle_timer_.spawn(drop_blocks_when_idle());
-    }
+void ReadAhead::load_window(Stream& stream, ByteRange window, bool is_forward) {
+  // A read that has reached an unfinished prefetch may not have joined all of its requests yet.
+  std::erase_if(stream.prefetches, [&](const auto& entry) {
+    return (entry.first < window.begin || entry.first >= window.end) && entry.second.task.size() == 0;
+  });
+  ByteRange& loaded = stream.loaded_range;
+  const uint64_t position = is_forward ? window.begin : window.end;
+  if (position < loaded.begin || position > loaded.end) loaded = {position, position};
+  while (is_forward ? loaded.end < window.end : loaded.begin > window.begin) {
+    const ByteRange block =
+        is_forward
+            ? ByteRange{loaded.end, std::min(round_up(loaded.end + 1, kBlockSize), window.end)}
+            : ByteRange{std::max(round_down(loaded.begin - 1, kBlockSize), window.begin), loaded.begin};
+    if (!start_prefetch(stream.prefetches, block)) return;
+    loaded = {std::min(loaded.begin, block.begin), std::max(loaded.end, block.end)};
   }
 }
 
-Task<> ReadAhead::read_block(Block& block, std::shared_ptr<const LayoutView> view, const Chunk& chunk) {
-  block.permit = co_await context_.read_ahead_budget.acquire(block.range.size());
-  block.data.set_value(co_await context_.chunk_reader.read_chunk(
-      view->get_layout(), chunk, get_range_in_chunk(block.range, chunk.index)));
+bool ReadAhead::follow_stride(ByteRange range, uint64_t file_size) {
+  const uint64_t stride = range.begin - std::exchange(last_offset_, range.begin);
+  if (std::exchange(stride_, stride) != stride) {
+    stride_count_ = 0;
+    stride_prefetches_.clear();
+    return false;
+  }
+  stride_prefetches_.erase(range.begin - stride);
+  stride_count_ = std::min(2 * stride_count_ + 2, kMaxStridePrefetchCount);
+  const uint64_t count = std::min<uint64_t>(stride_count_, kMaxWindowBytes / range.size());
+  for (uint64_t index = 1; index <= count; ++index) {
+    const uint64_t offset = range.begin + index * stride;
+    if (offset >= file_size ||
+        !start_prefetch(stride_prefetches_, {offset, std::min(offset + range.size(), file_size)}))
+      break;
+  }
+  return true;
 }
 
-void ReadAhead::release_blocks(ByteRange range) {
-  blocks_.erase(blocks_.upper_bound(range.begin), blocks_.upper_bound(range.end));
+void ReadAhead::load_surrounding_block(ByteRange range, uint64_t file_size) {
+  if (file_size > cache_bytes_ || ++random_read_count_ < kMinRandomReadCount) return;
+  const uint64_t offset = round_down(range.begin, kBlockSize);
+  if (loaded_block_offsets_.contains(offset)) return;
+  std::erase_if(block_prefetches_, [](const auto& entry) { return entry.second.task.size() == 0; });
+  if (start_prefetch(block_prefetches_, {offset, std::min(offset + kBlockSize, file_size)}))
+    loaded_block_offsets_.insert(offset);
 }
 
-Task<> ReadAhead::drop_blocks_when_idle() {
+bool ReadAhead::start_prefetch(Prefetches& prefetches, ByteRange range) {
+  if (prefetches.contains(range.begin)) return true;
+  if (budget_.get_available_count() < range.size()) return false;
+  Prefetch& prefetch = prefetches[range.begin];
+  prefetch.task.spawn(run_prefetch(prefetch, range));
+  if (idle_timer_.size() == 0) idle_timer_.spawn(release_budget_when_idle());
+  return true;
+}
+
+Task<> ReadAhead::run_prefetch(Prefetch& prefetch, ByteRange range) {
+  prefetch.permit = co_await budget_.acquire(range.size());
+  co_await load_range_(range);
+}
+
+Task<> ReadAhead::release_budget_when_idle() {
   while (get_time() < last_read_time_ + kIdleTimeout) co_await sleep_until(last_read_time_ + kIdleTimeout);
-  blocks_.clear();
-  sequential_bytes_ = 0;
-}
-
-Task<Result<ByteChain>> ReadAhead::read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range) {
-  range = intersect_range(range, get_chunk_range(chunk.index));
-  // Blocks start where the previous read ended, so they cover a prefix of a sequential read.
-  std::vector<Task<Result<ByteChain>>> pieces;
-  while (!range.empty()) {
-    std::shared_ptr<Block> block = find_block(range.begin, chunk.generation);
-    const ByteRange piece = block ? intersect_range(range, block->range) : range;
-    pieces.push_back(read_piece(std::move(block), layout, chunk, piece));
-    range.begin = piece.end;
-  }
-  if (pieces.size() == 1) co_return co_await pieces.front();
-  ByteChain data;
-  for (const Result<ByteChain>& piece : co_await when_all(std::move(pieces))) {
-    RIDGE_CO_TRY(piece);
-    data.append(*piece);
-  }
-  co_return data;
-}
-
-Task<Result<ByteChain>> ReadAhead::read_piece(std::shared_ptr<Block> block, const FileLayout& layout,
-                                              const Chunk& chunk, ByteRange range) {
-  if (block) {
-    co_await block->data.wait();
-    const Result<ByteChain>& data = block->data.get_value();
-    if (data) co_return data->slice(range.begin - block->range.begin, range.size());
-  }
-  co_return co_await context_.chunk_reader.read_chunk(layout, chunk, get_range_in_chunk(range, chunk.index));
+  streams_.clear();
+  stride_prefetches_.clear();
+  block_prefetches_.clear();
+  loaded_block_offsets_.clear();
 }
 
 }  // namespace ridge

@@ -1,51 +1,76 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
-#include <memory>
+#include <functional>
+#include <list>
+#include <map>
 
-#include "client/client_context.h"
-#include "client/layout_view.h"
+#include "layout/ranges.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 
-// Detects the sequential reads of one handle, and reads the following blocks early. A block is labelled with
-// its chunk's generation and is used only for a layout that has the same one, so it is never stale.
+// Predicts the next reads of one handle, and loads them into the client's cache. It never supplies data, so a
+// wrong prediction costs only bandwidth. It recognizes three patterns:
+// - streams: reads that are close together and advance in one direction. Several may be interleaved;
+// - a constant stride that is too long for a stream;
+// - many other reads of a file that fits the cache.
 class ReadAhead {
  public:
-  explicit ReadAhead(ClientContext& context) : context_(context) {}
+  using Loader = std::function<Task<>(ByteRange)>;
 
-  // Call it when a read starts. Returns the offset up to which prefetch_blocks() needs the layout.
-  uint64_t record_read(ByteRange range);
-  // Starts reading the blocks that follow the last recorded read, as far as the client's budget allows.
-  void prefetch_blocks(const std::shared_ptr<const LayoutView>& view);
-  // Drops the blocks whose last byte is in `range`.
-  void release_blocks(ByteRange range);
+  // `budget` bounds the bytes that the client has loaded, or is loading, ahead of its readers.
+  ReadAhead(Semaphore& budget, uint64_t cache_bytes, Loader load_range)
+      : budget_(budget), cache_bytes_(cache_bytes), load_range_(std::move(load_range)) {}
 
-  // Returns the part of the file's `range` that lies in `chunk`, from blocks where possible.
-  Task<Result<ByteChain>> read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range);
+  // Call it after the read has sent its own requests.
+  void record_read(ByteRange range, uint64_t file_size);
+  // True if the last read belonged to a stream.
+  bool is_streaming() const { return !streams_.empty() && !streams_.front().loaded_range.empty(); }
 
  private:
-  struct Block {
-    ByteRange range;
-    Generation generation = 0;
+  struct Prefetch {
     Semaphore::Permit permit;
-    SharedResult<Result<ByteChain>> data;
-    TaskGroup read_task;
+    TaskGroup task;
+  };
+  using Prefetches = std::map<uint64_t, Prefetch>;  // By their first offset.
+
+  struct Stream {
+    ByteRange first_read;
+    ByteRange last_read;
+    uint32_t read_count = 1;
+    ByteRange loaded_range;
+    Prefetches prefetches;
   };
 
-  uint64_t get_window_end() const;
-  std::shared_ptr<Block> find_block(uint64_t offset, Generation generation) const;
-  Task<> read_block(Block& block, std::shared_ptr<const LayoutView> view, const Chunk& chunk);
-  Task<Result<ByteChain>> read_piece(std::shared_ptr<Block> block, const FileLayout& layout,
-                                     const Chunk& chunk, ByteRange range);
-  Task<> drop_blocks_when_idle();
+  // These two return false if the read does not fit their pattern.
+  bool follow_stream(ByteRange range, uint64_t file_size);
+  bool follow_stride(ByteRange range, uint64_t file_size);
+  void load_surrounding_block(ByteRange range, uint64_t file_size);
 
-  ClientContext& context_;
-  uint64_t next_offset_ = 0;
-  uint64_t sequential_bytes_ = 0;
+  void load_window(Stream& stream, ByteRange window, bool is_forward);
+  // Returns false if the budget is used up.
+  bool start_prefetch(Prefetches& prefetches, ByteRange range);
+  Task<> run_prefetch(Prefetch& prefetch, ByteRange range);
+  Task<> release_budget_when_idle();
+
+  Semaphore& budget_;
+  const uint64_t cache_bytes_;
+  const Loader load_range_;
+
+  std::list<Stream> streams_;  // Most recently used first.
+
+  uint64_t last_offset_ = 0;
+  uint64_t stride_ = 0;  // Modulo 2^64.
+  uint32_t stride_count_ = 0;
+  Prefetches stride_prefetches_;
+
+  uint32_t random_read_count_ = 0;
+  absl::btree_set<uint64_t> loaded_block_offsets_;
+  Prefetches block_prefetches_;
+
   TimePoint last_read_time_;
-  absl::btree_map<uint64_t, std::shared_ptr<Block>> blocks_;  // By the end of the range.
   TaskGroup idle_timer_;
 };
 

@@ -90,10 +90,11 @@ Task<std::optional<Bytes>> verify_copy(SourceReader& reader, const ChunkCopy& co
 
 }  // namespace
 
-Task<Result<ByteChain>> ChunkReader::read_chunk(const FileLayout& layout, const Chunk& chunk,
-                                                ByteRange range) {
+Task<Result<ByteChain>> ChunkReader::read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range,
+                                                ReadPurpose purpose) {
   if (range.empty()) co_return ByteChain();
   SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
+  reader.share_reads(cache_, slow_domains_, purpose);
   Result<ByteChain> contents = co_await reader.read_ranges(chunk, {range}, get_preferred_mirror_id(layout));
   if (!contents)
     co_return describe_read_failure(contents.error(), chunk, range, describe_stale_mirrors(layout, chunk));

@@ -5,6 +5,8 @@
 
 #include "cluster/connection.h"
 #include "layout/file_layout.h"
+#include "transfer/blob_cache.h"
+#include "transfer/slow_domains.h"
 #include "transfer/target_monitor.h"
 
 namespace ridge {
@@ -19,12 +21,15 @@ struct MirrorFault {
 // `chunk` is normalized and `range` is relative to it.
 class ChunkReader {
  public:
-  explicit ChunkReader(ClusterConnection& connection) : connection_(connection) {}
+  explicit ChunkReader(ClusterConnection& connection, BlobCache::Options cache_options = {})
+      : connection_(connection), cache_(cache_options) {}
 
   // Returns the contents at the chunk's generation, with zeros for holes. It hedges to another mirror or to
   // parity when a server is slow, and never returns other contents. kDataUnavailable names the cause; the
-  // caller then fetches the layout again, because the blobs may have been replaced and deleted.
-  Task<Result<ByteChain>> read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range);
+  // caller then fetches the layout again, because the blobs may have been replaced and deleted. Only this
+  // method uses the cache.
+  Task<Result<ByteChain>> read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range,
+                                     ReadPurpose purpose = ReadPurpose::kDemand);
 
   // Returns what one data mirror holds, current or not, using only its blobs and its parity.
   Task<Result<ByteChain>> read_mirror(const Chunk& chunk, MirrorId mirror_id, ByteRange range);
@@ -35,6 +40,8 @@ class ChunkReader {
  private:
   ClusterConnection& connection_;
   TargetMonitor monitor_;
+  SlowDomains slow_domains_;
+  BlobCache cache_;
 };
 
 }  // namespace ridge

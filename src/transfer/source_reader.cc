@@ -12,13 +12,17 @@
 namespace ridge {
 namespace {
 
-// Background reads wait for a busy disk, because a second read would only add to its load.
-constexpr Duration kBackgroundHedgeDelay = 10s;
-// Bounds a client's wait for a paused server once the hedge budget is used up.
-// A target that is the last source gets the default timeout.
-constexpr CallOptions kFirstSourceCallOptions{.silence_timeout = 600ms};
+// Background reads wait longer for a busy disk, because a second read would only add to its load.
+constexpr Duration kMaxBackgroundHedgeDelay = 10s;
+// A client's read is overdue after this time, and then needs no hedge budget.
+constexpr Duration kOverdueTime = 400ms;
 
 enum class Method : uint8_t { kDirect, kOtherCopy, kParity };
+
+template <typename T>
+bool is_blob_missing(const Result<T>& result) {
+  return result.has_error_code(ErrorCode::kNotFound) || result.has_error_code(ErrorCode::kCorrupt);
+}
 
 ByteRange get_unit_hull(std::span<const Extent> extents) {
   return {extents.front().unit_offset, extents.back().unit_offset + extents.back().range.size()};
@@ -86,12 +90,14 @@ Task<Result<SourceReader::Fragments>> SourceReader::join_fragments(
   co_return fragments;
 }
 
-SourceReader::Fragments SourceReader::cut_fragments(Extents extents, const Bytes& bytes,
+SourceReader::Fragments SourceReader::cut_fragments(Extents extents, const ByteChain& bytes,
                                                     uint64_t unit_offset) {
   Fragments fragments;
   for (const Extent& extent : extents) {
-    fragments.push_back(
-        {extent.range.begin, bytes.slice(extent.unit_offset - unit_offset, extent.range.size())});
+    const ByteChain part = bytes.slice(extent.unit_offset - unit_offset, extent.range.size());
+    uint64_t offset = extent.range.begin;
+    for (const Bytes& slice : part.get_slices())
+      fragments.push_back({std::exchange(offset, offset + slice.size()), slice});
   }
   return fragments;
 }
@@ -114,24 +120,34 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_from_copies(Copies copi
 
 Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, Extents extents) {
   const Layer& layer = *extents.front().layer;
+  const BlobRef& blob = layer.units[extents.front().unit_index];
+  const ByteRange hull = get_unit_hull(extents);
+  for (const bool is_rebuilt : {false, true}) {
+    if (cache_ == nullptr) break;
+    if (const auto bytes = cache_->find_range({blob.blob_id, is_rebuilt}, hull, purpose_))
+      co_return cut_fragments(extents, *bytes, hull.begin);
+  }
+
   absl::InlinedVector<Method, 3> methods;
   if (copies.size() > 1) methods.push_back(Method::kOtherCopy);
   if (layer.parity) methods.push_back(Method::kParity);
   // Even a blob that is known to be lost is tried last, because its server may be back.
-  methods.insert(is_healthy(layer.units[extents.front().unit_index]) ? methods.begin() : methods.end(),
-                 Method::kDirect);
+  methods.insert(is_healthy(blob) ? methods.begin() : methods.end(), Method::kDirect);
 
   const auto start_attempt = [&](size_t index) {
-    if (methods[index] == Method::kDirect) {
-      const bool has_short_timeout = io_class_ == IoClass::kClient && index + 1 < methods.size();
-      return read_extents_directly(copies.front()->mirror_id, extents,
-                                   has_short_timeout ? kFirstSourceCallOptions : CallOptions());
-    }
+    if (methods[index] == Method::kDirect) return read_extents_directly(copies.front()->mirror_id, extents);
     if (methods[index] == Method::kParity) return read_extents_through_parity(extents);
     return read_from_copies(copies.subspan(1), list_extent_ranges(extents));
   };
-  const uint64_t byte_count = get_unit_hull(extents).size();
+  const uint64_t byte_count = hull.size();
+  const TimePoint overdue_time = get_time() + kOverdueTime;
   const auto may_hedge = [&] {
+    if (io_class_ == IoClass::kClient && get_time() >= overdue_time) {
+      const TargetInfo* target = connection_.get_map()->find_target(blob.target_id);
+      if (slow_domains_ == nullptr || methods.front() != Method::kDirect ||
+          (target != nullptr && slow_domains_->try_insert(target->domain_id)))
+        return true;
+    }
     return monitor_.take_hedge_budget(copies.size() > 1 ? byte_count : count_bytes(layer.ranges));
   };
   RIDGE_CO_ASSIGN(auto results,
@@ -140,20 +156,50 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   co_return std::move(**std::ranges::find_if(results, &std::optional<Fragments>::has_value));
 }
 
-Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id, Extents extents,
-                                                                          CallOptions options) {
+Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id,
+                                                                          Extents extents) {
   const ByteRange hull = get_unit_hull(extents);
-  const Result<Bytes> bytes =
-      co_await read_unit(*extents.front().layer, extents.front().unit_index, hull, options);
+  const Layer& layer = *extents.front().layer;
+  const size_t unit_index = extents.front().unit_index;
+  const BlobRef& blob = layer.units[unit_index];
+  const auto fetch_range = [&](ByteRange range) {
+    return send_request(connection_, monitor_, blob.target_id, make_request(layer, unit_index, range),
+                        get_unit_size(layer, unit_index));
+  };
+  Result<ByteChain> bytes;
+  if (cache_ != nullptr) {
+    bytes = co_await cache_->read_range({blob.blob_id}, hull, purpose_, fetch_range);
+  } else {
+    const Result<Bytes> unit = co_await read_unit(layer, unit_index, hull);
+    bytes = unit ? Result<ByteChain>(ByteChain(*unit)) : unit.error();
+  }
   if (!bytes) co_return add_context(bytes.error(), fmt::format("mirror {}", mirror_id));
   co_return cut_fragments(extents, *bytes, hull.begin);
 }
 
 // It rebuilds the whole unit, because only a whole unit can be checked against its write-time checksum.
 Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(Extents extents) {
-  RIDGE_CO_ASSIGN(const Bytes unit,
-                  co_await rebuild_from_stripe(*extents.front().layer, extents.front().unit_index));
+  const Layer& layer = *extents.front().layer;
+  const size_t unit_index = extents.front().unit_index;
+  const auto fetch_range = [&](ByteRange range) {
+    return rebuild_range(*this, {capabilities_.begin(), capabilities_.end()}, layer, unit_index, range);
+  };
+  ByteChain unit;
+  if (cache_ != nullptr) {
+    RIDGE_CO_ASSIGN(
+        unit, co_await cache_->read_range({layer.units[unit_index].blob_id, true},
+                                          {0, get_unit_size(layer, unit_index)}, purpose_, fetch_range));
+  } else {
+    RIDGE_CO_ASSIGN(unit, co_await rebuild_from_stripe(layer, unit_index));
+  }
   co_return cut_fragments(extents, unit, 0);
+}
+
+Task<Result<Bytes>> SourceReader::rebuild_range(SourceReader reader, std::vector<ReadCapability> capabilities,
+                                                Layer layer, size_t unit_index, ByteRange range) {
+  reader.capabilities_ = capabilities;
+  RIDGE_CO_ASSIGN(const Bytes unit, co_await reader.rebuild_from_stripe(layer, unit_index));
+  co_return unit.slice(range.begin, range.size());
 }
 
 Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t unit_index) {
@@ -197,37 +243,47 @@ Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t uni
   return read_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)});
 }
 
-Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range,
-                                            CallOptions options) {
+Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_index, ByteRange range) {
   const BlobRef& blob = get_unit(layer, unit_index);
-  if (blob == kUnsavedBlob) co_return Error{ErrorCode::kDataUnavailable, "their writer failed to save them"};
+  Result<Bytes> bytes =
+      co_await send_request(connection_, monitor_, blob.target_id, make_request(layer, unit_index, range),
+                            get_unit_size(layer, unit_index));
+  if (is_blob_missing(bytes)) missing_blob_ids_.push_back(blob.blob_id);
+  co_return bytes;
+}
+
+ReadBlobRequest SourceReader::make_request(const Layer& layer, size_t unit_index, ByteRange range) const {
+  const BlobRef& blob = get_unit(layer, unit_index);
+  return {.blob_id = blob.blob_id,
+          .expected_checksum = blob.checksum,
+          .expected_unit_set_id = unit_index < layer.units.size() ? 0 : get_unit_set_id(layer),
+          .io_class = io_class_,
+          .offset = static_cast<uint32_t>(range.begin),
+          .length = static_cast<uint32_t>(range.size()),
+          .capability = find_capability(capabilities_, blob.blob_id)};
+}
+
+Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, TargetMonitor& monitor,
+                                               TargetId target_id, ReadBlobRequest request,
+                                               uint64_t blob_size) {
+  if (request.blob_id == kUnsavedBlob.blob_id)
+    co_return Error{ErrorCode::kDataUnavailable, "their writer failed to save them"};
   const TimePoint start_time = get_time();
-  const Result<ReadBlobReply> reply = co_await connection_.call_target(
-      blob.target_id,
-      ReadBlobRequest{.blob_id = blob.blob_id,
-                      .expected_checksum = blob.checksum,
-                      .expected_unit_set_id = unit_index < layer.units.size() ? 0 : get_unit_set_id(layer),
-                      .io_class = io_class_,
-                      .offset = static_cast<uint32_t>(range.begin),
-                      .length = static_cast<uint32_t>(range.size()),
-                      .capability = find_capability(capabilities_, blob.blob_id)},
-      options);
+  const Result<ReadBlobReply> reply = co_await connection.call_target(target_id, request);
   if (!reply) {
-    if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kCorrupt)) {
-      missing_blob_ids_.push_back(blob.blob_id);
-    } else {
-      monitor_.record_failure(blob.target_id);
-    }
+    if (!is_blob_missing(reply)) monitor.record_failure(target_id);
     co_return reply.error();
   }
-  monitor_.record_read(range.size(), get_time() - start_time);
+  monitor.record_read(request.length, get_time() - start_time);
   const uint32_t expected_checksum =
-      range.size() == get_unit_size(layer, unit_index) ? blob.checksum : reply->checksum;
-  if (reply->data.size() != range.size() ||
-      (compute_checksum(reply->data) != expected_checksum && !RIDGE_IS_BUG_PLANTED("no-checksum-on-read"))) {
-    co_return make_error(ErrorCode::kCorrupt,
-                         "{}: the bytes received for blob {} do not match their checksum",
-                         get_server_name(*connection_.get_map(), blob.target_id), blob.blob_id);
+      request.length == blob_size ? request.expected_checksum : reply->checksum;
+  uint32_t checksum = 0;
+  co_await run_bulk_work(request.length, [&] { checksum = compute_checksum(reply->data); });
+  if (reply->data.size() != request.length ||
+      (checksum != expected_checksum && !RIDGE_IS_BUG_PLANTED("no-checksum-on-read"))) {
+    // The target has verified its blob, so this is not kCorrupt.
+    co_return make_error(ErrorCode::kIo, "{}: the bytes received for blob {} do not match their checksum",
+                         get_server_name(*connection.get_map(), target_id), request.blob_id);
   }
   co_return reply->data.flatten();
 }
@@ -235,12 +291,16 @@ Task<Result<Bytes>> SourceReader::read_unit(const Layer& layer, size_t unit_inde
 bool SourceReader::is_healthy(const BlobRef& blob) const {
   const ClusterMap& map = *connection_.get_map();
   const TargetInfo* target = map.find_target(blob.target_id);
+  if (target != nullptr && slow_domains_ != nullptr && slow_domains_->contains(target->domain_id))
+    return false;
   return is_blob_available(blob, map) && (target == nullptr || target->health == TargetHealth::kHealthy) &&
          !monitor_.is_suspect(blob.target_id);
 }
 
 Duration SourceReader::get_hedge_delay(uint64_t byte_count) const {
-  return io_class_ == IoClass::kClient ? monitor_.get_hedge_delay(byte_count) : kBackgroundHedgeDelay;
+  const Duration delay = monitor_.get_hedge_delay(byte_count);
+  return io_class_ == IoClass::kClient ? std::min(delay, kOverdueTime / 2)
+                                       : std::clamp(2 * delay, kOverdueTime, kMaxBackgroundHedgeDelay);
 }
 
 }  // namespace ridge

@@ -6,6 +6,8 @@
 #include "cluster/connection.h"
 #include "layout/sources.h"
 #include "protocol/storage_messages.h"
+#include "transfer/blob_cache.h"
+#include "transfer/slow_domains.h"
 #include "transfer/target_monitor.h"
 
 namespace ridge {
@@ -18,6 +20,14 @@ class SourceReader {
   SourceReader(ClusterConnection& connection, TargetMonitor& monitor, IoClass io_class,
                std::span<const ReadCapability> capabilities = {})
       : connection_(connection), monitor_(monitor), io_class_(io_class), capabilities_(capabilities) {}
+
+  // Makes read_ranges() share its requests and their results with the client's other readers, and lets it
+  // avoid a slow server without a hedge budget.
+  void share_reads(BlobCache& cache, SlowDomains& slow_domains, ReadPurpose purpose) {
+    cache_ = &cache;
+    slow_domains_ = &slow_domains;
+    purpose_ = purpose;
+  }
 
   // Returns the current contents of `ranges`, concatenated. `preferred_mirror_id` is asked first if current.
   Task<Result<ByteChain>> read_ranges(const Chunk& chunk, RangeList ranges,
@@ -42,14 +52,19 @@ class SourceReader {
   using Extents = std::span<const Extent>;  // Of one unit, in order.
 
   static Task<Result<Fragments>> join_fragments(std::vector<Task<Result<Fragments>>> reads);
-  static Fragments cut_fragments(Extents extents, const Bytes& bytes, uint64_t unit_offset);
+  static Fragments cut_fragments(Extents extents, const ByteChain& bytes, uint64_t unit_offset);
 
   Task<Result<Fragments>> read_from_copies(Copies copies, RangeList ranges);
   Task<Result<Fragments>> read_extents(Copies copies, Extents extents);
-  Task<Result<Fragments>> read_extents_directly(MirrorId mirror_id, Extents extents, CallOptions options);
+  Task<Result<Fragments>> read_extents_directly(MirrorId mirror_id, Extents extents);
   Task<Result<Fragments>> read_extents_through_parity(Extents extents);
-  Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range,
-                                CallOptions options = {});
+  Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range);
+  ReadBlobRequest make_request(const Layer& layer, size_t unit_index, ByteRange range) const;
+  // These two own their arguments, as BlobCache::Fetcher requires.
+  static Task<Result<Bytes>> send_request(ClusterConnection& connection, TargetMonitor& monitor,
+                                          TargetId target_id, ReadBlobRequest request, uint64_t blob_size);
+  static Task<Result<Bytes>> rebuild_range(SourceReader reader, std::vector<ReadCapability> capabilities,
+                                           Layer layer, size_t unit_index, ByteRange range);
 
   bool is_healthy(const BlobRef& blob) const;
   Duration get_hedge_delay(uint64_t byte_count) const;
@@ -58,6 +73,9 @@ class SourceReader {
   TargetMonitor& monitor_;
   IoClass io_class_;
   std::span<const ReadCapability> capabilities_;
+  BlobCache* cache_ = nullptr;
+  SlowDomains* slow_domains_ = nullptr;
+  ReadPurpose purpose_ = ReadPurpose::kDemand;
   std::vector<BlobId> missing_blob_ids_;
 };
 

@@ -38,7 +38,7 @@ class Audit:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         self._recorder = Recorder(deployment.output_directory, "audit")
-        self._client = LibraryClient(deployment)
+        self._client = LibraryClient(deployment, uses_cache=False)
 
     def run(self) -> None:
         with self._recorder.record("requirement", name="resync and repair finish"):

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import runpy
+import struct
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -49,6 +50,17 @@ def test_mirror_and_monitoring_pages(start_cluster: Callable[..., Cluster], tmp_
     for name in ("monitoring.md", "mirrors.md"):
         run_page(name, tmp_path, cluster.environment)
     assert [mirror["kind"] for mirror in cluster.get_layout("/run7/step-120/a.nc")["mirrors"]] == ["data"] * 2
+
+
+def test_checkpoint_job(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster()
+    mount_point = cluster.mount()
+    mpi_settings = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+                    "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
+                    "OMPI_MCA_oob_tcp_if_include": "lo"}
+    run_page("parallel-io.md", mount_point, cluster.environment | mpi_settings)
+    assert os.listdir(mount_point / "checkpoints") == ["step-2"]
+    assert (mount_point / "checkpoints/step-2/state.bin").read_bytes() == struct.pack("d", 2) * 400_000
 
 
 def test_documented_commands_and_options_exist() -> None:

@@ -33,7 +33,7 @@ def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]
 
 def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
     manifest = json.loads((cluster.directory / "manifest.json").read_text())
-    mount_point = cluster.mount()
+    mount_point = cluster.mount("--cache", 0)
     assert describe_tree(mount_point) == manifest
     layouts = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
     states = {mirror["state"] for layout in layouts for mirror in layout["mirrors"]}

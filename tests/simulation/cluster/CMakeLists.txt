@@ -38,6 +38,7 @@ endfunction()
 
 ridge_add_planted_bug_test(acknowledge-before-sync "data loss")
 ridge_add_planted_bug_test(acknowledge-behind-sealed-log "backup diff omits")
+ridge_add_planted_bug_test(cache-ignores-blob-id "stale read|corrupt read|two versions")
 ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(content-leases-lost-in-failover "stale page" --fault isolate-leader)
 ridge_add_planted_bug_test(early-blob-deletion "data loss")

@@ -44,6 +44,7 @@ Task<> WorkloadRunner::run_client() {
     const Identity identity{.role = draw_value({Role::kAdmin, Role::kUser}), .group_ids = {0}};
     ClientOptions options{.connection = cluster_.get_connection_options(identity),
                           .write_buffer_bytes = scenario_.write_buffer_bytes,
+                          .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
                           .unavailable_timeout = draw_value<Duration>({100ms, 3s}),
                           .uses_leases = draw_boolean(scenario_.lease_probability)};
     // A short timeout leaves requests in flight whose caller has given up.
