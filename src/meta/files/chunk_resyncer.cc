@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/health.h"
 #include "meta/files/file_edit.h"
 
@@ -255,6 +256,7 @@ Task<> ChunkResyncer::protect_candidate(const ChunkAssignment& task) {
     if (!has_unprotected_candidate(snapshot)) co_return;
     snapshot->chunk = get_candidate_version(snapshot->chunk);
     snapshot->is_candidate = true;
+    RIDGE_RECORD_BRANCH("candidate version resynced");
     // The result completes no generation of a mirror.
     snapshot->layout.data_generation = 0;
     ResyncPlan plan = make_plan(task, *snapshot);
@@ -315,6 +317,9 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
       break;
     }
   }
+  // A write may have started a candidate snapshot during this call.
+  if (is_whole_scope(task.scope) && !outcome.failure && !outcome.is_file_dequeued && has_unprotected_candidate(snapshot))
+    co_await protect_candidate(task);
   co_return outcome;
 }
 
