@@ -30,9 +30,11 @@ endforeach()
 
 add_model_test(two_writers layout holds WORKER_COUNT=1)
 add_model_test(two_workers layout holds WRITER_COUNT=1 HAS_SECOND_COPY=0)
-foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES NO_REPAIR_CHECKSUM
-            NO_UNIT_SET_CHECK PARITY_OUTLIVES_LAYER PATCH_ON_STALE_COPY PATCH_WITHOUT_BASE
+foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES
+            PARITY_OUTLIVES_LAYER PATCH_ON_STALE_COPY PATCH_WITHOUT_BASE
             RESYNC_LABELS_CURRENT SPLIT_FROM_CACHE SPLIT_UNCONFIRMED)
   string(TOLOWER ${bug} name)
   add_model_test(bug_${name} layout fails BUG_${bug})
 endforeach()
+add_model_test(bug_no_repair_checksum layout fails BUG_NO_REPAIR_CHECKSUM WORKER_COUNT=1 HAS_SECOND_COPY=0)
+add_model_test(bug_no_unit_set_check layout fails BUG_NO_UNIT_SET_CHECK WRITER_COUNT=1 HAS_SECOND_COPY=0)
