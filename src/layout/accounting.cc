@@ -52,8 +52,9 @@ Status check_chunk(const FileLayout& layout, Chunk chunk, const ClusterMap& map)
     return make_violation("it has data past the file's size {}", layout.size);
   }
   // A misplaced blob on a failed target does not count, so the stored flags may lag behind the map.
-  if (is_file_synchronized(layout) && !chunk.flags.is_degraded && flags.needs_resync) {
-    return make_violation("the file is reported as synchronized but the chunk is stale or misplaced");
+  if (is_file_synchronized(layout) && !chunk.flags.is_degraded &&
+      !find_misplaced_blobs(chunk, {}, map).empty()) {
+    return make_violation("the file is reported as synchronized but the chunk is misplaced");
   }
   return {};
 }

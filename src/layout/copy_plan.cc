@@ -52,7 +52,7 @@ size_t count_reusable_layers(const ChunkCopy& source, const Participant& partici
   if (!participant.is_current) return count_shared_layers(source, participant.copy, map);
   const ChunkCopy& copy = *participant.copy;
   if (!std::ranges::equal(copy.layers, source.layers, {}, &Layer::generation, &Layer::generation)) return 0;
-  const size_t stable_count = count_stable_layers(copy);
+  const size_t stable_count = count_stable_layers(copy, map);
   if (participant.parity_mirror == nullptr) return stable_count;
   return std::min(stable_count, count_encodable_layers(copy, participant.parity_mirror->geometry));
 }

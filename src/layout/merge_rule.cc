@@ -12,15 +12,24 @@ constexpr size_t kUrgentLayerCount = 4 * kMaxStableLayerCount;
 constexpr size_t kMaxStableRangeCount = 2 * kMaxLayerRangeCount;
 // A layer joins a merge only if the layers above it have this multiple of its bytes.
 constexpr uint64_t kMergeSizeRatio = 4;
-// A copy may hide a third as many bytes as it shows. A small one may hide as many as it shows, up to this
-// size.
+// While space is plentiful, a small copy may hide as many bytes as it shows, up to this size.
 constexpr uint64_t kSmallCopyHiddenBytes = 64 * kKiB;
 // Smaller layers are narrow stripes, whose separate parity is larger than their merge.
 constexpr uint64_t kMinSeparatelyEncodedBytes = RIDGE_STEP_SIZE(64) * kKiB;
 
+// Returns how many overwritten or zeroed bytes a copy on `target` may keep. The fuller the target, the fewer.
+uint64_t get_max_hidden_bytes(uint64_t visible_bytes, const TargetInfo* target) {
+  const auto has_free_percent = [&](uint64_t percent) {
+    return target == nullptr || target->available_bytes >= target->capacity_bytes / 100 * percent;
+  };
+  if (!has_free_percent(10)) return visible_bytes / 32;
+  if (!has_free_percent(40)) return visible_bytes / 3;
+  return std::max(visible_bytes / 3, std::min(visible_bytes, kSmallCopyHiddenBytes));
+}
+
 }  // namespace
 
-size_t count_stable_layers(const ChunkCopy& copy) {
+size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map) {
   const std::vector<Layer>& layers = copy.layers;
   if (is_copy_folded(copy)) return layers.size();
   uint64_t stored_bytes = 0;
@@ -32,7 +41,7 @@ size_t count_stable_layers(const ChunkCopy& copy) {
   const uint64_t visible_bytes = count_bytes(copy.data_ranges);
   // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
   if (stored_bytes - visible_bytes >
-          std::max(visible_bytes / 3, std::min(visible_bytes, kSmallCopyHiddenBytes)) ||
+          get_max_hidden_bytes(visible_bytes, map.find_target(layers.front().units.front().target_id)) ||
       std::max(range_count, copy.data_ranges.size()) > kMaxStableRangeCount ||
       std::ranges::adjacent_find(layers, {}, &Layer::generation) != layers.end()) {
     return 0;

@@ -5,11 +5,12 @@
 // byte only a few times (journal/240-patches-with-redundancy.md).
 
 #include "layout/chunk.h"
+#include "layout/cluster_map.h"
 
 namespace ridge {
 
 // Returns how many of the oldest layers need no merge. That is all of them unless the copy is past a bound.
-size_t count_stable_layers(const ChunkCopy& copy);
+size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map);
 
 // Returns how many of the oldest layers have parity, or can get it for `geometry` more cheaply than by a
 // merge.

@@ -318,7 +318,8 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
     }
   }
   // A write may have started a candidate snapshot during this call.
-  if (is_whole_scope(task.scope) && !outcome.failure && !outcome.is_file_dequeued && has_unprotected_candidate(snapshot))
+  if (is_whole_scope(task.scope) && !outcome.failure && !outcome.is_file_dequeued &&
+      has_unprotected_candidate(snapshot))
     co_await protect_candidate(task);
   co_return outcome;
 }
