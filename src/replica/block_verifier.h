@@ -19,8 +19,8 @@ class BlockVerificationScope {
   ~BlockVerificationScope();
 };
 
-// Returns a file system that applies BlockVerificationScope to the reads of `base`. Each read is a
-// BlockingCall.
+// Returns a file system that verifies the footer of each table that it opens, and applies
+// BlockVerificationScope to the reads of `base`. Each read is a BlockingCall.
 std::shared_ptr<rocksdb::FileSystem> make_verifying_file_system(
     const std::shared_ptr<rocksdb::FileSystem>& base, Duration read_timeout);
 

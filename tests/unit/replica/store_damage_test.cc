@@ -208,6 +208,20 @@ TEST_F(StoreDamageTest, BitFlipsNeverGiveWrongResults) {
   }
 }
 
+TEST_F(StoreDamageTest, EveryBitOfTheFooterHandlesIsVerified) {
+  constexpr uint64_t kFooterBytes = 53;
+  // The checksum type, and at least the metaindex handle and the offset of the index.
+  constexpr uint64_t kFlippedBytes = 6;
+  for (const fs::directory_entry& file : fs::directory_iterator(get_original_path())) {
+    for (uint64_t bit_index = 0; file.path().extension() == ".sst" && bit_index < 8 * kFlippedBytes;
+         ++bit_index) {
+      restore_original_files();
+      flip_bit(get_store_path() / file.path().filename(), 8 * (file.file_size() - kFooterBytes) + bit_index);
+      EXPECT_ERROR(open_store(), ErrorCode::kCorrupt);
+    }
+  }
+}
+
 TEST_F(StoreDamageTest, MissingFilesAreDamage) {
   for (const fs::directory_entry& file : fs::directory_iterator(get_original_path())) {
     const std::string name = file.path().filename();
