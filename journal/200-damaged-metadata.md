@@ -30,8 +30,9 @@ Read in Debian's source of RocksDB 7.8.3, beside upstream pull requests 11782 an
 With the wrapper disabled, `StoreDamageTest` gets 53 wrong scans and 53 wrong snapshots. With it, none.
 
 That was not the whole hole. A sweep of every seventh bit (`RIDGE_BIT_STRIDE=7`, 350 s) found one more wrong scan, and one failure that
-`VerifyChecksum` did not confirm. The footer of table format 5 has no checksum, so a flip there can name another valid block as
-the index. The wrapper now checks the footer against the metaindex when a table is opened.
+`VerifyChecksum` did not confirm. The footer of table format 5 has no checksum. The first guess was a handle that named another valid block.
+The offsets showed otherwise: the format version had changed from 5 to 1, which has another framing of compressed blocks. So blocks with right
+checksums failed later, and that error was dropped too. The wrapper now checks the version, and the handles against the metaindex, when a table is opened.
 
 ## After a failed read
 

@@ -34,9 +34,9 @@ rocksdb::IOStatus read_range(const rocksdb::FSRandomAccessFile& file, uint64_t o
   return status;
 }
 
-// The footer has no checksum, and a flipped bit can make it name another valid block as the index. The
-// metaindex block must end at the footer, and the index block where the metaindex says that the next block
-// starts.
+// The footer has no checksum. With a wrong format version, valid blocks fail to decompress, and a wrong
+// handle could name another valid block. The metaindex block must end at the footer, and the index block
+// where the metaindex says that the next block starts.
 rocksdb::IOStatus verify_footer(const rocksdb::FSRandomAccessFile& file, uint64_t file_bytes,
                                 const std::string& path) {
   constexpr size_t kFooterBytes = 53;
@@ -46,7 +46,9 @@ rocksdb::IOStatus verify_footer(const rocksdb::FSRandomAccessFile& file, uint64_
   if (rocksdb::IOStatus status = read_range(file, file_bytes - kFooterBytes, kFooterBytes, footer);
       !status.ok())
     return status;
-  if (footer.size() != kFooterBytes) return corruption;
+  // Format 5, and the magic number of a block-based table.
+  constexpr std::string_view kFooterSuffix{"\x05\0\0\0\xf7\xcf\xf4\x85\xb7\x41\xe2\x88", 12};
+  if (footer.size() != kFooterBytes || !footer.ends_with(kFooterSuffix)) return corruption;
   std::array<uint64_t, 4> numbers{};
   try {
     const char* position = footer.data() + 1;  // After the checksum type.

@@ -208,13 +208,15 @@ TEST_F(StoreDamageTest, BitFlipsNeverGiveWrongResults) {
   }
 }
 
-TEST_F(StoreDamageTest, EveryBitOfTheFooterHandlesIsVerified) {
+TEST_F(StoreDamageTest, EveryBitOfTheFooterIsVerified) {
   constexpr uint64_t kFooterBytes = 53;
-  // The checksum type, and at least the metaindex handle and the offset of the index.
-  constexpr uint64_t kFlippedBytes = 6;
+  // Between these offsets there may be padding.
+  constexpr uint64_t kHandlesEnd = 6;
+  constexpr uint64_t kVersionOffset = 41;
   for (const fs::directory_entry& file : fs::directory_iterator(get_original_path())) {
-    for (uint64_t bit_index = 0; file.path().extension() == ".sst" && bit_index < 8 * kFlippedBytes;
+    for (uint64_t bit_index = 0; file.path().extension() == ".sst" && bit_index < 8 * kFooterBytes;
          ++bit_index) {
+      if (bit_index / 8 >= kHandlesEnd && bit_index / 8 < kVersionOffset) continue;
       restore_original_files();
       flip_bit(get_store_path() / file.path().filename(), 8 * (file.file_size() - kFooterBytes) + bit_index);
       EXPECT_ERROR(open_store(), ErrorCode::kCorrupt);
