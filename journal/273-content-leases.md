@@ -25,8 +25,9 @@ requests and its second poll are gone.
 | Acknowledgements | Cumulative, with a list of unfinished files | Cumulative only: a stuck refresh delayed all files, and needed its own timeout |
 | Failover, session expiry, first renewal | One recall of "all files": the mount opens them again and compares generations | Refreshing all files disturbs readers of unchanged ones |
 
-A mount without a file open for reading sends nothing for content leases. So a burst of write-only files and an idle
-mount cost no message. A mount with one file open sends 1.25 renewals a second.
+A burst of write-only files costs no message for content leases. A mount with one file open sends 1.25 renewals a second.
+After the last close it only polls, for a minute. The first version erased its record after 5 s, so an occasional reader
+paid a log write in nearly every open.
 
 ## The model came first
 

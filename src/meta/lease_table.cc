@@ -16,6 +16,8 @@ constexpr size_t kMaxClosedKeyCount = 4096;
 constexpr int kGrantBackoffPeriodCount = 5;
 // Ended leases are removed, and the record is erased if no holder is valid, at this interval.
 constexpr int kMaintenancePeriodCount = 5;
+// Storing a holder of content leases delays an open by a log write, so its record outlasts them by this long.
+constexpr int kIdleContentHolderPeriodCount = 100;
 
 struct LeaseRecord {
   Duration wait_period{};
@@ -320,6 +322,9 @@ void LeaseTable::expire_leases() {
   absl::erase_if(invalidations_, [](const auto& entry) { return !entry.second.is_pending(); });
   absl::erase_if(holders_, [&](const auto& entry) {
     Holder& holder = *entry.second;
+    if (now - kIdleContentHolderPeriodCount * get_wait_period() < holder.contents_valid_until &&
+        holder.id != 0)
+      return false;
     if (now < holder.contents_valid_until) return false;
     if (holder.is_stored) erase_content_holder(*BackgroundTransaction(leadership_), entry.first, holder);
     const TimePoint valid_until = std::max(holder.valid_until, holder.contents_valid_until);

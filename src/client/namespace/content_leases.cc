@@ -89,7 +89,7 @@ Task<> ContentLeases::renew_leases(ShardState& shard) {
     if (!validity) continue;
     check_expiry(shard);
     shard.valid_until = validity->start_time + kContentValidityPeriodCount * validity->period;
-    shard.stored_until = get_time() + kLeaseLifetimePeriodCount * validity->period * 3 / 4;
+    shard.stored_until = validity->stored_until;
     next_renewal_time = validity->start_time + kRenewalPeriodCount * validity->period;
   }
 }

@@ -16,6 +16,9 @@ constexpr uint64_t kHashBytes = 16;
 // Leasing a name set costs the shard a listing, so it takes this many failed lookups.
 constexpr uint32_t kNameSetMissCount = RIDGE_STEP_SIZE(3);
 constexpr Duration kNameSetRetryDelay = 1s;
+// A shard stores a holder of content leases for less than this many periods after its last renewal. A new
+// leader waits for a stored holder, which must therefore keep polling.
+constexpr int kContentPollingPeriodCount = 150;
 
 uint64_t estimate_memory(const InodeReply& reply) {
   uint64_t size_bytes = kInodeBytes + reply.symlink_target.size();
@@ -339,9 +342,12 @@ Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(Shard
             shard_id, RenewLeasesRequest{.session_id = caller_.get_session_id(), .is_for_contents = true}));
     stamp.valid_holder_id = grant.holder_id;  // The grant does not extend the other leases.
     accept_grant(stamp, grant);
+    const TimePoint stored_until = get_time() + kContentPollingPeriodCount * grant.validity_period;
+    shard.last_end_time = std::max(shard.last_end_time, stored_until);
     while (shard.holder_id == grant.holder_id && shard.recall_sequence < grant.recall_sequence)
       co_await shard.recalls_received.wait();
-    if (shard.holder_id == grant.holder_id) co_return ContentValidity{stamp.send_time, grant.validity_period};
+    if (shard.holder_id == grant.holder_id)
+      co_return ContentValidity{stamp.send_time, grant.validity_period, stored_until};
   }
 }
 

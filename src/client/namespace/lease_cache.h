@@ -109,6 +109,7 @@ class LeaseCache {
   struct ContentValidity {
     TimePoint start_time;
     Duration period{};
+    TimePoint stored_until;  // Until then a new leader may wait for this client.
   };
   // `handler` may be null.
   void set_content_recall_handler(ContentRecallHandler* handler) { content_handler_ = handler; }

@@ -180,10 +180,21 @@ SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
   EXPECT_LT(get_time() - start_time, 200ms);
 }
 
+SIMULATION_TEST_F(ContentLeasing, MountThatHasClosedItsFilesAnswersANewLeader) {
+  CO_ASSERT_OK(co_await start_with_files());
+  should_close_files = true;
+  co_await sleep_for(40s);
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(get_shard_id(inode_id)));
+  cluster.get_host(leader_name).kill();
+  const TimePoint start_time = get_time();
+  CO_ASSERT_OK(co_await put_bytes(1));
+  EXPECT_LT(get_time() - start_time, kWaitPeriod);
+}
+
 SIMULATION_TEST_F(ContentLeasing, MountWithoutOpenFilesDelaysNoFailover) {
   CO_ASSERT_OK(co_await start_with_files());
   should_close_files = true;
-  co_await sleep_for(3 * kWaitPeriod);
+  co_await sleep_for(60s);
   get_mount_host().pause();
   CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(get_shard_id(inode_id)));
   cluster.get_host(leader_name).kill();
