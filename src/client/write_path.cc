@@ -73,7 +73,10 @@ Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_
 
 Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, StoredChunks chunks) {
   PendingCommit pending(std::move(chunks), request.write);
+  LeaseCache::ChangeScope scope(names_.get_leases(), get_shard_id(request.inode_id), request.header);
+  scope.add_inode(request.inode_id);
   Result<ChangeContentsReply> reply = co_await caller_.send_mutation(get_shard_id(request.inode_id), request);
+  if (reply) scope.mark_as_applied();
   if (reply)
     pending.record_success(request.inode_id, redundancy_committer_);
   else
