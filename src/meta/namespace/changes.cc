@@ -17,8 +17,8 @@ Error make_conflict_error(InodeId inode_id) {
   return make_error(ErrorCode::kConflict, "inode {} changed while the operation was planned", inode_id);
 }
 
-Status check_change(Namespace& space, RequestContext& context, const EntryChange& change) {
-  const Result<NameSlot> slot = find_name(space, context, change.link.directory_id, change.link.name);
+Status check_change(Namespace& services, RequestContext& context, const EntryChange& change) {
+  const Result<NameSlot> slot = find_name(services, context, change.link.directory_id, change.link.name);
   if (slot.has_error_code(ErrorCode::kWrongShard) || slot.has_error_code(ErrorCode::kNotFound) ||
       (slot && slot->entry.inode_id != change.expected_id)) {
     return make_conflict_error(change.link.directory_id);
@@ -27,13 +27,13 @@ Status check_change(Namespace& space, RequestContext& context, const EntryChange
   return check_access(context.caller, *slot->directory, kWriteAccess);
 }
 
-void apply_change(Namespace& space, RequestContext& context, const EntryChange& change) {
-  NameSlot slot{.directory = expect_value(
-                    space.shard.get_inodes().load_directory(context.transaction, change.link.directory_id)),
+void apply_change(Namespace& services, RequestContext& context, const EntryChange& change) {
+  NameSlot slot{.directory = expect_value(services.shard.get_inodes().load_directory(
+                    context.transaction, change.link.directory_id)),
                 .key = make_entry_key(change.link)};
   if (change.expected_id != InodeId{})
     slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value();
-  write_name(space, context, std::move(slot), change.new_entry);
+  write_name(services, context, std::move(slot), change.new_entry);
 }
 
 Status check_new_hard_link(const Inode& inode) {
@@ -47,8 +47,8 @@ Status check_new_hard_link(const Inode& inode) {
   return {};
 }
 
-Status check_change(Namespace& space, RequestContext& context, const LinkChange& change) {
-  const Result<Inode> inode = load_unlocked_inode(space.shard, context.transaction, change.inode_id);
+Status check_change(Namespace& services, RequestContext& context, const LinkChange& change) {
+  const Result<Inode> inode = load_unlocked_inode(services.shard, context.transaction, change.inode_id);
   if (inode.has_error_code(ErrorCode::kStaleHandle)) {
     // The EntryChange of `removed_link` detects a stale plan. Otherwise the name dangles, and may go.
     if (change.removed_link) return {};
@@ -62,8 +62,8 @@ Status check_change(Namespace& space, RequestContext& context, const LinkChange&
   return changes_parent ? check_access(context.caller, *inode, kWriteAccess) : Status{};
 }
 
-void apply_change(Namespace& space, RequestContext& context, const LinkChange& change) {
-  Result<Inode> inode = space.shard.get_inodes().load(context.transaction, change.inode_id);
+void apply_change(Namespace& services, RequestContext& context, const LinkChange& change) {
+  Result<Inode> inode = services.shard.get_inodes().load(context.transaction, change.inode_id);
   if (!inode) return;
   auto& links = inode->links;
   const bool was_unnamed = links.empty();
@@ -71,66 +71,66 @@ void apply_change(Namespace& space, RequestContext& context, const LinkChange& c
     links.erase(std::remove(links.begin(), links.end(), *change.removed_link), links.end());
   if (change.added_link) links.push_back(*change.added_link);
   if (inode->type == FileType::kRegular && was_unnamed != links.empty())
-    space.files.count_name_change(*inode);
+    services.files.count_name_change(*inode);
   inode->change_time = context.now;
   if (links.empty()) {
     inode->former_directory_id = change.removed_link->directory_id;
-    space.lifetime.release_unlinked(context.transaction, *inode);
+    services.lifetime.release_unlinked(context.transaction, *inode);
     return;
   }
-  if (was_unnamed) space.lifetime.adopt_orphan(context.transaction, *inode);
-  space.shard.get_inodes().store(context.transaction, *inode);
+  if (was_unnamed) services.lifetime.adopt_orphan(context.transaction, *inode);
+  services.shard.get_inodes().store(context.transaction, *inode);
 }
 
-Status check_change(Namespace& space, RequestContext& context, const DirectoryCreation& creation) {
-  const Result<Inode> existing = load_unlocked_inode(space.shard, context.transaction, creation.inode.id);
+Status check_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
+  const Result<Inode> existing = load_unlocked_inode(services.shard, context.transaction, creation.inode.id);
   if (existing) return make_conflict_error(creation.inode.id);
   return existing.has_error_code(ErrorCode::kStaleHandle) ? Status{} : existing.error();
 }
 
-void apply_change(Namespace& space, RequestContext& context, const DirectoryCreation& creation) {
-  space.shard.get_inodes().store(context.transaction, creation.inode);
+void apply_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
+  services.shard.get_inodes().store(context.transaction, creation.inode);
   for (const auto& [name, entry] : creation.entries) {
     context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
   }
 }
 
-Result<Inode*> load_planned_directory(Namespace& space, RequestContext& context, InodeId directory_id) {
-  Result<Inode*> directory = load_partition(space.shard, context.transaction, directory_id);
+Result<Inode*> load_planned_directory(Namespace& services, RequestContext& context, InodeId directory_id) {
+  Result<Inode*> directory = load_partition(services.shard, context.transaction, directory_id);
   if (directory.has_error_code(ErrorCode::kNotFound)) return make_conflict_error(directory_id);
   return directory;
 }
 
-Status check_change(Namespace& space, RequestContext& context, const DirectoryRemoval& removal) {
-  RIDGE_ASSIGN(const Inode* directory, load_planned_directory(space, context, removal.directory_id));
+Status check_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
+  RIDGE_ASSIGN(const Inode* directory, load_planned_directory(services, context, removal.directory_id));
   if (directory->directory->partition_count != removal.expected_partition_count) {
     return make_conflict_error(directory->id);
   }
   if (removal.requires_ownership) RIDGE_TRY(check_owner(context.caller, *directory));
-  RIDGE_TRY(check_entries_unlocked(space.shard, directory->id));
+  RIDGE_TRY(check_entries_unlocked(services.shard, directory->id));
   if (directory->directory->entry_count == 0) return {};
   // The count is in the leader's memory, and may include entries that are not committed yet.
-  space.shard.get_leadership().mark_transaction_as_write();
+  services.shard.get_leadership().mark_transaction_as_write();
   return make_error(ErrorCode::kNotEmpty, "the directory is not empty");
 }
 
-void apply_change(Namespace& space, RequestContext& context, const DirectoryRemoval& removal) {
-  Inode directory = expect_value(space.shard.get_inodes().load(context.transaction, removal.directory_id));
-  space.lifetime.release_unlinked(context.transaction, directory);
+void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
+  Inode directory = expect_value(services.shard.get_inodes().load(context.transaction, removal.directory_id));
+  services.lifetime.release_unlinked(context.transaction, directory);
 }
 
-Status check_change(Namespace& space, RequestContext& context, const DirectoryUpdate& update) {
-  RIDGE_TRY(load_planned_directory(space, context, update.directory_id));
+Status check_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update) {
+  RIDGE_TRY(load_planned_directory(services, context, update.directory_id));
   return {};
 }
 
-void apply_change(Namespace& space, RequestContext& context, const DirectoryUpdate& update) {
-  Inode directory = expect_value(space.shard.get_inodes().load(context.transaction, update.directory_id));
+void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update) {
+  Inode directory = expect_value(services.shard.get_inodes().load(context.transaction, update.directory_id));
   directory.mode = update.mode;
   directory.user_id = update.user_id;
   directory.group_id = update.group_id;
   directory.directory->policy = update.policy;
-  space.shard.get_inodes().store(context.transaction, directory);
+  services.shard.get_inodes().store(context.transaction, directory);
 }
 
 template <typename Visitor>
@@ -149,18 +149,18 @@ Error refuse_to_wait(Shard& shard, Error error) {
   return error;
 }
 
-Status check_changes(Namespace& space, RequestContext& context, const ShardChanges& changes) {
+Status check_changes(Namespace& services, RequestContext& context, const ShardChanges& changes) {
   Status status;
   if (changes.locks_directory_moves)
-    status = space.shard.get_intent_locks().check_inode(kDirectoryMoveLockId);
+    status = services.shard.get_intent_locks().check_inode(kDirectoryMoveLockId);
   visit_changes(changes, [&](const auto& change) {
-    if (status) status = check_change(space, context, change);
+    if (status) status = check_change(services, context, change);
   });
-  return status ? status : refuse_to_wait(space.shard, status.error());
+  return status ? status : refuse_to_wait(services.shard, status.error());
 }
 
-void apply_changes(Namespace& space, RequestContext& context, const ShardChanges& changes) {
-  visit_changes(changes, [&](const auto& change) { apply_change(space, context, change); });
+void apply_changes(Namespace& services, RequestContext& context, const ShardChanges& changes) {
+  visit_changes(changes, [&](const auto& change) { apply_change(services, context, change); });
 }
 
 void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked) {

@@ -11,9 +11,9 @@ struct Namespace;
 
 // Returns kConflict if the changes touch something that is locked or is not as their planner saw it, and
 // another error if the operation is not allowed. Changes nothing.
-Status check_changes(Namespace& space, RequestContext& context, const ShardChanges& changes);
+Status check_changes(Namespace& services, RequestContext& context, const ShardChanges& changes);
 // The changes have passed check_changes(), and have been locked since then or are in the same transaction.
-void apply_changes(Namespace& space, RequestContext& context, const ShardChanges& changes);
+void apply_changes(Namespace& services, RequestContext& context, const ShardChanges& changes);
 void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked);
 // For a prepared transaction, whose coordinator replies before this shard applies the changes.
 void recall_leases(Shard& shard, const ShardChanges& changes);

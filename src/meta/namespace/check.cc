@@ -26,11 +26,11 @@ struct LinkPair {
 
 class PageChecker {
  public:
-  explicit PageChecker(Namespace& space) : space_(space) {}
+  explicit PageChecker(Namespace& services) : services_(services) {}
 
   Task<Result<CheckNamespaceReply>> check_page(const Identity& identity, const std::string& cursor) {
     RIDGE_CO_TRY(
-        co_await space_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
+        co_await services_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
           read_page(context, cursor);
           return EmptyReply{};
         }));
@@ -77,22 +77,22 @@ class PageChecker {
                     {{inode_id, std::string(components)}, decode_record<EntryRecord>(value)}, position);
       } else {
         check_inode(context.transaction,
-                    expect_value(space_.shard.get_inodes().load(context.transaction, inode_id)));
+                    expect_value(services_.shard.get_inodes().load(context.transaction, inode_id)));
       }
     }
   }
 
   void check_entry(Transaction& transaction, LinkPair pair, DirectoryCursor position) {
     ++reply_.entry_count;
-    InodeTable& inodes = space_.shard.get_inodes();
+    InodeTable& inodes = services_.shard.get_inodes();
     const Result<Inode*> directory = inodes.load_directory(transaction, pair.link.directory_id);
     if (!directory || position != hash_name(pair.link.directory_id, pair.link.name) ||
-        !get_partition_range(space_, **directory, position)) {
+        !get_partition_range(services_, **directory, position)) {
       add_violation("the entry {} of directory inode {} is not in a partition of shard {}",
-                    quote_name(pair.link.name), pair.link.directory_id, space_.shard.get_id());
+                    quote_name(pair.link.name), pair.link.directory_id, services_.shard.get_id());
       return;
     }
-    if (get_shard_id(pair.entry.inode_id) == space_.shard.get_id()) {
+    if (get_shard_id(pair.entry.inode_id) == services_.shard.get_id()) {
       const Result<Inode> inode = inodes.load(transaction, pair.entry.inode_id);
       if (inode && std::ranges::count(inode->links, pair.link) == 1) return;
     }
@@ -100,9 +100,9 @@ class PageChecker {
   }
 
   void check_inode(Transaction& transaction, Inode inode) {
-    if (get_shard_id(inode.id) == space_.shard.get_id()) {
+    if (get_shard_id(inode.id) == services_.shard.get_id()) {
       ++reply_.inode_count;
-      if ((inode.links.empty() && inode.id != kRootInode) != space_.lifetime.is_orphan(inode.id)) {
+      if ((inode.links.empty() && inode.id != kRootInode) != services_.lifetime.is_orphan(inode.id)) {
         add_violation("inode {} has {} names, which contradicts the list of unlinked open files", inode.id,
                       inode.links.size());
       }
@@ -131,7 +131,7 @@ class PageChecker {
     if (actual.entry_count != state.entry_count || actual.subdirectory_count != state.subdirectory_count) {
       add_violation(
           "directory inode {} counts {} entries and {} subdirectories on shard {}, but has {} and {}",
-          directory.id, state.entry_count, state.subdirectory_count, space_.shard.get_id(),
+          directory.id, state.entry_count, state.subdirectory_count, services_.shard.get_id(),
           actual.entry_count, actual.subdirectory_count);
     }
   }
@@ -139,19 +139,19 @@ class PageChecker {
   Task<Result<bool>> has_entry(const LinkPair& pair) {
     const InspectEntryRequest request{.link = pair.link};
     while (true) {
-      const Result<InspectEntryReply> inspection = co_await space_.shard.get_connection().call_shard(
-          space_.router.get_shard(pair.link.directory_id, pair.link.name), request);
+      const Result<InspectEntryReply> inspection = co_await services_.shard.get_connection().call_shard(
+          services_.router.get_shard(pair.link.directory_id, pair.link.name), request);
       if (inspection.has_error_code(ErrorCode::kNotFound)) co_return false;
       if (inspection)
         co_return inspection->entry.inode_id == pair.entry.inode_id &&
             inspection->entry.type == pair.entry.type;
       if (!inspection.has_error_code(ErrorCode::kWrongShard)) co_return inspection.error();
-      space_.router.mark_partitioned(pair.link.directory_id);
+      services_.router.mark_partitioned(pair.link.directory_id);
     }
   }
 
   Task<Result<bool>> has_link(const LinkPair& pair) {
-    const Result<GetLinksReply> reply = co_await space_.shard.get_connection().call_shard(
+    const Result<GetLinksReply> reply = co_await services_.shard.get_connection().call_shard(
         get_shard_id(pair.entry.inode_id), GetLinksRequest{.inode_id = pair.entry.inode_id});
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return false;
     RIDGE_CO_TRY(reply);
@@ -177,7 +177,7 @@ class PageChecker {
   }
 
   Task<Result<std::optional<Attributes>>> get_copy(InodeId directory_id, ShardId shard_id) {
-    const Result<InodeReply> reply = co_await space_.shard.get_connection().call_shard(
+    const Result<InodeReply> reply = co_await services_.shard.get_connection().call_shard(
         shard_id, GetInodeRequest{.inode_id = directory_id});
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return std::optional<Attributes>();
     RIDGE_CO_TRY(reply);
@@ -237,12 +237,12 @@ class PageChecker {
   }
 
   Task<Result<std::string>> find_directory_problem(const Inode& directory) {
-    if (get_shard_id(directory.id) != space_.shard.get_id()) {
-      co_return co_await find_partition_mismatch(directory.id, space_.shard.get_id());
+    if (get_shard_id(directory.id) != services_.shard.get_id()) {
+      co_return co_await find_partition_mismatch(directory.id, services_.shard.get_id());
     }
     for (uint32_t index = 1; index < directory.directory->partition_count; ++index) {
       const Result<std::string> mismatch = co_await find_partition_mismatch(
-          directory.id, get_partition_shard(directory.id, index, space_.shard_count));
+          directory.id, get_partition_shard(directory.id, index, services_.shard_count));
       if (!mismatch || !mismatch->empty()) co_return mismatch;
     }
     co_return co_await find_cycle(directory.id);
@@ -259,7 +259,7 @@ class PageChecker {
     co_return {};
   }
 
-  Namespace& space_;
+  Namespace& services_;
   CheckNamespaceReply reply_;
   std::vector<LinkPair> unconfirmed_pairs_;  // The other side is on another shard, or does not match.
   std::vector<Inode> directories_;
@@ -269,9 +269,9 @@ class PageChecker {
 
 }  // namespace
 
-Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& space, const Identity& identity,
+Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& services, const Identity& identity,
                                                          CheckNamespaceRequest request) {
-  PageChecker checker(space);
+  PageChecker checker(services);
   co_return co_await checker.check_page(identity, request.cursor);
 }
 

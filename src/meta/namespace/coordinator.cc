@@ -25,9 +25,9 @@ bool is_unanswered(const Status& status) {
   return status.has_error_code(ErrorCode::kTimeout) || status.has_error_code(ErrorCode::kUnreachable);
 }
 
-Status check_observed_entry(Namespace& space, RequestContext& context, const EntryChange& observed) {
-  const Result<NameSlot> slot = find_name(space, context, observed.link.directory_id, observed.link.name);
-  if (!slot) return refuse_to_wait(space.shard, slot.error());
+Status check_observed_entry(Namespace& services, RequestContext& context, const EntryChange& observed) {
+  const Result<NameSlot> slot = find_name(services, context, observed.link.directory_id, observed.link.name);
+  if (!slot) return refuse_to_wait(services.shard, slot.error());
   if (slot->entry.inode_id == observed.expected_id) return {};
   return make_error(ErrorCode::kConflict, "{} changed while the operation was planned",
                     quote_name(observed.link.name));
@@ -35,10 +35,10 @@ Status check_observed_entry(Namespace& space, RequestContext& context, const Ent
 
 }  // namespace
 
-Coordinator::Coordinator(Namespace& space) : space_(space) {
+Coordinator::Coordinator(Namespace& services) : services_(services) {
   std::vector<Attempt> decisions;
   {
-    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    const BackgroundTransaction transaction(services_.shard.get_leadership());
     scan_prefix(*transaction, make_key(KeyPrefix::kCommitDecision),
                 [&](std::string_view, std::string_view value) {
                   decisions.push_back(decode_record<Attempt>(value));
@@ -48,12 +48,13 @@ Coordinator::Coordinator(Namespace& space) : space_(space) {
 }
 
 Task<> Coordinator::deliver_recovered_decisions(std::vector<Attempt> decisions) {
-  co_await space_.shard.get_leases().wait_for_recalls();
+  co_await services_.shard.get_leases().wait_for_recalls();
   for (Attempt& decision : decisions) tasks_.spawn(deliver_decision(std::move(decision)));
 }
 
 TransactionId Coordinator::start_transaction() {
-  const TransactionId id{space_.shard.get_id(), space_.shard.get_leadership().get_term(), ++last_sequence_};
+  const TransactionId id{services_.shard.get_id(), services_.shard.get_leadership().get_term(),
+                         ++last_sequence_};
   undecided_ids_.insert(id);
   return id;
 }
@@ -66,7 +67,7 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
     Plan plan{.caller = make_caller(identity, header.credentials)};
     Attempt attempt;
     Status preparation = Error{ErrorCode::kBusy, {}};
-    if (!space_.shard.has_stored_result(header)) {
+    if (!services_.shard.has_stored_result(header)) {
       preparation = co_await planner(plan);
       if (preparation) preparation = co_await prepare(attempt, plan, kPrepareTimeout);
     }
@@ -80,7 +81,7 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
     };
     // Other shards may learn a decision only once it is committed.
     const bool is_local = attempt.participants.empty() && !plan.directory_move_lock_id;
-    Result<std::string> result = co_await space_.shard.run_encoded_mutation(
+    Result<std::string> result = co_await services_.shard.run_encoded_mutation(
         identity, header, subject_id, run_decision, is_local ? barrier : nullptr);
     finish(std::move(attempt));
     if (plan.directory_move_lock_id) finish({*plan.directory_move_lock_id, {{get_shard_id(kRootInode)}}});
@@ -90,19 +91,20 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
 
 Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
                                                 const Status& preparation, RequestBody<std::string> decide) {
-  const auto own_changes = plan.changes.find(space_.shard.get_id());
+  const auto own_changes = plan.changes.find(services_.shard.get_id());
   const bool has_own_changes = own_changes != plan.changes.end();
   // An EntryChange makes the same check.
   if (plan.observed_entry && (!preparation || !has_own_changes)) {
-    RIDGE_TRY(check_observed_entry(space_, context, *plan.observed_entry));
+    RIDGE_TRY(check_observed_entry(services_, context, *plan.observed_entry));
   }
-  const Status own_status = has_own_changes ? check_changes(space_, context, own_changes->second) : Status{};
+  const Status own_status =
+      has_own_changes ? check_changes(services_, context, own_changes->second) : Status{};
   // A conflict on either side takes precedence, because the other side's error may come from a stale plan.
   if (!own_status.has_error_code(ErrorCode::kConflict)) RIDGE_TRY(preparation);
   RIDGE_TRY(own_status);
   Result<std::string> reply = decide(context);
-  if (!reply) return refuse_to_wait(space_.shard, reply.error());
-  if (has_own_changes) apply_changes(space_, context, own_changes->second);
+  if (!reply) return refuse_to_wait(services_.shard, reply.error());
+  if (has_own_changes) apply_changes(services_, context, own_changes->second);
   record_decision(context.transaction, attempt);
   return reply;
 }
@@ -119,7 +121,7 @@ Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
 
 Task<Status> Coordinator::prepare(Attempt& attempt, Plan& plan, Duration timeout) {
   for (const auto& [shard_id, changes] : plan.changes) {
-    if (shard_id != space_.shard.get_id()) attempt.participants.push_back({shard_id});
+    if (shard_id != services_.shard.get_id()) attempt.participants.push_back({shard_id});
   }
   if (attempt.participants.empty()) co_return {};
   attempt.id = start_transaction();
@@ -136,7 +138,7 @@ Task<Status> Coordinator::prepare(Attempt& attempt, Plan& plan, Duration timeout
 Task<> Coordinator::prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
                                   Status& status) {
   const std::optional<Result<PrepareReply>> reply =
-      co_await with_timeout(timeout, space_.shard.get_connection().call_shard(shard_id, request));
+      co_await with_timeout(timeout, services_.shard.get_connection().call_shard(shard_id, request));
   if (reply && *reply) {
     token = (*reply)->token;
   } else if (!status.has_error_code(ErrorCode::kConflict)) {
@@ -171,26 +173,26 @@ Task<> Coordinator::deliver_decision(Attempt attempt) {
     deliveries.spawn(commit_shard(attempt.id, participant));
   }
   co_await deliveries.join();
-  const BackgroundTransaction transaction(space_.shard.get_leadership());
+  const BackgroundTransaction transaction(services_.shard.get_leadership());
   transaction->erase(make_decision_key(attempt.id));
 }
 
 Task<> Coordinator::commit_shard(TransactionId transaction_id, PreparedShard participant) {
   const FinishRequest request{transaction_id, participant.token};
-  while (!co_await space_.shard.get_connection().call_shard(participant.shard_id, request))
+  while (!co_await services_.shard.get_connection().call_shard(participant.shard_id, request))
     co_await sleep_for(1s);
 }
 
 // A participant that misses it asks for the outcome.
 Task<> Coordinator::abort_shard(TransactionId transaction_id, ShardId shard_id) {
   co_await with_timeout(kPrepareTimeout,
-                        space_.shard.get_connection().call_shard(shard_id, FinishRequest{transaction_id}));
+                        services_.shard.get_connection().call_shard(shard_id, FinishRequest{transaction_id}));
 }
 
 Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& identity,
                                                               GetOutcomeRequest request) {
-  const Result<GetOutcomeReply> outcome =
-      co_await space_.shard.run_read<GetOutcomeReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
+  const Result<GetOutcomeReply> outcome = co_await services_.shard.run_read<GetOutcomeReply>(
+      identity, {}, InodeId{}, [&](RequestContext& context) {
         const auto decision =
             load_record<Attempt>(context.transaction, make_decision_key(request.transaction_id));
         if (!decision) return GetOutcomeReply{.is_decided = !undecided_ids_.contains(request.transaction_id)};
@@ -198,7 +200,7 @@ Task<Result<GetOutcomeReply>> Coordinator::handle_get_outcome(const Identity& id
             std::ranges::find(decision->participants, request.participant_id, &PreparedShard::shard_id);
         return GetOutcomeReply{true, participant == decision->participants.end() ? 0 : participant->token};
       });
-  co_await space_.shard.get_leases().wait_for_recalls();
+  co_await services_.shard.get_leases().wait_for_recalls();
   co_return outcome;
 }
 

@@ -44,7 +44,7 @@ class Coordinator {
   };
 
   // Resumes the delivery of the decisions of earlier terms.
-  explicit Coordinator(Namespace& space);
+  explicit Coordinator(Namespace& services);
 
   // Like Shard::run_encoded_mutation(). `decide` runs in the deciding transaction, after the checks and
   // before this shard's changes are applied. It may write, or refuse with an error; kConflict starts another
@@ -74,7 +74,7 @@ class Coordinator {
   Task<> commit_shard(TransactionId transaction_id, PreparedShard participant);
   Task<> abort_shard(TransactionId transaction_id, ShardId shard_id);
 
-  Namespace& space_;
+  Namespace& services_;
   uint64_t last_sequence_ = 0;
   absl::btree_set<TransactionId> undecided_ids_;
   TaskGroup tasks_;

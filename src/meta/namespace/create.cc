@@ -7,7 +7,7 @@
 namespace ridge {
 namespace {
 
-Status validate_request(const Namespace& space, const CreateRequest& request) {
+Status validate_request(const Namespace& services, const CreateRequest& request) {
   const bool is_regular = request.type == FileType::kRegular;
   const bool is_mode_valid =
       request.create_mode == CreateMode::kExclusive ||
@@ -28,7 +28,7 @@ Status validate_request(const Namespace& space, const CreateRequest& request) {
                       "a symbolic link, and nothing else, has a target, which is not empty and has no NUL");
   }
   if (!request.policy) return {};
-  return validate_policy(*request.policy, count_usable_domains(space.shard.get_map()));
+  return validate_policy(*request.policy, count_usable_domains(services.shard.get_map()));
 }
 
 Status check_metadata_space(const Shard& shard) {
@@ -67,84 +67,85 @@ Inode make_requested_inode(const Caller& caller, const CreateRequest& request, c
 }
 
 // Stores an inode of this shard. The caller writes its name.
-Result<InodeReply> store_new_inode(Namespace& space, RequestContext& context, CreateRequest& request,
+Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context, CreateRequest& request,
                                    const Attributes& directory, InodeId inode_id) {
   if (request.type >= FileType::kCharacterDevice && !is_privileged(context.caller)) {
     return make_error(ErrorCode::kNotPermitted, "only root may create the device {}",
                       quote_name(request.name));
   }
-  RIDGE_TRY(check_metadata_space(space.shard));
+  RIDGE_TRY(check_metadata_space(services.shard));
   Inode inode = make_requested_inode(context.caller, request, directory, inode_id, context.now);
   if (inode.type == FileType::kRegular) {
-    if (request.open.should_keep_open) RIDGE_TRY(space.lifetime.register_session(context));
-    RIDGE_TRY(space.files.create_file(context.transaction, inode, request.policy.value_or(*directory.policy),
-                                      context.session_id, request.contents ? &*request.contents : nullptr));
+    if (request.open.should_keep_open) RIDGE_TRY(services.lifetime.register_session(context));
+    RIDGE_TRY(services.files.create_file(context.transaction, inode,
+                                         request.policy.value_or(*directory.policy), context.session_id,
+                                         request.contents ? &*request.contents : nullptr));
   }
-  InodeReply reply = open_inode(space, context, inode, request.open);
+  InodeReply reply = open_inode(services, context, inode, request.open);
   reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();
   if (inode.links.empty()) {
-    space.lifetime.release_unlinked(context.transaction, inode);
+    services.lifetime.release_unlinked(context.transaction, inode);
   } else {
-    space.shard.get_inodes().store(context.transaction, inode);
+    services.shard.get_inodes().store(context.transaction, inode);
   }
   return reply;
 }
 
-Result<InodeReply> open_existing(Namespace& space, RequestContext& context, CreateRequest& request,
+Result<InodeReply> open_existing(Namespace& services, RequestContext& context, CreateRequest& request,
                                  EntryRecord entry) {
   if (entry.is_directory()) return make_is_directory_error(request.name);
-  if (get_shard_id(entry.inode_id) != space.shard.get_id()) return make_remote_reply(entry);
-  RIDGE_ASSIGN(Inode inode, load_unlocked_inode(space.shard, context.transaction, entry.inode_id));
-  RIDGE_TRY(check_open(space, context, inode, request.open));
+  if (get_shard_id(entry.inode_id) != services.shard.get_id()) return make_remote_reply(entry);
+  RIDGE_ASSIGN(Inode inode, load_unlocked_inode(services.shard, context.transaction, entry.inode_id));
+  RIDGE_TRY(check_open(services, context, inode, request.open));
   const bool should_change =
       inode.type == FileType::kRegular && (request.contents || request.should_truncate);
   if (should_change) {
     RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
     if (request.contents) {
       request.contents->should_truncate = true;
-      RIDGE_TRY(space.files.write_file(context.transaction, inode, context.session_id,
-                                       std::move(*request.contents)));
+      RIDGE_TRY(services.files.write_file(context.transaction, inode, context.session_id,
+                                          std::move(*request.contents)));
     } else {
-      RIDGE_TRY(space.files.truncate_file(context.transaction, inode, 0,
-                                          request.open.access != 0 ? context.session_id : SessionId{}));
+      RIDGE_TRY(services.files.truncate_file(context.transaction, inode, 0,
+                                             request.open.access != 0 ? context.session_id : SessionId{}));
     }
     record_content_change(context.caller, context.now, inode);
     inode.modification_time =
         select_modification_time(context.caller, inode, request.modification_time, context.now);
-    space.shard.get_inodes().store(context.transaction, inode);
+    services.shard.get_inodes().store(context.transaction, inode);
   }
-  InodeReply reply = open_inode(space, context, inode, request.open);
+  InodeReply reply = open_inode(services, context, inode, request.open);
   reply.is_written = should_change && request.contents.has_value();
   return reply;
 }
 
 // The path of nearly every create: one read of the name, and one write each of the name and the inode.
-Result<InodeReply> create_on_this_shard(Namespace& space, RequestContext& context, CreateRequest& request,
+Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& context, CreateRequest& request,
                                         bool& needs_plan) {
-  RIDGE_TRY(validate_request(space, request));
-  RIDGE_ASSIGN(NameSlot slot, find_name(space, context, request.directory_id, request.name));
+  RIDGE_TRY(validate_request(services, request));
+  RIDGE_ASSIGN(NameSlot slot, find_name(services, context, request.directory_id, request.name));
   const bool is_named = request.create_mode != CreateMode::kUnnamed;
   if (slot.entry.exists() && is_named) {
     if (request.create_mode == CreateMode::kExclusive) return make_exists_error(request.name);
     if (request.create_mode == CreateMode::kOpenExisting)
-      return open_existing(space, context, request, slot.entry);
+      return open_existing(services, context, request, slot.entry);
     needs_plan = true;
     return Error{ErrorCode::kBusy, {}};
   }
   RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
   InodeId inode_id = request.reserved_id;
   if (inode_id == InodeId{}) {
-    inode_id = space.allocator.allocate_id(context.transaction, context.session_id);
+    inode_id = services.allocator.allocate_id(context.transaction, context.session_id);
   } else {
-    RIDGE_TRY(space.allocator.claim_reserved_id(context.session_id, inode_id));
+    RIDGE_TRY(services.allocator.claim_reserved_id(context.session_id, inode_id));
   }
   Result<InodeReply> reply =
-      store_new_inode(space, context, request, get_attributes(*slot.directory), inode_id);
-  if (reply && is_named) write_name(space, context, std::move(slot), {inode_id, request.type});
+      store_new_inode(services, context, request, get_attributes(*slot.directory), inode_id);
+  if (reply && is_named) write_name(services, context, std::move(slot), {inode_id, request.type});
   if (reply && request.should_reserve_ids)
-    reply->first_reserved_id = space.allocator.reserve_ids(context.transaction, context.session_id);
+    reply->first_reserved_id = services.allocator.reserve_ids(context.transaction, context.session_id);
   return reply;
 }
 
@@ -154,15 +155,16 @@ struct PlannedInode {
   Attributes attributes;  // Of a new directory.
 };
 
-InodeId allocate_planned_id(Namespace& space, SessionId session_id) {
-  return space.allocator.allocate_id(*BackgroundTransaction(space.shard.get_leadership()), session_id);
+InodeId allocate_planned_id(Namespace& services, SessionId session_id) {
+  return services.allocator.allocate_id(*BackgroundTransaction(services.shard.get_leadership()), session_id);
 }
 
 // For a directory, which may be on another shard, and for an inode that replaces another.
-Task<Status> plan_create(Namespace& space, Plan& plan, const CreateRequest& request, PlannedInode& planned) {
-  RIDGE_CO_TRY(validate_request(space, request));
+Task<Status> plan_create(Namespace& services, Plan& plan, const CreateRequest& request,
+                         PlannedInode& planned) {
+  RIDGE_CO_TRY(validate_request(services, request));
   const Link link{request.directory_id, request.name};
-  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(space, plan, link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(services, plan, link));
   if (inspection.entry.exists() && request.create_mode == CreateMode::kExclusive) {
     co_return make_exists_error(request.name);
   }
@@ -170,56 +172,57 @@ Task<Status> plan_create(Namespace& space, Plan& plan, const CreateRequest& requ
   RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
   planned.parent = inspection.directory;
   if (request.type == FileType::kDirectory) {
-    RIDGE_CO_TRY(check_metadata_space(space.shard));
-    RIDGE_CO_ASSIGN(planned.inode_id, co_await space.allocator.allocate_directory_id());
+    RIDGE_CO_TRY(check_metadata_space(services.shard));
+    RIDGE_CO_ASSIGN(planned.inode_id, co_await services.allocator.allocate_directory_id());
     Inode directory = make_requested_inode(plan.caller, request, planned.parent, planned.inode_id,
                                            get_runtime().get_wall_time());
     planned.attributes = get_attributes(directory);
     plan.changes[get_shard_id(planned.inode_id)].directory_creations.push_back({std::move(directory)});
   } else {
-    planned.inode_id = allocate_planned_id(space, request.header.session_id);
+    planned.inode_id = allocate_planned_id(services, request.header.session_id);
   }
-  plan_entry_change(space, plan, link, inspection, {planned.inode_id, request.type});
-  co_return co_await plan_unlinking(space, plan, link, inspection);
+  plan_entry_change(services, plan, link, inspection, {planned.inode_id, request.type});
+  co_return co_await plan_unlinking(services, plan, link, inspection);
 }
 
-Task<Result<InodeReply>> create_by_plan(Namespace& space, const Identity& identity, CreateRequest& request) {
+Task<Result<InodeReply>> create_by_plan(Namespace& services, const Identity& identity,
+                                        CreateRequest& request) {
   PlannedInode planned;
   const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
     if (request.type == FileType::kDirectory)
       return InodeReply{.attributes = planned.attributes, .is_created = true};
     CreateRequest copy = request;  // Its contents are consumed, and a conflict starts another attempt.
-    return store_new_inode(space, context, copy, planned.parent, planned.inode_id);
+    return store_new_inode(services, context, copy, planned.parent, planned.inode_id);
   };
   co_return co_await run_planned<InodeReply>(
-      space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_create(space, plan, request, planned); }, decide);
+      services.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_create(services, plan, request, planned); }, decide);
 }
 
-Task<Status> plan_named_file(Namespace& space, Plan& plan, const Link& link, SessionId session_id,
+Task<Status> plan_named_file(Namespace& services, Plan& plan, const Link& link, SessionId session_id,
                              InodeId& inode_id) {
-  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(space, plan.caller, link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan.caller, link));
   if (inspection.entry.exists()) co_return make_exists_error(link.name);
-  inode_id = allocate_planned_id(space, session_id);
-  plan_entry_change(space, plan, link, inspection, {inode_id, FileType::kRegular});
+  inode_id = allocate_planned_id(services, session_id);
+  plan_entry_change(services, plan, link, inspection, {inode_id, FileType::kRegular});
   co_return {};
 }
 
 }  // namespace
 
-Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest& request,
+Task<Result<InodeReply>> handle_create(Namespace& services, const Identity& identity, CreateRequest& request,
                                        ReplyBarrier& barrier) {
   request.open.chunk_limit = 0;  // The reply is stored.
-  const AuditScope audit_scope(space.shard, identity, request);
+  const AuditScope audit_scope(services.shard, identity, request);
   if (request.type != FileType::kDirectory) {
     bool needs_plan = false;
-    Result<InodeReply> reply = co_await space.shard.run_mutation<InodeReply>(
+    Result<InodeReply> reply = co_await services.shard.run_mutation<InodeReply>(
         identity, request.header, request.directory_id,
-        [&](RequestContext& context) { return create_on_this_shard(space, context, request, needs_plan); },
+        [&](RequestContext& context) { return create_on_this_shard(services, context, request, needs_plan); },
         &barrier);
     if (!needs_plan) co_return reply;
   }
-  co_return co_await create_by_plan(space, identity, request);
+  co_return co_await create_by_plan(services, identity, request);
 }
 
 Task<Result<std::string>> Namespace::create_named_file(const Identity& identity, const RequestHeader& header,

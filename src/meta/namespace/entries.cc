@@ -21,13 +21,13 @@ Result<Inode*> load_partition(Shard& shard, Transaction& transaction, InodeId di
   return make_error(ErrorCode::kNotFound, "no such directory: inode {} has been removed", directory_id);
 }
 
-Result<PositionRange> get_partition_range(const Namespace& space, const Inode& directory,
+Result<PositionRange> get_partition_range(const Namespace& services, const Inode& directory,
                                           DirectoryCursor position) {
   const uint32_t partition_count = directory.directory->partition_count;
   if (partition_count == 0) return PositionRange{};
   const uint32_t index = get_partition_index(position, partition_count);
-  const ShardId shard_id = get_partition_shard(directory.id, index, space.shard_count);
-  if (shard_id != space.shard.get_id()) {
+  const ShardId shard_id = get_partition_shard(directory.id, index, services.shard_count);
+  if (shard_id != services.shard.get_id()) {
     return make_error(ErrorCode::kWrongShard, "partition {} of directory inode {} is on shard {}", index,
                       directory.id, shard_id);
   }
@@ -35,22 +35,22 @@ Result<PositionRange> get_partition_range(const Namespace& space, const Inode& d
                        get_partition_begin(index + 1, partition_count)};
 }
 
-Result<NameSlot> find_name(Namespace& space, RequestContext& context, InodeId directory_id,
+Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId directory_id,
                            std::string_view name) {
   RIDGE_TRY(validate_name(name));
   NameSlot slot;
-  RIDGE_ASSIGN(slot.directory, load_partition(space.shard, context.transaction, directory_id));
+  RIDGE_ASSIGN(slot.directory, load_partition(services.shard, context.transaction, directory_id));
   const DirectoryCursor position = hash_name(directory_id, name);
-  RIDGE_TRY(get_partition_range(space, *slot.directory, position));
+  RIDGE_TRY(get_partition_range(services, *slot.directory, position));
   RIDGE_TRY(check_access(context.caller, *slot.directory, kExecuteAccess));
   slot.key = make_entry_key(directory_id, position, name);
-  RIDGE_TRY(space.shard.get_intent_locks().check_entry(slot.key));
+  RIDGE_TRY(services.shard.get_intent_locks().check_entry(slot.key));
   slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value_or(EntryRecord{});
   return slot;
 }
 
-void write_name(Namespace& space, RequestContext& context, NameSlot slot, EntryRecord new_entry) {
-  space.shard.get_leases().recall_name_leases(slot.directory->id, slot.entry.exists());
+void write_name(Namespace& services, RequestContext& context, NameSlot slot, EntryRecord new_entry) {
+  services.shard.get_leases().recall_name_leases(slot.directory->id, slot.entry.exists());
   if (new_entry.exists()) {
     context.transaction.put(std::move(slot.key), encode(new_entry));
   } else {
@@ -61,8 +61,8 @@ void write_name(Namespace& space, RequestContext& context, NameSlot slot, EntryR
   state.subdirectory_count += uint64_t{new_entry.is_directory()} - uint64_t{slot.entry.is_directory()};
   slot.directory->modification_time = context.now;
   slot.directory->change_time = context.now;
-  space.shard.get_inodes().mark_directory_changed(slot.directory->id);
-  space.partitioner.record_change(*slot.directory, context.session_id);
+  services.shard.get_inodes().mark_directory_changed(slot.directory->id);
+  services.partitioner.record_change(*slot.directory, context.session_id);
 }
 
 void scan_entries(Transaction& transaction, InodeId directory_id, PositionRange range,

@@ -33,14 +33,14 @@ std::string make_entry_key(const Link& link);
 // Loads this shard's partition of a directory once it is not locked. A removed directory is kNotFound.
 Result<Inode*> load_partition(Shard& shard, Transaction& transaction, InodeId directory_id);
 // Returns the positions of the partition that holds `position`, or kWrongShard if another shard has it.
-Result<PositionRange> get_partition_range(const Namespace& space, const Inode& directory,
+Result<PositionRange> get_partition_range(const Namespace& services, const Inode& directory,
                                           DirectoryCursor position);
 
 // Checks the name, the locks, the partition and search permission, and reads the entry.
-Result<NameSlot> find_name(Namespace& space, RequestContext& context, InodeId directory_id,
+Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId directory_id,
                            std::string_view name);
 // Makes the name refer to `new_entry`, which may not exist, and updates the directory's counts and times.
-void write_name(Namespace& space, RequestContext& context, NameSlot slot, EntryRecord new_entry);
+void write_name(Namespace& services, RequestContext& context, NameSlot slot, EntryRecord new_entry);
 
 // Visits entries in order while `visitor` returns true. It must not use the transaction.
 using EntryVisitor = std::function<bool(DirectoryCursor position, std::string_view name, EntryRecord entry)>;

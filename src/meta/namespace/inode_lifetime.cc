@@ -15,47 +15,48 @@ std::string make_orphan_key(InodeId inode_id) { return make_key(KeyPrefix::kOrph
 
 }  // namespace
 
-InodeLifetime::InodeLifetime(Namespace& space) : space_(space) {
+InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks)
+    : shard_(shard), files_(files), file_locks_(file_locks) {
   {
-    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    const BackgroundTransaction transaction(shard_.get_leadership());
     scan_prefix(*transaction, make_key(KeyPrefix::kOrphan), [&](std::string_view key, std::string_view) {
       orphan_ids_.insert(take_key_component<InodeId>(key));
     });
   }
   candidate_ids_ = orphan_ids_;
-  for (const SessionId session_id : space_.shard.get_sessions().list_sessions_keeping_files_open()) {
+  for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
     unreported_session_ids_.insert(session_id);
   }
-  space_.shard.add_session_end_hook(
+  shard_.add_session_end_hook(
       [this](Transaction&, SessionId session_id) { release_opens_before(session_id, TimePoint::max()); });
-  space_.shard.get_leases().set_inode_release_hook(
+  shard_.get_leases().set_inode_release_hook(
       [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
-        const SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
+        const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
         if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id, last_use_time);
       });
   tasks_.spawn(reclaim_orphans());
 }
 
 Status InodeLifetime::register_session(RequestContext& context) {
-  SessionTable& sessions = space_.shard.get_sessions();
+  SessionTable& sessions = shard_.get_sessions();
   RIDGE_ASSIGN(SessionTable::Session * session,
                sessions.activate(context.transaction, context.caller, context.session_id));
   sessions.mark_as_keeping_files_open(context.transaction, *session);
   const size_t open_count = open_times_[context.session_id].size();
   if (open_count < kMaxOpenFileCount) return {};
   return make_error(ErrorCode::kBusy, "the session has {} open files on shard {}; the limit is {}",
-                    open_count, space_.shard.get_id(), kMaxOpenFileCount);
+                    open_count, shard_.get_id(), kMaxOpenFileCount);
 }
 
 void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoint open_time) {
   const auto [entry, is_new] = open_times_[session_id].try_emplace(inode_id, open_time);
   entry->second = std::max(entry->second, open_time);
-  if (is_new) space_.shard.get_opens().insert_open(inode_id, session_id);
+  if (is_new) shard_.get_opens().insert_open(inode_id, session_id);
 }
 
 LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId session_id,
                                              const SessionReport& report) {
-  Leadership& leadership = space_.shard.get_leadership();
+  Leadership& leadership = shard_.get_leadership();
   const LeaderTimestamp now{leadership.get_term(), get_time().time_since_epoch()};
   if (!report.open_inode_ids.empty()) {
     const BackgroundTransaction transaction(leadership);
@@ -63,7 +64,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
     // The key is checked below, and a session at its limit must be able to release files.
     std::ignore = register_session(context);
   }
-  SessionTable::Session* session = space_.shard.get_sessions().find_active(session_id);
+  SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
   if (session == nullptr || session->key_id != caller.key_id) return now;
   session->last_contact_time = get_time();
   SessionTable::acknowledge_results(*session, report.acknowledged_sequence);
@@ -83,7 +84,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
 }
 
 void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_time) {
-  OpenTable& opens = space_.shard.get_opens();
+  OpenTable& opens = shard_.get_opens();
   auto& open_times = open_times_[session_id];
   absl::erase_if(open_times, [&](const auto& entry) {
     const auto& [inode_id, open_time] = entry;
@@ -98,19 +99,19 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
 }
 
 bool InodeLifetime::may_be_open(InodeId inode_id) const {
-  return !unreported_session_ids_.empty() || space_.shard.get_opens().is_open(inode_id);
+  return !unreported_session_ids_.empty() || shard_.get_opens().is_open(inode_id);
 }
 
 void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
-  space_.shard.get_leases().recall_leases({inode.id, LeaseKind::kInode});
+  shard_.get_leases().recall_leases({inode.id, LeaseKind::kInode});
   if (inode.type != FileType::kRegular || !may_be_open(inode.id)) {
     erase_inode(transaction, inode);
     return;
   }
-  space_.shard.get_inodes().store(transaction, inode);
+  shard_.get_inodes().store(transaction, inode);
   transaction.put(make_orphan_key(inode.id), {});
   orphan_ids_.insert(inode.id);
-  if (!space_.shard.get_opens().is_open(inode.id)) candidate_ids_.insert(inode.id);
+  if (!shard_.get_opens().is_open(inode.id)) candidate_ids_.insert(inode.id);
 }
 
 void InodeLifetime::adopt_orphan(Transaction& transaction, Inode& inode) {
@@ -121,10 +122,10 @@ void InodeLifetime::adopt_orphan(Transaction& transaction, Inode& inode) {
 }
 
 void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
-  if (inode.type == FileType::kRegular) space_.files.delete_file(transaction, inode);
+  if (inode.type == FileType::kRegular) files_.delete_file(transaction, inode);
   erase_xattrs(transaction, inode);
-  space_.file_locks.erase_locks(transaction, inode.id);
-  space_.shard.get_inodes().erase(transaction, inode.id);
+  file_locks_.erase_locks(transaction, inode.id);
+  shard_.get_inodes().erase(transaction, inode.id);
   if (orphan_ids_.erase(inode.id) > 0) transaction.erase(make_orphan_key(inode.id));
 }
 
@@ -133,7 +134,7 @@ Task<> InodeLifetime::reclaim_orphans() {
     // It starts by yielding, because the constructor runs before the other parts of the namespace exist.
     co_await yield_now();
     while (candidate_ids_.empty() || !unreported_session_ids_.empty()) co_await candidates_changed_.wait();
-    co_await space_.shard.get_leadership().wait_for_capacity();
+    co_await shard_.get_leadership().wait_for_capacity();
     for (size_t count = 0; count < kReclaimBatchSize && !candidate_ids_.empty(); ++count) {
       const InodeId inode_id = candidate_ids_.extract(candidate_ids_.begin()).value();
       if (!reclaim_orphan(inode_id)) locked_ids.push_back(inode_id);
@@ -145,9 +146,9 @@ Task<> InodeLifetime::reclaim_orphans() {
 
 bool InodeLifetime::reclaim_orphan(InodeId inode_id) {
   if (!orphan_ids_.contains(inode_id) || may_be_open(inode_id)) return true;
-  const BackgroundTransaction transaction(space_.shard.get_leadership());
-  Result<Inode> inode = load_unlocked_inode(space_.shard, *transaction, inode_id);
-  if (space_.shard.get_intent_locks().take_wait_request()) return false;
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  Result<Inode> inode = load_unlocked_inode(shard_, *transaction, inode_id);
+  if (shard_.get_intent_locks().take_wait_request()) return false;
   Inode orphan = expect_value(std::move(inode));
   erase_inode(*transaction, orphan);
   return true;

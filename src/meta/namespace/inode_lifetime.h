@@ -8,7 +8,8 @@
 
 namespace ridge {
 
-struct Namespace;
+class FileLocks;
+class FileStore;
 
 // Deletes an inode once it has no name and no session has it open. Until then it is an orphan.
 //
@@ -19,7 +20,7 @@ struct Namespace;
 // lease counts as an open.
 class InodeLifetime {
  public:
-  explicit InodeLifetime(Namespace& space);
+  InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
 
   // Call it before record_open(), in the same transaction.
   Status register_session(RequestContext& context);
@@ -42,7 +43,9 @@ class InodeLifetime {
   // Returns false if it must be tried again later.
   bool reclaim_orphan(InodeId inode_id);
 
-  Namespace& space_;
+  Shard& shard_;
+  FileStore& files_;
+  FileLocks& file_locks_;
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;
   absl::btree_set<SessionId> unreported_session_ids_;  // They may have opened files in earlier terms.
   absl::btree_set<InodeId> orphan_ids_;

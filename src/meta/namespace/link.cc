@@ -20,15 +20,15 @@ Status check_link_target(const Caller& caller, const Attributes& target) {
 }
 
 // Sets `target` to the attributes that the inode will have.
-Task<Status> plan_link(Namespace& space, Plan& plan, const LinkRequest& request, Attributes& target) {
+Task<Status> plan_link(Namespace& services, Plan& plan, const LinkRequest& request, Attributes& target) {
   const Link link{request.directory_id, request.name};
-  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(space, plan, link));
-  const Result<Attributes> attributes = co_await inspect_inode(space, request.target_id);
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(services, plan, link));
+  const Result<Attributes> attributes = co_await inspect_inode(services, request.target_id);
   if (attributes.has_error_code(ErrorCode::kStaleHandle)) {
     co_return Error{ErrorCode::kNotFound, attributes.error().message};
   }
   RIDGE_CO_ASSIGN(target, attributes);
-  RIDGE_CO_TRY(co_await space.shard.check_reachability(plan.caller, request.target_id));
+  RIDGE_CO_TRY(co_await services.shard.check_reachability(plan.caller, request.target_id));
   if (inspection.entry.exists() && !request.should_replace) co_return make_exists_error(link.name);
   RIDGE_CO_TRY(check_link_target(plan.caller, target));
   if (inspection.entry.is_directory()) co_return make_is_directory_error(link.name);
@@ -36,19 +36,19 @@ Task<Status> plan_link(Namespace& space, Plan& plan, const LinkRequest& request,
 
   ++target.link_count;
   target.change_time = get_runtime().get_wall_time();
-  plan_entry_change(space, plan, link, inspection, {target.inode_id, target.type});
+  plan_entry_change(services, plan, link, inspection, {target.inode_id, target.type});
   plan.changes[get_shard_id(target.inode_id)].link_changes.push_back(
       {.inode_id = target.inode_id, .added_link = link});
-  co_return co_await plan_unlinking(space, plan, link, inspection);
+  co_return co_await plan_unlinking(services, plan, link, inspection);
 }
 
 }  // namespace
 
-Task<Result<InodeReply>> handle_link(Namespace& space, const Identity& identity, LinkRequest request) {
+Task<Result<InodeReply>> handle_link(Namespace& services, const Identity& identity, LinkRequest request) {
   Attributes target;
   co_return co_await run_planned<InodeReply>(
-      space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_link(space, plan, request, target); },
+      services.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_link(services, plan, request, target); },
       [&](RequestContext&) { return InodeReply{.attributes = target}; });
 }
 

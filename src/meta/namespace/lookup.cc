@@ -16,23 +16,23 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
   return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
 }
 
-Result<InodeReply> load_and_open(Namespace& space, const Identity& identity, RequestContext& context,
+Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open) {
-  RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, inode_id));
-  RIDGE_TRY(check_open(space, context, inode, open));
+  RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
+  RIDGE_TRY(check_open(services, context, inode, open));
   std::optional<LeaseGrant> lease;
   if (open.should_lease && (!inode.directory || (open.should_lease_directory &&
-                                                 can_lease_directory(space.shard, context.caller, inode))))
-    lease = space.shard.get_leases().grant_lease(context, {inode_id});
+                                                 can_lease_directory(services.shard, context.caller, inode))))
+    lease = services.shard.get_leases().grant_lease(context, {inode_id});
   if (lease) lease->covers_inode = true;
   if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {
-    RIDGE_TRY(space.lifetime.register_session(context));
+    RIDGE_TRY(services.lifetime.register_session(context));
     open.access |= kReadAccess;
     open.chunk_limit = std::max(open.chunk_limit, 1U);
   }
-  InodeReply reply = open_inode(space, context, inode, open);
+  InodeReply reply = open_inode(services, context, inode, open);
   reply.lease = lease;
-  space.shard.add_read_capabilities(identity, reply.chunks);
+  services.shard.add_read_capabilities(identity, reply.chunks);
   return reply;
 }
 
@@ -43,70 +43,70 @@ Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeI
   return shard.get_inodes().load(transaction, inode_id);
 }
 
-Status check_open(Namespace& space, RequestContext& context, const Inode& inode, const OpenOptions& open) {
+Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open) {
   if (inode.directory && (open.access & kWriteAccess) != 0 && open.should_keep_open) {
     return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode.id);
   }
   RIDGE_TRY(check_access(context.caller, inode, open.access));
   if (open.should_keep_open && inode.type == FileType::kRegular)
-    return space.lifetime.register_session(context);
+    return services.lifetime.register_session(context);
   return {};
 }
 
-InodeReply open_inode(Namespace& space, RequestContext& context, const Inode& inode,
+InodeReply open_inode(Namespace& services, RequestContext& context, const Inode& inode,
                       const OpenOptions& open) {
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
-  if (open.should_keep_open) space.lifetime.record_open(context.session_id, inode.id, get_time());
+  if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
-    reply.chunks = space.files.list_chunks(context.transaction, inode, open.chunk_limit);
+    reply.chunks = services.files.list_chunks(context.transaction, inode, open.chunk_limit);
   }
   return reply;
 }
 
-Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest& request,
+Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& identity, LookupRequest& request,
                                        ReplyBarrier& barrier) {
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
-    RIDGE_ASSIGN(const NameSlot slot, find_name(space, context, request.directory_id, request.name));
+    RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, request.directory_id, request.name));
     if (!slot.entry.exists()) return make_not_found_error(request.name);
     const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};
     // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
-    if (!space.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;
-    const bool is_remote = get_shard_id(slot.entry.inode_id) != space.shard.get_id();
+    if (!services.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;
+    const bool is_remote = get_shard_id(slot.entry.inode_id) != services.shard.get_id();
     Result<InodeReply> reply =
         is_remote ? make_remote_reply(slot.entry)
-                  : load_and_open(space, identity, context, slot.entry.inode_id, request.open);
+                  : load_and_open(services, identity, context, slot.entry.inode_id, request.open);
     if (!reply || !request.open.should_lease) return reply;
-    if (auto lease = space.shard.get_leases().grant_lease(context, names_key)) {
+    if (auto lease = services.shard.get_leases().grant_lease(context, names_key)) {
       lease->covers_name = true;
       lease->covers_inode = reply->lease.has_value();
       reply->lease = lease;
     }
     return reply;
   };
-  co_return co_await space.shard.run_read<InodeReply>(identity, request.header, request.directory_id, look_up,
-                                                      &barrier);
+  co_return co_await services.shard.run_read<InodeReply>(identity, request.header, request.directory_id,
+                                                         look_up, &barrier);
 }
 
-Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity,
+Task<Result<InodeReply>> handle_get_inode(Namespace& services, const Identity& identity,
                                           GetInodeRequest request) {
-  co_return co_await space.shard.run_read<InodeReply>(
+  co_return co_await services.shard.run_read<InodeReply>(
       identity, request.header, request.inode_id, [&](RequestContext& context) {
-        return load_and_open(space, identity, context, request.inode_id, request.open);
+        return load_and_open(services, identity, context, request.inode_id, request.open);
       });
 }
 
-Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Identity& identity,
+Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const Identity& identity,
                                                       LeaseNameSetRequest request) {
   const InodeId directory_id = request.directory_id;
   const uint64_t name_set_id = request.header.name_set_id;
   if (name_set_id == 0) co_return Error{ErrorCode::kInvalidArgument, "name_set_id must not be zero"};
   const auto lease_name_set = [&](RequestContext& context) -> Result<LeaseNameSetReply> {
-    RIDGE_ASSIGN(const Inode* directory, load_partition(space.shard, context.transaction, directory_id));
+    RIDGE_ASSIGN(const Inode* directory, load_partition(services.shard, context.transaction, directory_id));
     RIDGE_TRY(check_access(context.caller, *directory, kReadAccess | kExecuteAccess));
-    RIDGE_TRY(check_entries_unlocked(space.shard, directory_id));
-    LeaseTable& leases = space.shard.get_leases();
+    RIDGE_TRY(check_entries_unlocked(services.shard, directory_id));
+    LeaseTable& leases = services.shard.get_leases();
     const uint64_t leased_id = leases.find_name_set_id(context, directory_id);
     const bool is_extension = request.is_extension && leased_id == name_set_id;
     LeaseNameSetReply reply;
@@ -123,18 +123,19 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Id
                  });
     return reply;
   };
-  co_return co_await space.shard.run_read<LeaseNameSetReply>(identity, request.header, directory_id,
-                                                             lease_name_set);
+  co_return co_await services.shard.run_read<LeaseNameSetReply>(identity, request.header, directory_id,
+                                                                lease_name_set);
 }
 
-Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,
+Task<Result<GetLinksReply>> handle_get_links(Namespace& services, const Identity& identity,
                                              GetLinksRequest request) {
   const auto get_links = [&](RequestContext& context) -> Result<GetLinksReply> {
-    RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, request.inode_id));
+    RIDGE_ASSIGN(const Inode inode,
+                 load_unlocked_inode(services.shard, context.transaction, request.inode_id));
     return GetLinksReply{{inode.links.begin(), inode.links.end()}};
   };
-  co_return co_await space.shard.run_read<GetLinksReply>(identity, request.header, request.inode_id,
-                                                         get_links);
+  co_return co_await services.shard.run_read<GetLinksReply>(identity, request.header, request.inode_id,
+                                                            get_links);
 }
 
 }  // namespace ridge

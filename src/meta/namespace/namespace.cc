@@ -8,9 +8,9 @@ namespace ridge {
 namespace {
 
 template <typename Request>
-void add_operation(RpcService& service, Namespace& space,
+void add_operation(RpcService& service, Namespace& services,
                    Task<Result<typename Request::Reply>> (*handler)(Namespace&, const Identity&, Request)) {
-  service.add_handler<Request>(std::bind_front(handler, std::ref(space)));
+  service.add_handler<Request>(std::bind_front(handler, std::ref(services)));
 }
 
 template <typename Request>
@@ -18,30 +18,30 @@ using BarrierHandler = Task<Result<typename Request::Reply>> (*)(Namespace&, con
                                                                  ReplyBarrier&);
 
 template <typename Request>
-Task<Result<EncodedMessage>> prepare_reply(Namespace& space, BarrierHandler<Request> handler,
+Task<Result<EncodedMessage>> prepare_reply(Namespace& services, BarrierHandler<Request> handler,
                                            const Identity& identity, ReceivedMessage message,
                                            ReplyBarrier& barrier) {
   Result<Request> request = decode<Request>(message.fields.view(), std::move(message.attachments));
   RIDGE_CO_TRY(request);
-  const Result<typename Request::Reply> reply = co_await handler(space, identity, *request, barrier);
+  const Result<typename Request::Reply> reply = co_await handler(services, identity, *request, barrier);
   RIDGE_CO_TRY(reply);
   co_return encode_message(*reply);
 }
 
 template <typename Request>
-Task<Result<EncodedMessage>> run_with_barrier(Namespace& space, BarrierHandler<Request> handler,
+Task<Result<EncodedMessage>> run_with_barrier(Namespace& services, BarrierHandler<Request> handler,
                                               const Identity& identity, ReceivedMessage message) {
   ReplyBarrier barrier;
   Result<EncodedMessage> reply =
-      co_await prepare_reply(space, handler, identity, std::move(message), barrier);
+      co_await prepare_reply(services, handler, identity, std::move(message), barrier);
   if (barrier && !RIDGE_IS_BUG_PLANTED("reply-before-commit")) co_await *barrier;
   co_return reply;
 }
 
 template <typename Request>
-void add_operation(RpcService& service, Namespace& space, BarrierHandler<Request> handler) {
+void add_operation(RpcService& service, Namespace& services, BarrierHandler<Request> handler) {
   service.add_encoded_handler(Request::kMethod, Request::kMinimumRole,
-                              std::bind_front(run_with_barrier<Request>, std::ref(space), handler));
+                              std::bind_front(run_with_barrier<Request>, std::ref(services), handler));
 }
 
 }  // namespace
@@ -53,9 +53,9 @@ Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
       router(shard_count),
       allocator(shard),
       file_locks(shard),
-      lifetime(*this),
+      lifetime(shard, files, file_locks),
       coordinator(*this),
-      partitioner(*this),
+      partitioner(shard, coordinator),
       participant(*this) {}
 
 void Namespace::add_handlers(RpcService& service) {

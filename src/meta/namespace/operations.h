@@ -6,40 +6,41 @@
 
 namespace ridge {
 
-Task<Result<InodeReply>> handle_lookup(Namespace& space, const Identity& identity, LookupRequest& request,
+Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& identity, LookupRequest& request,
                                        ReplyBarrier& barrier);
-Task<Result<InodeReply>> handle_get_inode(Namespace& space, const Identity& identity,
+Task<Result<InodeReply>> handle_get_inode(Namespace& services, const Identity& identity,
                                           GetInodeRequest request);
-Task<Result<GetLinksReply>> handle_get_links(Namespace& space, const Identity& identity,
+Task<Result<GetLinksReply>> handle_get_links(Namespace& services, const Identity& identity,
                                              GetLinksRequest request);
-Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& space, const Identity& identity,
+Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const Identity& identity,
                                                       LeaseNameSetRequest request);
-Task<Result<InodeReply>> handle_set_attributes(Namespace& space, const Identity& identity,
+Task<Result<InodeReply>> handle_set_attributes(Namespace& services, const Identity& identity,
                                                SetAttributesRequest request);
-Task<Result<InodeReply>> handle_create(Namespace& space, const Identity& identity, CreateRequest& request,
+Task<Result<InodeReply>> handle_create(Namespace& services, const Identity& identity, CreateRequest& request,
                                        ReplyBarrier& barrier);
-Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest& request,
+Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
                                        ReplyBarrier& barrier);
-Task<Result<InodeReply>> handle_link(Namespace& space, const Identity& identity, LinkRequest request);
-Task<Result<EmptyReply>> handle_rename(Namespace& space, const Identity& identity, RenameRequest request);
-Task<Result<DirectoryPage>> handle_read_directory(Namespace& space, const Identity& identity,
+Task<Result<InodeReply>> handle_link(Namespace& services, const Identity& identity, LinkRequest request);
+Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request);
+Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request);
-Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity,
+Task<Result<GetXattrReply>> handle_get_xattr(Namespace& services, const Identity& identity,
                                              GetXattrRequest request);
-Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& space, const Identity& identity,
+Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& services, const Identity& identity,
                                                  ListXattrsRequest request);
-Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity,
+Task<Result<EmptyReply>> handle_set_xattr(Namespace& services, const Identity& identity,
                                           SetXattrRequest request);
-Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& space, const Identity& identity,
+Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& services, const Identity& identity,
                                                          CheckNamespaceRequest request);
 
 // Loads an inode of this shard once no cross-shard transaction is about to change it.
 Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeId inode_id);
 
 // The checks of opening an existing inode. It may activate the session, and changes nothing else.
-Status check_open(Namespace& space, RequestContext& context, const Inode& inode, const OpenOptions& open);
+Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open);
 // Opens the inode, which has passed check_open() or is new, and describes it.
-InodeReply open_inode(Namespace& space, RequestContext& context, const Inode& inode, const OpenOptions& open);
+InodeReply open_inode(Namespace& services, RequestContext& context, const Inode& inode,
+                      const OpenOptions& open);
 
 inline InodeReply make_remote_reply(EntryRecord entry) {
   return {.attributes = {.inode_id = entry.inode_id, .type = entry.type}, .is_remote = true};

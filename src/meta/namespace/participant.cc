@@ -18,9 +18,9 @@ std::string make_prepared_key(const TransactionId& id) {
 
 }  // namespace
 
-Participant::Participant(Namespace& space) : space_(space) {
+Participant::Participant(Namespace& services) : services_(services) {
   {
-    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    const BackgroundTransaction transaction(services_.shard.get_leadership());
     scan_prefix(*transaction, make_key(KeyPrefix::kPreparedTransaction),
                 [&](std::string_view, std::string_view value) {
                   insert_prepared(decode_record<PreparedRecord>(value), get_time());
@@ -30,7 +30,7 @@ Participant::Participant(Namespace& space) : space_(space) {
 }
 
 void Participant::insert_prepared(PreparedRecord record, TimePoint first_query_time) {
-  set_intent_locks(space_.shard, record.changes, true);
+  set_intent_locks(services_.shard, record.changes, true);
   const TransactionId transaction_id = record.transaction_id;
   prepared_[transaction_id] = {std::move(record), first_query_time};
   prepared_added_.notify_all();
@@ -39,25 +39,25 @@ void Participant::insert_prepared(PreparedRecord record, TimePoint first_query_t
 Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity, PrepareRequest request) {
   const auto prepare = [&](RequestContext& server_context) -> Result<PrepareReply> {
     if (const auto found = prepared_.find(request.transaction_id); found != prepared_.end()) {
-      space_.shard.get_leadership().mark_transaction_as_write();
-      recall_leases(space_.shard, found->second.record.changes);
+      services_.shard.get_leadership().mark_transaction_as_write();
+      recall_leases(services_.shard, found->second.record.changes);
       return PrepareReply{found->second.record.token};
     }
     RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
-    RIDGE_TRY(check_changes(space_, context, request.changes));
+    RIDGE_TRY(check_changes(services_, context, request.changes));
     const uint64_t token = get_runtime().get_random()() | 1;
     PreparedRecord record{request.transaction_id, token, std::move(request.changes)};
     std::string value = encode(record);
     if (value.size() > kMaxRecordBytes) {
       return make_error(ErrorCode::kTooLarge, "the changes for shard {} have {} bytes; the limit is {}",
-                        space_.shard.get_id(), value.size(), kMaxRecordBytes);
+                        services_.shard.get_id(), value.size(), kMaxRecordBytes);
     }
-    recall_leases(space_.shard, record.changes);
+    recall_leases(services_.shard, record.changes);
     context.transaction.put(make_prepared_key(request.transaction_id), std::move(value));
     insert_prepared(std::move(record), get_time() + kQueryInterval);
     return PrepareReply{token};
   };
-  co_return co_await space_.shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare);
+  co_return co_await services_.shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare);
 }
 
 void Participant::finish(Transaction& transaction, const TransactionId& transaction_id,
@@ -67,20 +67,21 @@ void Participant::finish(Transaction& transaction, const TransactionId& transact
   const PreparedRecord record = std::move(found->second.record);
   prepared_.erase(found);
   transaction.erase(make_prepared_key(transaction_id));
-  set_intent_locks(space_.shard, record.changes, false);
+  set_intent_locks(services_.shard, record.changes, false);
   if (committed_token != record.token) return;
   const Caller caller;
   RequestContext context{transaction, caller, SessionId{}, get_runtime().get_wall_time()};
-  apply_changes(space_, context, record.changes);
+  apply_changes(services_, context, record.changes);
 }
 
 Task<Result<EmptyReply>> Participant::handle_finish(const Identity& identity, FinishRequest request) {
-  co_return co_await space_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, [&](RequestContext& context) {
-    // The coordinator forgets its decision after the reply, so an earlier finish must be durable too.
-    space_.shard.get_leadership().mark_transaction_as_write();
-    finish(context.transaction, request.transaction_id, request.committed_token);
-    return EmptyReply{};
-  });
+  co_return co_await services_.shard.run_read<EmptyReply>(
+      identity, {}, InodeId{}, [&](RequestContext& context) {
+        // The coordinator forgets its decision after the reply, so an earlier finish must be durable too.
+        services_.shard.get_leadership().mark_transaction_as_write();
+        finish(context.transaction, request.transaction_id, request.committed_token);
+        return EmptyReply{};
+      });
 }
 
 Task<> Participant::resolve_transactions() {
@@ -100,13 +101,13 @@ Task<> Participant::resolve_transactions() {
 }
 
 Task<> Participant::resolve_transaction(TransactionId transaction_id, uint64_t token) {
-  const Result<GetOutcomeReply> outcome = co_await space_.shard.get_connection().call_shard(
-      transaction_id.coordinator_id, GetOutcomeRequest{transaction_id, space_.shard.get_id()});
+  const Result<GetOutcomeReply> outcome = co_await services_.shard.get_connection().call_shard(
+      transaction_id.coordinator_id, GetOutcomeRequest{transaction_id, services_.shard.get_id()});
   const auto found = prepared_.find(transaction_id);
   if (found == prepared_.end() || found->second.record.token != token) co_return;
   if (outcome && (outcome->is_decided || RIDGE_IS_BUG_PLANTED("participant-aborts-alone"))) {
     RIDGE_RECORD_BRANCH("prepared transaction resolved by a query");
-    const BackgroundTransaction transaction(space_.shard.get_leadership());
+    const BackgroundTransaction transaction(services_.shard.get_leadership());
     finish(*transaction, transaction_id, outcome->committed_token);
   } else {
     found->second.next_query_time = get_time() + kQueryInterval;

@@ -15,7 +15,7 @@ struct Namespace;
 class Participant {
  public:
   // Restores the locks of the transactions that earlier terms prepared.
-  explicit Participant(Namespace& space);
+  explicit Participant(Namespace& services);
 
   Task<Result<PrepareReply>> handle_prepare(const Identity& identity, PrepareRequest request);
   Task<Result<EmptyReply>> handle_finish(const Identity& identity, FinishRequest request);
@@ -36,7 +36,7 @@ class Participant {
   Task<> resolve_transactions();
   Task<> resolve_transaction(TransactionId transaction_id, uint64_t token);
 
-  Namespace& space_;
+  Namespace& services_;
   absl::btree_map<TransactionId, PreparedTransaction> prepared_;
   Condition prepared_added_;
   TaskGroup tasks_;

@@ -6,8 +6,8 @@
 #include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
-#include "meta/namespace/namespace.h"
 #include "meta/records.h"
+#include "protocol/partitioning.h"
 
 namespace ridge {
 namespace {
@@ -26,19 +26,21 @@ constexpr size_t kMaxConcurrentTouchCount = 1024;
 
 }  // namespace
 
-Partitioner::Partitioner(Namespace& space) : space_(space) { tasks_.spawn(send_modification_times()); }
+Partitioner::Partitioner(Shard& shard, Coordinator& coordinator) : shard_(shard), coordinator_(coordinator) {
+  tasks_.spawn(send_modification_times());
+}
 
 void Partitioner::record_change(const Inode& directory, SessionId session_id) {
   const DirectoryState& state = *directory.directory;
   if (state.partition_count > 0) {
-    if (get_shard_id(directory.id) == space_.shard.get_id()) return;
+    if (get_shard_id(directory.id) == shard_.get_id()) return;
     unsent_times_[directory.id] = directory.modification_time;
     time_added_.notify_all();
     return;
   }
-  const ShardOptions& options = space_.shard.get_options();
+  const ShardOptions& options = shard_.get_options();
   if (state.entry_count < std::min(options.shared_partition_entry_count, options.partition_entry_count) ||
-      state.entry_count > kMaxMovedEntryCount || space_.shard_count == 1) {
+      state.entry_count > kMaxMovedEntryCount || shard_.get_map().get_shard_count() == 1) {
     return;
   }
   if (candidates_.size() >= kMaxCandidateCount && attempt_count_ == 0) candidates_.clear();
@@ -62,7 +64,7 @@ Task<> Partitioner::run_attempt(InodeId directory_id) {
     candidates_.erase(directory_id);
     co_return;
   }
-  spdlog::info("shard {} did not partition directory inode {}: {}", space_.shard.get_id(), directory_id,
+  spdlog::info("shard {} did not partition directory inode {}: {}", shard_.get_id(), directory_id,
                status.error().message);
   candidates_[directory_id].next_attempt_time = get_time() + kRetryDelay;
 }
@@ -70,16 +72,17 @@ Task<> Partitioner::run_attempt(InodeId directory_id) {
 // So that the directory is not locked for a transaction that is bound to time out.
 Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
   std::vector<Task<Result<GetMinimumIssueTimeReply>>> probes;
-  for (uint32_t index = 1; index < get_partition_count(space_.shard_count); ++index) {
-    probes.push_back(space_.shard.get_connection().call_shard(
-        get_partition_shard(directory_id, index, space_.shard_count), GetMinimumIssueTimeRequest{}));
+  for (uint32_t index = 1; index < get_partition_count(shard_.get_map().get_shard_count()); ++index) {
+    probes.push_back(shard_.get_connection().call_shard(
+        get_partition_shard(directory_id, index, shard_.get_map().get_shard_count()),
+        GetMinimumIssueTimeRequest{}));
   }
   for (const auto& reply : co_await when_all(std::move(probes))) RIDGE_CO_TRY(reply);
   co_return {};
 }
 
 Task<Status> Partitioner::partition_directory(InodeId directory_id) {
-  IntentLocks& locks = space_.shard.get_intent_locks();
+  IntentLocks& locks = shard_.get_intent_locks();
   RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);
@@ -90,37 +93,37 @@ Task<Status> Partitioner::partition_directory(InodeId directory_id) {
 
 Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
   RIDGE_RECORD_BRANCH("directory partitioned");
-  Shard& shard = space_.shard;
-  Leadership& leadership = shard.get_leadership();
+  Leadership& leadership = shard_.get_leadership();
   const TimePoint deadline = get_time() + kStepTimeout;
-  for (Status status; !(status = check_entries_unlocked(shard, directory_id));) {
-    shard.get_intent_locks().take_wait_request();
-    if (!co_await shard.get_intent_locks().wait_for_release(deadline)) co_return status;
+  for (Status status; !(status = check_entries_unlocked(shard_, directory_id));) {
+    shard_.get_intent_locks().take_wait_request();
+    if (!co_await shard_.get_intent_locks().wait_for_release(deadline)) co_return status;
   }
   // The shards that get the names would not recall these leases.
-  shard.get_leases().recall_all_leases(directory_id);
-  co_await shard.get_leases().wait_for_recalls();
-  RIDGE_CO_ASSIGN(Inode directory, shard.get_inodes().load(*BackgroundTransaction(leadership), directory_id));
+  shard_.get_leases().recall_all_leases(directory_id);
+  co_await shard_.get_leases().wait_for_recalls();
+  RIDGE_CO_ASSIGN(Inode directory,
+                  shard_.get_inodes().load(*BackgroundTransaction(leadership), directory_id));
   if (directory.directory->partition_count > 0 || directory.directory->entry_count > kMaxMovedEntryCount) {
     co_return {};
   }
   Plan plan;
   std::vector<std::string> moved_keys = plan_partitions(plan, directory);
   Coordinator::Attempt attempt;
-  const Status status = co_await space_.coordinator.prepare(attempt, plan, kStepTimeout);
+  const Status status = co_await coordinator_.prepare(attempt, plan, kStepTimeout);
   if (status) {
     Transaction& transaction = leadership.begin_transaction();
     for (std::string& key : moved_keys) transaction.erase(std::move(key));
-    shard.get_inodes().store(transaction, directory);
-    space_.coordinator.record_decision(transaction, attempt);
+    shard_.get_inodes().store(transaction, directory);
+    coordinator_.record_decision(transaction, attempt);
     co_await leadership.commit_transaction();
   }
-  space_.coordinator.finish(std::move(attempt));
+  coordinator_.finish(std::move(attempt));
   co_return status;
 }
 
 std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directory) {
-  const uint32_t partition_count = get_partition_count(space_.shard_count);
+  const uint32_t partition_count = get_partition_count(shard_.get_map().get_shard_count());
   directory.directory =
       DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
   Inode copy = directory;
@@ -139,10 +142,10 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
     moved_keys.push_back(make_entry_key(directory.id, position, name));
     return true;
   };
-  scan_entries(*BackgroundTransaction(space_.shard.get_leadership()), directory.id, {}, assign_entry);
+  scan_entries(*BackgroundTransaction(shard_.get_leadership()), directory.id, {}, assign_entry);
   for (uint32_t index = 1; index < partition_count; ++index) {
-    plan.changes[get_partition_shard(directory.id, index, space_.shard_count)].directory_creations.push_back(
-        std::move(partitions[index]));
+    plan.changes[get_partition_shard(directory.id, index, shard_.get_map().get_shard_count())]
+        .directory_creations.push_back(std::move(partitions[index]));
   }
   return moved_keys;
 }
@@ -161,22 +164,21 @@ Task<> Partitioner::send_modification_times() {
 
 // The time is lost if the directory's shard stays unavailable.
 Task<> Partitioner::send_modification_time(TouchDirectoryRequest request) {
-  std::ignore =
-      co_await space_.shard.get_connection().call_shard(get_shard_id(request.directory_id), request);
+  std::ignore = co_await shard_.get_connection().call_shard(get_shard_id(request.directory_id), request);
 }
 
 Task<Result<EmptyReply>> Partitioner::handle_touch(const Identity& identity, TouchDirectoryRequest request) {
   const auto touch_directory = [&](RequestContext& context) -> Result<EmptyReply> {
-    RIDGE_ASSIGN(Inode * directory, load_partition(space_.shard, context.transaction, request.directory_id));
+    RIDGE_ASSIGN(Inode * directory, load_partition(shard_, context.transaction, request.directory_id));
     // A later utimensat(2) has a later change time, and stays in effect.
     if (request.modification_time <= directory->change_time) return EmptyReply{};
     directory->modification_time = request.modification_time;
     directory->change_time = request.modification_time;
-    space_.shard.get_inodes().mark_directory_changed(directory->id);
-    space_.shard.get_leadership().mark_transaction_as_write();
+    shard_.get_inodes().mark_directory_changed(directory->id);
+    shard_.get_leadership().mark_transaction_as_write();
     return EmptyReply{};
   };
-  co_return co_await space_.shard.run_read<EmptyReply>(identity, {}, InodeId{}, touch_directory);
+  co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, touch_directory);
 }
 
 }  // namespace ridge

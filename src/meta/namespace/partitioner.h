@@ -15,7 +15,7 @@ namespace ridge {
 // inodes stay where they are.
 class Partitioner {
  public:
-  explicit Partitioner(Namespace& space);
+  Partitioner(Shard& shard, Coordinator& coordinator);
 
   // An entry of the directory has changed.
   void record_change(const Inode& directory, SessionId session_id);
@@ -38,7 +38,8 @@ class Partitioner {
   Task<> send_modification_times();
   Task<> send_modification_time(TouchDirectoryRequest request);
 
-  Namespace& space_;
+  Shard& shard_;
+  Coordinator& coordinator_;
   absl::flat_hash_map<InodeId, Candidate> candidates_;
   size_t attempt_count_ = 0;  // In progress.
   absl::btree_map<InodeId, WallTime> unsent_times_;

@@ -8,82 +8,83 @@
 namespace ridge {
 namespace {
 
-Result<InspectEntryReply> read_entry(Namespace& space, Transaction& transaction, const Caller& caller,
+Result<InspectEntryReply> read_entry(Namespace& services, Transaction& transaction, const Caller& caller,
                                      const Link& link) {
   RequestContext context{transaction, caller, SessionId{}, WallTime{}};
-  RIDGE_ASSIGN(const NameSlot slot, find_name(space, context, link.directory_id, link.name));
+  RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, link.directory_id, link.name));
   return InspectEntryReply{slot.entry, get_attributes(*slot.directory),
                            is_removal_restricted(caller, *slot.directory)};
 }
 
-Result<InspectEntryReply> inspect_local_entry(Namespace& space, const Caller& caller, const Link& link) {
-  const BackgroundTransaction transaction(space.shard.get_leadership());
-  Result<InspectEntryReply> inspection = read_entry(space, *transaction, caller, link);
-  return inspection ? inspection : refuse_to_wait(space.shard, inspection.error());
+Result<InspectEntryReply> inspect_local_entry(Namespace& services, const Caller& caller, const Link& link) {
+  const BackgroundTransaction transaction(services.shard.get_leadership());
+  Result<InspectEntryReply> inspection = read_entry(services, *transaction, caller, link);
+  return inspection ? inspection : refuse_to_wait(services.shard, inspection.error());
 }
 
-Task<Result<InspectEntryReply>> inspect_routed_entry(Namespace& space, const Caller& caller,
+Task<Result<InspectEntryReply>> inspect_routed_entry(Namespace& services, const Caller& caller,
                                                      const Link& link) {
-  const ShardId shard_id = space.router.get_shard(link.directory_id, link.name);
-  if (shard_id != space.shard.get_id()) {
-    co_return co_await space.shard.get_connection().call_shard(shard_id, InspectEntryRequest{caller, link});
+  const ShardId shard_id = services.router.get_shard(link.directory_id, link.name);
+  if (shard_id != services.shard.get_id()) {
+    co_return co_await services.shard.get_connection().call_shard(shard_id,
+                                                                  InspectEntryRequest{caller, link});
   }
-  RIDGE_CO_TRY(co_await space.shard.check_reachability(caller, link.directory_id));
-  co_return inspect_local_entry(space, caller, link);
+  RIDGE_CO_TRY(co_await services.shard.check_reachability(caller, link.directory_id));
+  co_return inspect_local_entry(services, caller, link);
 }
 
 }  // namespace
 
-Result<InspectEntryReply> inspect_own_entry(Namespace& space, Plan& plan, const Link& link) {
-  Result<InspectEntryReply> inspection = inspect_local_entry(space, plan.caller, link);
+Result<InspectEntryReply> inspect_own_entry(Namespace& services, Plan& plan, const Link& link) {
+  Result<InspectEntryReply> inspection = inspect_local_entry(services, plan.caller, link);
   if (inspection) plan.observed_entry = {link, inspection->entry.inode_id};
   return inspection;
 }
 
-Task<Result<InspectEntryReply>> inspect_entry(Namespace& space, const Caller& caller, const Link& link) {
+Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, const Caller& caller, const Link& link) {
   while (true) {
-    Result<InspectEntryReply> inspection = co_await inspect_routed_entry(space, caller, link);
+    Result<InspectEntryReply> inspection = co_await inspect_routed_entry(services, caller, link);
     if (!inspection.has_error_code(ErrorCode::kWrongShard)) co_return inspection;
-    space.router.mark_partitioned(link.directory_id);
+    services.router.mark_partitioned(link.directory_id);
   }
 }
 
-Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& space, const Identity& identity,
+Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& services, const Identity& identity,
                                                      InspectEntryRequest request) {
-  RIDGE_CO_TRY(co_await space.shard.check_reachability(request.caller, request.link.directory_id));
-  co_return co_await space.shard.run_read<InspectEntryReply>(
+  RIDGE_CO_TRY(co_await services.shard.check_reachability(request.caller, request.link.directory_id));
+  co_return co_await services.shard.run_read<InspectEntryReply>(
       identity, {}, InodeId{}, [&](RequestContext& context) {
-        return read_entry(space, context.transaction, request.caller, request.link);
+        return read_entry(services, context.transaction, request.caller, request.link);
       });
 }
 
-Task<Result<Attributes>> inspect_inode(Namespace& space, InodeId inode_id) {
-  if (get_shard_id(inode_id) != space.shard.get_id()) {
+Task<Result<Attributes>> inspect_inode(Namespace& services, InodeId inode_id) {
+  if (get_shard_id(inode_id) != services.shard.get_id()) {
     RIDGE_CO_ASSIGN(const InodeReply reply,
-                    co_await space.shard.get_connection().call_shard(get_shard_id(inode_id),
-                                                                     GetInodeRequest{.inode_id = inode_id}));
+                    co_await services.shard.get_connection().call_shard(
+                        get_shard_id(inode_id), GetInodeRequest{.inode_id = inode_id}));
     co_return reply.attributes;
   }
-  const BackgroundTransaction transaction(space.shard.get_leadership());
-  const Result<Inode> inode = load_unlocked_inode(space.shard, *transaction, inode_id);
-  if (!inode) co_return refuse_to_wait(space.shard, inode.error());
+  const BackgroundTransaction transaction(services.shard.get_leadership());
+  const Result<Inode> inode = load_unlocked_inode(services.shard, *transaction, inode_id);
+  if (!inode) co_return refuse_to_wait(services.shard, inode.error());
   co_return get_attributes(*inode);
 }
 
-ShardId get_entry_shard(const Namespace& space, const Link& link, const InspectEntryReply& inspection) {
+ShardId get_entry_shard(const Namespace& services, const Link& link, const InspectEntryReply& inspection) {
   const uint32_t partition_count = inspection.directory.partition_count;
   if (partition_count == 0) return get_shard_id(link.directory_id);
   const uint32_t index = get_partition_index(hash_name(link.directory_id, link.name), partition_count);
-  return get_partition_shard(link.directory_id, index, space.shard_count);
+  return get_partition_shard(link.directory_id, index, services.shard_count);
 }
 
-void plan_entry_change(const Namespace& space, Plan& plan, const Link& link,
+void plan_entry_change(const Namespace& services, Plan& plan, const Link& link,
                        const InspectEntryReply& inspection, EntryRecord new_entry) {
-  plan.changes[get_entry_shard(space, link, inspection)].entry_changes.push_back(
+  plan.changes[get_entry_shard(services, link, inspection)].entry_changes.push_back(
       {link, inspection.entry.inode_id, new_entry});
 }
 
-Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link,
+Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
                             const InspectEntryReply& inspection) {
   const InodeId inode_id = inspection.entry.inode_id;
   if (!inspection.entry.exists()) co_return {};
@@ -92,13 +93,13 @@ Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link,
         {.inode_id = inode_id, .removed_link = link, .requires_ownership = inspection.is_removal_restricted});
     co_return {};
   }
-  const Result<Attributes> directory = co_await inspect_inode(space, inode_id);
+  const Result<Attributes> directory = co_await inspect_inode(services, inode_id);
   if (directory.has_error_code(ErrorCode::kStaleHandle)) {
     co_return Error{ErrorCode::kConflict, directory.error().message};
   }
   RIDGE_CO_TRY(directory);
   for (uint32_t index = 0; index < std::max(directory->partition_count, 1U); ++index) {
-    plan.changes[get_partition_shard(inode_id, index, space.shard_count)].directory_removals.push_back(
+    plan.changes[get_partition_shard(inode_id, index, services.shard_count)].directory_removals.push_back(
         {inode_id, directory->partition_count, inspection.is_removal_restricted});
   }
   co_return {};

@@ -8,21 +8,21 @@
 namespace ridge {
 
 // Reads the request's own name, and records it in the plan. Returns kWrongShard if it is not on this shard.
-Result<InspectEntryReply> inspect_own_entry(Namespace& space, Plan& plan, const Link& link);
+Result<InspectEntryReply> inspect_own_entry(Namespace& services, Plan& plan, const Link& link);
 // Reads a name on any shard.
-Task<Result<InspectEntryReply>> inspect_entry(Namespace& space, const Caller& caller, const Link& link);
-Task<Result<Attributes>> inspect_inode(Namespace& space, InodeId inode_id);
-Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& space, const Identity& identity,
+Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, const Caller& caller, const Link& link);
+Task<Result<Attributes>> inspect_inode(Namespace& services, InodeId inode_id);
+Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& services, const Identity& identity,
                                                      InspectEntryRequest request);
 
 // Returns the shard of a name that has been inspected.
-ShardId get_entry_shard(const Namespace& space, const Link& link, const InspectEntryReply& inspection);
+ShardId get_entry_shard(const Namespace& services, const Link& link, const InspectEntryReply& inspection);
 
 // Makes the name refer to `new_entry`, which may not exist. The inodes on both sides need their own changes.
-void plan_entry_change(const Namespace& space, Plan& plan, const Link& link,
+void plan_entry_change(const Namespace& services, Plan& plan, const Link& link,
                        const InspectEntryReply& inspection, EntryRecord new_entry);
 // Takes the name from the inode that has it, if any. A directory must be empty, and is removed.
-Task<Status> plan_unlinking(Namespace& space, Plan& plan, const Link& link,
+Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
                             const InspectEntryReply& inspection);
 
 }  // namespace ridge

@@ -15,7 +15,7 @@ void add_local_attributes(Shard& shard, Transaction& transaction, DirectoryPage&
   shard.get_intent_locks().take_wait_request();
 }
 
-Result<DirectoryPage> read_page(Namespace& space, RequestContext& context,
+Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
                                 const ReadDirectoryRequest& request) {
   if (request.cursor >= kEndCursor || request.entry_limit == 0 ||
       request.entry_limit > kMaxDirectoryPageSize) {
@@ -23,8 +23,8 @@ Result<DirectoryPage> read_page(Namespace& space, RequestContext& context,
                       request.cursor, request.entry_limit);
   }
   RIDGE_ASSIGN(const Inode* directory,
-               load_partition(space.shard, context.transaction, request.directory_id));
-  RIDGE_ASSIGN(const PositionRange range, get_partition_range(space, *directory, request.cursor));
+               load_partition(services.shard, context.transaction, request.directory_id));
+  RIDGE_ASSIGN(const PositionRange range, get_partition_range(services, *directory, request.cursor));
   RIDGE_TRY(check_access(context.caller, *directory,
                          kReadAccess | (request.should_include_attributes ? kExecuteAccess : 0)));
   DirectoryPage page{.next_cursor = range.end};
@@ -38,18 +38,18 @@ Result<DirectoryPage> read_page(Namespace& space, RequestContext& context,
     return true;
   };
   scan_entries(context.transaction, directory->id, {request.cursor, range.end}, add_entry);
-  RIDGE_TRY(check_entries_unlocked(space.shard, directory->id, {request.cursor, page.next_cursor}));
-  if (request.should_include_attributes) add_local_attributes(space.shard, context.transaction, page);
+  RIDGE_TRY(check_entries_unlocked(services.shard, directory->id, {request.cursor, page.next_cursor}));
+  if (request.should_include_attributes) add_local_attributes(services.shard, context.transaction, page);
   return page;
 }
 
 }  // namespace
 
-Task<Result<DirectoryPage>> handle_read_directory(Namespace& space, const Identity& identity,
+Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request) {
-  co_return co_await space.shard.run_read<DirectoryPage>(
+  co_return co_await services.shard.run_read<DirectoryPage>(
       identity, request.header, request.directory_id,
-      [&](RequestContext& context) { return read_page(space, context, request); });
+      [&](RequestContext& context) { return read_page(services, context, request); });
 }
 
 }  // namespace ridge

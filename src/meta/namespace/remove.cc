@@ -5,25 +5,25 @@
 namespace ridge {
 namespace {
 
-Task<Status> plan_remove(Namespace& space, Plan& plan, const RemoveRequest& request) {
+Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& request) {
   const Link link{request.directory_id, request.name};
-  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(space, plan, link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(services, plan, link));
   if (!inspection.entry.exists()) co_return make_not_found_error(link.name);
   RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
   if (inspection.entry.is_directory() != request.is_directory) {
     co_return request.is_directory ? make_not_directory_error(link.name) : make_is_directory_error(link.name);
   }
-  plan_entry_change(space, plan, link, inspection, {});
-  co_return co_await plan_unlinking(space, plan, link, inspection);
+  plan_entry_change(services, plan, link, inspection, {});
+  co_return co_await plan_unlinking(services, plan, link, inspection);
 }
 
 }  // namespace
 
-Task<Result<EmptyReply>> handle_remove(Namespace& space, const Identity& identity, RemoveRequest& request,
+Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
                                        ReplyBarrier& barrier) {
   co_return co_await run_planned<EmptyReply>(
-      space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_remove(space, plan, request); },
+      services.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_remove(services, plan, request); },
       [](RequestContext&) { return EmptyReply{}; }, &barrier);
 }
 

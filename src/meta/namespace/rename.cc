@@ -8,7 +8,7 @@ namespace ridge {
 namespace {
 
 // The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
-Task<Status> check_no_cycle(Namespace& space, InodeId moved_id, InodeId new_parent_id) {
+Task<Status> check_no_cycle(Namespace& services, InodeId moved_id, InodeId new_parent_id) {
   absl::flat_hash_set<InodeId> visited_ids;
   for (InodeId ancestor_id = new_parent_id; ancestor_id != kRootInode;) {
     if (ancestor_id == moved_id) {
@@ -18,7 +18,7 @@ Task<Status> check_no_cycle(Namespace& space, InodeId moved_id, InodeId new_pare
       co_return make_error(ErrorCode::kCorrupt, "directory inode {} is its own ancestor; run 'ridge fsck'",
                            ancestor_id);
     }
-    const Result<Attributes> ancestor = co_await inspect_inode(space, ancestor_id);
+    const Result<Attributes> ancestor = co_await inspect_inode(services, ancestor_id);
     if (ancestor.has_error_code(ErrorCode::kStaleHandle))
       co_return Error{ErrorCode::kConflict, ancestor.error().message};
     RIDGE_CO_TRY(ancestor);
@@ -27,21 +27,21 @@ Task<Status> check_no_cycle(Namespace& space, InodeId moved_id, InodeId new_pare
   co_return {};
 }
 
-Task<Status> plan_rename(Namespace& space, Plan& plan, const RenameRequest& request) {
+Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& request) {
   const Link source_link{request.directory_id, request.name};
   const Link destination_link{request.new_directory_id, request.new_name};
-  RIDGE_CO_ASSIGN(const InspectEntryReply source, inspect_own_entry(space, plan, source_link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply source, inspect_own_entry(services, plan, source_link));
   if (!source.entry.exists()) co_return make_not_found_error(source_link.name);
   const bool moves_directory =
       source.entry.is_directory() && request.directory_id != request.new_directory_id;
-  if (moves_directory) RIDGE_CO_TRY(co_await space.coordinator.lock_directory_moves(plan));
+  if (moves_directory) RIDGE_CO_TRY(co_await services.coordinator.lock_directory_moves(plan));
   RIDGE_CO_ASSIGN(const InspectEntryReply destination,
-                  co_await inspect_entry(space, plan.caller, destination_link));
+                  co_await inspect_entry(services, plan.caller, destination_link));
   if (destination.entry.exists() && request.mode != RenameMode::kReplace) {
     co_return make_exists_error(destination_link.name);
   }
   if (moves_directory)
-    RIDGE_CO_TRY(co_await check_no_cycle(space, source.entry.inode_id, request.new_directory_id));
+    RIDGE_CO_TRY(co_await check_no_cycle(services, source.entry.inode_id, request.new_directory_id));
   if (destination.entry.inode_id == source.entry.inode_id) co_return {};
   RIDGE_CO_TRY(check_access(plan.caller, source.directory, kWriteAccess));
   RIDGE_CO_TRY(check_access(plan.caller, destination.directory, kWriteAccess));
@@ -49,19 +49,19 @@ Task<Status> plan_rename(Namespace& space, Plan& plan, const RenameRequest& requ
     co_return source.entry.is_directory() ? make_not_directory_error(destination_link.name)
                                           : make_is_directory_error(destination_link.name);
   }
-  plan_entry_change(space, plan, source_link, source, {});
-  plan_entry_change(space, plan, destination_link, destination, source.entry);
+  plan_entry_change(services, plan, source_link, source, {});
+  plan_entry_change(services, plan, destination_link, destination, source.entry);
   plan.changes[get_shard_id(source.entry.inode_id)].link_changes.push_back(
       {source.entry.inode_id, source_link, destination_link, source.is_removal_restricted});
-  co_return co_await plan_unlinking(space, plan, destination_link, destination);
+  co_return co_await plan_unlinking(services, plan, destination_link, destination);
 }
 
 }  // namespace
 
-Task<Result<EmptyReply>> handle_rename(Namespace& space, const Identity& identity, RenameRequest request) {
+Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request) {
   co_return co_await run_planned<EmptyReply>(
-      space.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_rename(space, plan, request); },
+      services.coordinator, identity, request.header, request.directory_id,
+      [&](Plan& plan) { return plan_rename(services, plan, request); },
       [](RequestContext&) { return EmptyReply{}; });
 }
 

@@ -101,37 +101,39 @@ void erase_xattrs(Transaction& transaction, const Inode& inode) {
     transaction.erase(make_xattr_key(inode.id, name));
 }
 
-Task<Result<GetXattrReply>> handle_get_xattr(Namespace& space, const Identity& identity,
+Task<Result<GetXattrReply>> handle_get_xattr(Namespace& services, const Identity& identity,
                                              GetXattrRequest request) {
   const auto get_xattr = [&](RequestContext& context) -> Result<GetXattrReply> {
-    RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, request.inode_id));
+    RIDGE_ASSIGN(const Inode inode,
+                 load_unlocked_inode(services.shard, context.transaction, request.inode_id));
     RIDGE_TRY(check_xattr_access(context.caller, inode, request.name, kReadAccess));
     std::optional<std::string> value;
     if (inode.xattr_list_size > 0) value = context.transaction.get(make_xattr_key(inode.id, request.name));
     if (!value) return make_no_attribute_error(inode.id, request.name);
     return GetXattrReply{std::move(*value)};
   };
-  co_return co_await space.shard.run_read<GetXattrReply>(identity, request.header, request.inode_id,
-                                                         get_xattr);
+  co_return co_await services.shard.run_read<GetXattrReply>(identity, request.header, request.inode_id,
+                                                            get_xattr);
 }
 
-Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& space, const Identity& identity,
+Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& services, const Identity& identity,
                                                  ListXattrsRequest request) {
   const auto list_xattrs = [&](RequestContext& context) -> Result<ListXattrsReply> {
-    RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(space.shard, context.transaction, request.inode_id));
+    RIDGE_ASSIGN(const Inode inode,
+                 load_unlocked_inode(services.shard, context.transaction, request.inode_id));
     ListXattrsReply reply{list_names(context.transaction, inode)};
     std::erase_if(reply.names, [&](const std::string& name) { return !is_visible(context.caller, name); });
     return reply;
   };
-  co_return co_await space.shard.run_read<ListXattrsReply>(identity, request.header, request.inode_id,
-                                                           list_xattrs);
+  co_return co_await services.shard.run_read<ListXattrsReply>(identity, request.header, request.inode_id,
+                                                              list_xattrs);
 }
 
-Task<Result<EmptyReply>> handle_set_xattr(Namespace& space, const Identity& identity,
+Task<Result<EmptyReply>> handle_set_xattr(Namespace& services, const Identity& identity,
                                           SetXattrRequest request) {
-  co_return co_await space.shard.run_mutation<EmptyReply>(
+  co_return co_await services.shard.run_mutation<EmptyReply>(
       identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return set_xattr(space.shard, context, request); });
+      [&](RequestContext& context) { return set_xattr(services.shard, context, request); });
 }
 
 }  // namespace ridge
