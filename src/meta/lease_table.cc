@@ -322,13 +322,13 @@ void LeaseTable::expire_leases() {
   absl::erase_if(invalidations_, [](const auto& entry) { return !entry.second.is_pending(); });
   absl::erase_if(holders_, [&](const auto& entry) {
     Holder& holder = *entry.second;
-    if (now - kIdleContentHolderPeriodCount * get_wait_period() < holder.contents_valid_until &&
-        holder.id != 0)
-      return false;
-    if (now < holder.contents_valid_until) return false;
+    const TimePoint stored_until = holder.contents_valid_until +
+                                   (holder.id == 0 ? 0 : kIdleContentHolderPeriodCount) * get_wait_period();
+    if (now < stored_until) return false;
     if (holder.is_stored) erase_content_holder(*BackgroundTransaction(leadership_), entry.first, holder);
-    const TimePoint valid_until = std::max(holder.valid_until, holder.contents_valid_until);
-    if (now - kLeaseLifetimePeriodCount * get_wait_period() >= valid_until) remove_holder(holder);
+    // An earlier removal would look like a failover to the client, which would then renew its leases.
+    if (now - kLeaseLifetimePeriodCount * get_wait_period() >= std::max(holder.valid_until, stored_until))
+      remove_holder(holder);
     return holder.id == 0;
   });
 }
