@@ -104,11 +104,14 @@ bool ChunkPlacement::is_allowed(const UnitSlot& slot, DomainId domain_id) const 
   });
 }
 
+bool ChunkPlacement::uses_domain(DomainId domain_id) const {
+  return std::ranges::find(units_, domain_id, &PlacedUnit::domain_id) != units_.end();
+}
+
 std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
     std::span<const UnitSlot> slots, std::vector<const TargetInfo*> candidates) const {
-  std::ranges::stable_partition(candidates, [&](const TargetInfo* target) {
-    return std::ranges::count(units_, target->domain_id, &PlacedUnit::domain_id) == 0;
-  });
+  std::ranges::stable_partition(candidates,
+                                [&](const TargetInfo* target) { return !uses_domain(target->domain_id); });
   return Matcher(*this, slots, candidates).match_all();
 }
 

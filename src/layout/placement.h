@@ -35,6 +35,7 @@ class ChunkPlacement {
   void add_unit(UnitSlot slot, DomainId domain_id);
   void remove_unit(const UnitSlot& slot, DomainId domain_id);
   bool is_allowed(const UnitSlot& slot, DomainId domain_id) const;
+  bool uses_domain(DomainId domain_id) const;
   size_t get_unit_count() const { return units_.size(); }
 
   // Gives each slot its own candidate, or returns nullopt if the rule allows no such choice. `candidates` are

@@ -8,6 +8,7 @@
 #include "root/space_reserver.h"
 #include "root/storage_registry.h"
 #include "root/target_rules.h"
+#include "root/write_set_assigner.h"
 
 namespace ridge {
 namespace {
@@ -65,6 +66,7 @@ class RootService final : public LeaderService {
     service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
     service_.add_handler(&space_reserver_, &SpaceReserver::report_space);
     service_.add_handler(&space_reserver_, &SpaceReserver::get_activity);
+    service_.add_handler(this, &RootService::assign_write_set);
     service_.add_handler(&keys_, &KeyRegistry::list_keys);
     service_.add_handler(&audit_log_, &AuditLog::read_page);
     tasks_.spawn(run_format_upgrades(state_));
@@ -138,6 +140,19 @@ class RootService final : public LeaderService {
     co_return reply;
   }
 
+  Task<Result<AssignWriteSetReply>> assign_write_set(const Identity& /*caller*/,
+                                                     AssignWriteSetRequest request) {
+    std::vector<const TargetInfo*> targets;
+    uint64_t live_bytes = 0;
+    for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+      targets.push_back(&target.info);
+      live_bytes += monitor_.get_live_bytes(target.info.id);
+    }
+    RIDGE_CO_ASSIGN(std::vector<TargetId> target_ids, write_sets_.assign_targets(request, targets));
+    co_return AssignWriteSetReply{std::move(target_ids),
+                                  get_member_quota_bytes(live_bytes / std::max<size_t>(targets.size(), 1))};
+  }
+
   Task<Result<MapEpochReply>> set_resync_paused(const Identity& /*caller*/, SetResyncPausedRequest request) {
     const Status order = check_command_order(request.observed_epoch, state_.get_header().pause_command_epoch);
     if (order) state_.put_pause_command(request.is_paused);
@@ -161,6 +176,7 @@ class RootService final : public LeaderService {
   MetaMembership membership_;
   AuditLog audit_log_;
   KeyRegistry keys_;
+  WriteSetAssigner write_sets_;
   RpcService service_;
   TaskGroup tasks_;
 };

@@ -22,6 +22,7 @@ class StorageMonitor {
   // Returns once each of the targets has had a probe that began after this call.
   Task<> refresh_targets(std::vector<TargetId> ids);
   TargetReport get_report(TargetId id);
+  uint64_t get_live_bytes(TargetId id) { return get_observation(id).status.live_bytes; }
   Task<Result<EmptyReply>> report_unreachable(const Identity& caller, ReportUnreachableRequest request);
   bool was_probed(TargetId id) {
     return get_observation(id).is_reachable || get_observation(id).failed_probe_count > 0;

@@ -6,7 +6,6 @@
 
 #include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
-#include "transfer/target_load.h"
 
 namespace ridge {
 namespace {
@@ -16,7 +15,11 @@ namespace {
 constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
-constexpr uint64_t kMinRankedTargetCount = 3;
+// A put that takes longer than this, and than most, is overdue. At twice that age it moves to another target,
+constexpr Duration kMinOverdueAge = 250ms;
+// unless more targets have overdue puts, which means that the cluster or the writer is busy.
+constexpr size_t kMaxSlowTargetCount = 2;
+constexpr Duration kOverdueCheckInterval = 125ms;
 constexpr Duration kSpaceQueryTimeout = 5s;
 
 // True if the failure belongs to the target, so that another one may succeed.
@@ -42,11 +45,9 @@ bool has_space_in_domains(const ClusterMap& map, uint32_t domain_count,
 
 Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
     std::span<const UnitSlot> slots, const ChunkPlacement& placement,
-    std::span<const TargetId> failed_target_ids, bool allows_weak_placement,
-    std::span<const TargetId> preferred_target_ids) {
+    std::span<const TargetId> failed_target_ids, bool allows_weak_placement) {
   const std::vector<const TargetInfo*> candidates =
-      selector_.list_candidates(*connection_.get_map(), slots.size() + placement.get_unit_count(),
-                                failed_target_ids, preferred_target_ids);
+      write_set_.list_candidates(slots.size(), placement, failed_target_ids);
   const auto targets = placement.match_targets(slots, candidates);
   if (!targets && (candidates.empty() || !allows_weak_placement)) {
     return make_error(
@@ -68,62 +69,55 @@ Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkP
   return {};
 }
 
-Task<std::vector<TargetId>> BlobWriter::rank_targets(std::span<const UnitSlot> slots,
-                                                     const ChunkPlacement& placement,
-                                                     std::vector<TargetId> excluded_target_ids) {
-  std::vector<TargetId> target_ids;
-  while (target_ids.size() < std::max(2 * slots.size(), kMinRankedTargetCount)) {
-    const auto choices = choose_targets(slots, placement, excluded_target_ids, false);
-    if (!choices) break;
-    for (const Choice& choice : *choices) {
-      target_ids.push_back(choice.target_id);
-      excluded_target_ids.push_back(choice.target_id);
+Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished) {
+  const TimePoint start_time = get_time();
+  write_set_.record_placement(put.choice.target_id, request.data.size());
+  put.reply = co_await connection_.call_target(put.choice.target_id, request, options);
+  if (*put.reply)
+    write_set_.record_latency(put.choice.target_id, get_time() - start_time, (*put.reply)->disk_time);
+  finished.notify_all();
+}
+
+Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
+                                 absl::FunctionRef<bool()> can_move) {
+  const TimePoint start_time = get_time();
+  std::vector<TargetId> overdue_target_ids;
+  const auto clear_overdue_puts = [&] {
+    for (const TargetId target_id : std::exchange(overdue_target_ids, {})) {
+      if (--overdue_put_counts_[target_id] == 0) overdue_put_counts_.erase(target_id);
     }
-  }
-  // The others are the selector's last resort, however idle they are.
-  std::erase_if(target_ids, [&](TargetId target_id) { return !selector_.is_ready(target_id); });
-  if (target_ids.size() <= slots.size()) co_return {};
-  co_return co_await sort_targets_by_load(connection_, selector_.get_monitor(), std::move(target_ids));
-}
-
-Task<Result<std::vector<BlobWriter::Choice>>> BlobWriter::choose_targets_by_load(
-    std::span<const UnitSlot> slots, uint64_t unit_size, const ChunkPlacement& placement,
-    const std::vector<TargetId>& failed_target_ids, const StoreOptions& options) {
-  const auto choose = [&](std::span<const TargetId> preferred_target_ids = {}) {
-    return choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement,
-                          preferred_target_ids);
   };
-  if (unit_size >= kLargeUnitSize) {
-    // Copies and parity even out what the clients have placed, which saves those a query for each unit.
-    if (options.io_class == IoClass::kClient) co_return choose();
-    co_return choose(co_await rank_targets(slots, placement, failed_target_ids));
+  const absl::Cleanup cleanup = clear_overdue_puts;
+  while (std::ranges::any_of(puts, [](const Put& put) { return !put.reply; })) {
+    // After a stall of this process, the other puts have until the next check to become overdue too.
+    const bool was_overdue = !overdue_target_ids.empty();
+    clear_overdue_puts();
+    if (const Duration age = get_time() - start_time; age >= kMinOverdueAge) {
+      const Duration overdue_age = std::max(kMinOverdueAge, write_set_.get_typical_latency() * 3 / 2);
+      for (const Put& put : puts) {
+        if (!put.reply && age >= overdue_age)
+          ++overdue_put_counts_[overdue_target_ids.emplace_back(put.choice.target_id)];
+      }
+      if (was_overdue && age >= 2 * overdue_age && overdue_put_counts_.size() <= kMaxSlowTargetCount &&
+          can_move())
+        co_return;
+    }
+    co_await finished.wait_for(kOverdueCheckInterval);
   }
-  const auto is_visited = [&](const Choice& choice) { return selector_.is_visited(choice.target_id); };
-  auto choices = choose();
-  if (!choices || std::ranges::all_of(*choices, is_visited)) co_return choices;
-
-  // One stripe starts the new visits, and those that arrive meanwhile use them.
-  const Semaphore::Permit permit = co_await visit_start_lock_.acquire(1);
-  if (choices = choose(); !choices || std::ranges::all_of(*choices, is_visited)) co_return choices;
-  std::vector<TargetId> preferred_target_ids;
-  std::vector<UnitSlot> open_slots;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    if (is_visited((*choices)[index]))
-      preferred_target_ids.push_back((*choices)[index].target_id);
-    else
-      open_slots.push_back(slots[index]);
-  }
-  std::vector<TargetId> excluded_target_ids = failed_target_ids;
-  std::ranges::copy(preferred_target_ids, std::back_inserter(excluded_target_ids));
-  std::ranges::copy(co_await rank_targets(open_slots, placement, std::move(excluded_target_ids)),
-                    std::back_inserter(preferred_target_ids));
-  co_return choose(preferred_target_ids);
 }
 
-Task<Result<PutBlobReply>> BlobWriter::put_blob(TargetId target_id, PutBlobRequest request,
-                                                CallOptions options) {
-  const auto pending_put = selector_.track_pending_put(target_id, request.data.size());
-  co_return co_await connection_.call_target(target_id, request, options);
+bool BlobWriter::can_move_units(const Stripe& stripe, std::span<const Put> puts, ChunkPlacement placement,
+                                std::vector<TargetId> failed_target_ids, bool allows_weak_placement) {
+  std::vector<UnitSlot> slots;
+  for (size_t index = 0; index < puts.size(); ++index) {
+    if (puts[index].reply && *puts[index].reply) continue;
+    placement.remove_unit(slots.emplace_back(stripe.units[index].slot), puts[index].choice.domain_id);
+    failed_target_ids.push_back(puts[index].choice.target_id);
+  }
+  const auto choices = choose_targets(slots, placement, failed_target_ids, allows_weak_placement);
+  return choices && std::ranges::all_of(*choices, [&](const Choice& choice) {
+           return write_set_.is_healthy(*connection_.get_map()->find_target(choice.target_id));
+         });
 }
 
 Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& placement,
@@ -134,6 +128,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
                                           options.excluded_target_ids.end());
   const size_t max_failure_count = failed_target_ids.size() + units.size() + kMaxExtraFailureCount;
   std::optional<Error> target_error;
+  const auto pending_bytes = write_set_.track_pending_bytes(units.size() * units.front().data.size());
   while (!units.empty()) {
     if (failed_target_ids.size() >= max_failure_count) co_return *target_error;
     std::vector<UnitSlot> slots;
@@ -145,43 +140,56 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       unit.blob->blob_id = *blob_id;
       slots.push_back(unit.slot);
     }
-    const uint64_t unit_size = units.front().data.size();
-    const auto choices =
-        co_await choose_targets_by_load(slots, unit_size, placement, failed_target_ids, options);
+    co_await write_set_.prepare_members(slots.size(), placement);
+    const auto choices = choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
     if (!choices) co_return target_error.value_or(choices.error());
-    for (const Choice& choice : *choices)
-      selector_.record_placement(*connection_.get_map()->find_target(choice.target_id), units.size(),
-                                 unit_size);
 
-    std::vector<Task<Result<PutBlobReply>>> puts;
+    std::vector<Put> puts(units.size());
+    Condition put_finished;
+    TaskGroup put_tasks;
     for (size_t index = 0; index < units.size(); ++index) {
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, (*choices)[index].domain_id);
-      puts.push_back(put_blob(
-          unit.blob->target_id,
-          PutBlobRequest{.blob_id = unit.blob->blob_id,
-                         .checksum = unit.blob->checksum,
-                         .unit_set_id = unit.unit_set_id,
-                         .io_class = options.io_class,
-                         .redundancy_bytes = options.redundancy_bytes,
-                         .data = unit.data,
-                         .capability = blob_ids.get_write_capability(unit.blob->blob_id),
-                         .domain_count = options.domain_count,
-                         .map_epoch = connection_.get_map()->epoch,
-                         .should_cache = options.should_cache},
-          options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions()));
+      puts[index].choice = (*choices)[index];
+      put_tasks.spawn(
+          put_blob(puts[index],
+                   PutBlobRequest{.blob_id = unit.blob->blob_id,
+                                  .checksum = unit.blob->checksum,
+                                  .unit_set_id = unit.unit_set_id,
+                                  .io_class = options.io_class,
+                                  .redundancy_bytes = options.redundancy_bytes,
+                                  .data = unit.data,
+                                  .capability = blob_ids.get_write_capability(unit.blob->blob_id),
+                                  .domain_count = options.domain_count,
+                                  .map_epoch = connection_.get_map()->epoch,
+                                  .should_cache = options.should_cache},
+                   options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions(),
+                   put_finished));
     }
-    const std::vector<Result<PutBlobReply>> replies = co_await when_all(std::move(puts));
+    // Units move only once, so that a write still succeeds if all targets are slow.
+    const auto can_move = [&] {
+      return !stripe.has_left_slow_target &&
+             can_move_units(stripe, puts, placement, failed_target_ids, options.allows_weak_placement);
+    };
+    co_await wait_for_puts(puts, put_finished, can_move);
+    put_tasks.cancel_all();
 
     std::vector<PendingUnit> failed_units;
     for (size_t index = 0; index < units.size(); ++index) {
-      if (replies[index]) {
-        stripe.reply.is_deferral_refused |= replies[index]->is_deferral_refused;
-        stripe.reply.disk_time = std::max(stripe.reply.disk_time, replies[index]->disk_time);
+      if (!puts[index].reply) {
+        RIDGE_RECORD_BRANCH("put left a slow target");
+        stripe.has_left_slow_target = stripe.has_busy_target = true;
+        puts[index].reply = make_error(ErrorCode::kTimeout, "{} is slow",
+                                       get_server_name(*connection_.get_map(), puts[index].choice.target_id));
+      }
+      const Result<PutBlobReply>& reply = *puts[index].reply;
+      if (reply) {
+        stripe.reply.is_deferral_refused |= reply->is_deferral_refused;
+        stripe.reply.disk_time = std::max(stripe.reply.disk_time, reply->disk_time);
         continue;
       }
-      const Error error = replies[index].error();
+      const Error error = reply.error();
       if (!is_target_failure(error.code)) co_return error;
       // A full cluster is reported as full even if some server is also down.
       if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
@@ -189,7 +197,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy)
         full_target_ids.push_back((*choices)[index].target_id);
       placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
-      selector_.record_failure((*choices)[index].target_id);
+      monitor_.record_failure((*choices)[index].target_id);
       failed_target_ids.push_back((*choices)[index].target_id);
       RIDGE_RECORD_BRANCH("blob written to another target");
       failed_units.push_back(std::move(units[index]));

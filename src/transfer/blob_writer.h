@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
@@ -8,7 +10,7 @@
 #include "protocol/storage_messages.h"
 #include "runtime/synchronization.h"
 #include "transfer/stripe.h"
-#include "transfer/target_selector.h"
+#include "transfer/write_set.h"
 
 namespace ridge {
 
@@ -63,29 +65,34 @@ class BlobWriter {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
     PutBlobReply reply;              // The worst values of the stored units.
     bool has_busy_target = false;    // In the last attempt.
+    bool has_left_slow_target = false;
+  };
+
+  // The put of one unit.
+  struct Put {
+    Choice choice;
+    std::optional<Result<PutBlobReply>> reply;
   };
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                              std::span<const TargetId> failed_target_ids,
-                                             bool allows_weak_placement,
-                                             std::span<const TargetId> preferred_target_ids = {});
-  // Returns several possible targets for each slot, the least busy first, or nothing if there is no choice.
-  Task<std::vector<TargetId>> rank_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
-                                           std::vector<TargetId> excluded_target_ids);
-  Task<Result<std::vector<Choice>>> choose_targets_by_load(std::span<const UnitSlot> slots,
-                                                           uint64_t unit_size,
-                                                           const ChunkPlacement& placement,
-                                                           const std::vector<TargetId>& failed_target_ids,
-                                                           const StoreOptions& options);
-  Task<Result<PutBlobReply>> put_blob(TargetId target_id, PutBlobRequest request, CallOptions options);
+                                             bool allows_weak_placement);
+  Task<> put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished);
+  // Returns once each put has a reply, or the rest are on a few targets that are far slower than all others
+  // and `can_move` accepts these.
+  Task<> wait_for_puts(std::span<const Put> puts, Condition& finished, absl::FunctionRef<bool()> can_move);
+  // True if healthy targets can take the units of `stripe` whose `puts` have no reply.
+  bool can_move_units(const Stripe& stripe, std::span<const Put> puts, ChunkPlacement placement,
+                      std::vector<TargetId> failed_target_ids, bool allows_weak_placement);
   // Stores what it can without waiting.
   Task<Status> store_with_failover(Stripe& stripe, ChunkPlacement& placement, BlobIdSource& blob_ids,
                                    StoreOptions options);
   Task<GetSpaceActivityReply> get_space_activity();
 
   ClusterConnection& connection_;
-  TargetSelector selector_;
-  Semaphore visit_start_lock_{1};
+  TargetMonitor monitor_;
+  WriteSet write_set_{connection_, monitor_};
+  absl::flat_hash_map<TargetId, size_t> overdue_put_counts_;
 };
 
 }  // namespace ridge

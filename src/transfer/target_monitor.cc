@@ -22,6 +22,16 @@ bool TargetMonitor::is_suspect(TargetId target_id) const {
   return failure != failure_times_.end() && get_time() - failure->second < kSuspicionPeriod;
 }
 
+std::vector<TargetId> TargetMonitor::list_suspects(size_t max_count) const {
+  std::vector<TargetId> target_ids;
+  for (const auto& [target_id, time] : failure_times_) {
+    if (is_suspect(target_id)) target_ids.push_back(target_id);
+  }
+  std::ranges::sort(target_ids);
+  target_ids.resize(std::min(target_ids.size(), max_count));
+  return target_ids;
+}
+
 void TargetMonitor::record_read(uint64_t byte_count, Duration latency) {
   mean_read_latency_ += (latency - mean_read_latency_) / 16;
   hedge_debt_bytes_ =

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -13,6 +15,7 @@ class TargetMonitor {
   void record_failure(TargetId target_id);
   // True for a short time after a failure. Suspect targets are tried last.
   bool is_suspect(TargetId target_id) const;
+  std::vector<TargetId> list_suspects(size_t max_count) const;
 
   void record_read(uint64_t byte_count, Duration latency);
   // Returns how long to wait for a read of `byte_count` bytes before asking another source too.

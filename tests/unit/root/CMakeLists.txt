@@ -1,1 +1,1 @@
-ridge_add_test(root ridge_root)
+ridge_add_test(root ridge_root ridge_test_support)

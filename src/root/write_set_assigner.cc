@@ -1,0 +1,87 @@
+#include "root/write_set_assigner.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <queue>
+#include <random>
+
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+// A target that was passed over, or was needed too often, makes up for at most this many memberships.
+constexpr double kMaxCredit = 4;
+// A resuming writer keeps a member, and so its connection, unless the member's credit is below this.
+constexpr double kMinKeptCredit = -1.5;
+// A connection costs about as much CPU time as sending 300 KB.
+constexpr uint64_t kMinQuotaBytes = 8 * kMiB;
+// A target's blobs come from at least this many sets, so that its repair reads from many other targets.
+constexpr uint64_t kMinMembershipCount = 256;
+
+}  // namespace
+
+Result<std::vector<TargetId>> WriteSetAssigner::assign_targets(const AssignWriteSetRequest& request,
+                                                               std::span<const TargetInfo* const> targets) {
+  if (std::max({size_t{request.width}, request.kept_target_ids.size(), request.avoided_target_ids.size()}) >
+      kMaxWriteSetWidth)
+    return make_error(ErrorCode::kTooLarge, "a write set has at most {} targets", kMaxWriteSetWidth);
+  credits_.resize(targets.size());
+  std::vector<TargetId> member_ids;
+  absl::flat_hash_set<DomainId> domain_ids;
+  std::vector<bool> is_excluded(targets.size());
+  double total_cost = 0;
+  const auto add_member = [&](size_t index, bool is_new) {
+    member_ids.push_back(targets[index]->id);
+    domain_ids.insert(targets[index]->domain_id);
+    is_excluded[index] = true;
+    credits_[index] -= is_new;
+    total_cost += is_new;
+  };
+  for (const TargetId target_id : request.avoided_target_ids) {
+    if (to_integer(target_id) - 1 < targets.size()) is_excluded[to_integer(target_id) - 1] = true;
+  }
+  for (const TargetId target_id : request.kept_target_ids) {
+    const size_t index = to_integer(target_id) - 1;
+    if (index < targets.size() && !is_excluded[index] && is_target_assignable(*targets[index]) &&
+        (!request.is_resuming || credits_[index] >= kMinKeptCredit)) {
+      add_member(index, request.is_resuming);
+    }
+  }
+
+  std::vector<std::pair<double, size_t>> ranks;
+  double total_available_bytes = 0;
+  std::uniform_real_distribution<double> jitter(0, 1);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (!is_target_assignable(*targets[index])) continue;
+    total_available_bytes += static_cast<double>(targets[index]->available_bytes);
+    if (!is_excluded[index]) ranks.emplace_back(credits_[index] + jitter(get_runtime().get_random()), index);
+  }
+  // A failure domain has a second member only if no other domain remains.
+  std::vector<size_t> skipped_indexes;
+  for (std::priority_queue queue(std::less<>(), std::move(ranks));
+       !queue.empty() && member_ids.size() < request.width; queue.pop()) {
+    const size_t index = queue.top().second;
+    if (domain_ids.contains(targets[index]->domain_id)) {
+      skipped_indexes.push_back(index);
+    } else {
+      add_member(index, true);
+    }
+  }
+  for (const size_t index : skipped_indexes) {
+    if (member_ids.size() < request.width) add_member(index, true);
+  }
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (!is_target_assignable(*targets[index])) continue;
+    const double share = static_cast<double>(targets[index]->available_bytes) / total_available_bytes;
+    credits_[index] = std::clamp(credits_[index] + total_cost * share, -kMaxCredit, kMaxCredit);
+  }
+  return member_ids;
+}
+
+uint64_t get_member_quota_bytes(uint64_t mean_live_bytes) {
+  return std::max(kMinQuotaBytes, mean_live_bytes / kMinMembershipCount);
+}
+
+}  // namespace ridge
