@@ -30,7 +30,9 @@ Task<> FileCluster::start_cluster(SimulatedClusterOptions options) {
 }
 
 Task<std::unique_ptr<Client>> FileCluster::connect_client(Identity identity) {
-  co_return (co_await Client::connect({.connection = cluster->get_connection_options(identity)})).value();
+  ConnectionOptions options = cluster->get_connection_options(identity);
+  options.write_shape = write_shape;
+  co_return (co_await Client::connect({.connection = options})).value();
 }
 
 Task<TestFile> FileCluster::put_file(std::string name, size_t size, Policy policy) {

@@ -80,6 +80,7 @@ class FileCluster {
   ClusterConnection& get_connection() { return client->get_connection(); }
 
   std::optional<SimulatedCluster> cluster;
+  WriteShapeOptions write_shape;  // For the clients that connect later.
   std::unique_ptr<Client> client;
   std::optional<FileAdmin> admin;
 

@@ -85,6 +85,7 @@ SIMULATION_TEST_F(LayeredCopy, SmallRecordsAreFolded) {
 }
 
 SIMULATION_TEST_F(LayeredCopy, SmallOverwritesCostAFewTimesTheirBytes) {
+  write_shape.resync_buffer_bytes = 0;  // The shard counts only the bytes that are stored after a commit.
   co_await start_cluster({.storage_count = 8});
   constexpr uint64_t kFileSize = 2 * kMiB;
   constexpr uint64_t kWriteSize = 4 * kKiB;

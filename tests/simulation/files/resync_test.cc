@@ -102,6 +102,7 @@ SIMULATION_TEST_F(Resync, AHotFileProgressesAfterTheWallClockIsSetBack) {
 }
 
 SIMULATION_TEST_F(Resync, AChunkThatIsBeingFilledIsFoldedOnce) {
+  write_shape.resync_buffer_bytes = 0;
   co_await start_cluster();
   TestFile file = co_await put_file("shared", 0, kParityPolicy);
   constexpr uint64_t kRecordSize = 50'000;
