@@ -35,10 +35,6 @@ class PendingCommit {
       committer.add_chunk(inode_id, std::move(chunks_[index]));
   }
 
-  Task<> wait_for_first_copies() {
-    for (const auto& chunk : chunks_) co_await chunk->upload.early_store.join();
-  }
-
   void record_failure(ErrorCode code) {
     if (!is_grant_lost(code)) return;
     for (const std::unique_ptr<StoredChunk>& chunk : chunks_) chunk->blob_ids.retire_grants();
@@ -80,7 +76,7 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
   LeaseCache::ChangeScope scope(names_.get_leases(), get_shard_id(request.inode_id), request.header);
   scope.add_inode(request.inode_id);
   Result<ChangeContentsReply> reply = co_await caller_.send_mutation(get_shard_id(request.inode_id), request);
-  co_await pending.wait_for_first_copies();
+  if (reply) scope.mark_as_applied();
   if (reply)
     pending.record_success(request.inode_id, redundancy_committer_);
   else
@@ -91,7 +87,6 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
 Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks) {
   PendingCommit pending(std::move(chunks), *request.contents);
   Result<InodeReply> reply = co_await names_.create(std::move(request));
-  co_await pending.wait_for_first_copies();
   if (!reply)
     pending.record_failure(reply.error().code);
   else if (reply->is_written)

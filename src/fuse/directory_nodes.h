@@ -43,18 +43,6 @@ class DirectoryNodes {
 
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
-  // The experiment directory-aliases: the next lookup of a locked directory without subdirectories gets a new
-  // node.
-  void replace_locked_node(NodeId parent_id, InodeId inode_id,
-                           const absl::btree_multiset<NodeId>& locked_ids) {
-    const auto entry = ids_by_inode_and_parent_.find({inode_id, parent_id});
-    if (entry == ids_by_inode_and_parent_.end() || !locked_ids.contains(entry->second)) return;
-    NodeLink first_link;
-    first_link.parent_id = entry->second;
-    const auto child = ids_by_link_.lower_bound({first_link, 0});
-    if (child == ids_by_link_.end() || child->first.parent_id != entry->second)
-      remove_from_indexes(entry->second);
-  }
   void remove_references(NodeId node_id, uint64_t count);
   // Call it when the kernel has taken the reply to a rename, which moves the node itself.
   void record_rename(const NodeLink& source, const NodeLink& destination);

@@ -47,11 +47,6 @@ Task<> prepare_write_reply(Request& request, const OpenFile& file, uint64_t end_
 }
 
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
-  if (info.fh == kNoHandleId) {
-    request.get_context().deferred_files.at(request.get_node_id()).data.append(data);
-    request.reply(fuse_reply_write, data.size());
-    co_return {};
-  }
   const auto handle = get_handle(request, info.fh);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   const size_t size = data.size();
@@ -102,16 +97,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   co_return {};
 }
 
-Task<Status> put_deferred_file(Request& request) {
-  const auto file = request.get_context().deferred_files.extract(request.get_node_id());
-  if (file.empty()) co_return {};
-  RIDGE_CO_TRY(co_await request.get_client().put_file(request.get_credentials(), file.mapped().link,
-                                                      file.mapped().data));
-  co_return {};
-}
-
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
-  if (handle_id == kNoHandleId) co_return co_await put_deferred_file(request);
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   co_return co_await handle->file.sync();
@@ -119,7 +105,7 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
 
 // Each close of a descriptor waits for this request, but only close(2) gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
-  if (handle_id == kNoHandleId) co_return co_await put_deferred_file(request);
+  if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();

@@ -49,12 +49,6 @@ struct FileHandle {
   TaskGroup initial_refresh;
 };
 
-// The experiment create-in-commit: a new file that exists only in the mount until it is synced.
-struct DeferredFile {
-  Link link;
-  ByteChain data;
-};
-
 struct DirectoryHandle {
   Credentials credentials;
   InodeId inode_id{};
@@ -81,8 +75,6 @@ struct MountContext {
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
   PendingCreates pending_creates;
-  absl::flat_hash_map<NodeId, DeferredFile> deferred_files;
-  absl::btree_multiset<NodeId> locked_node_ids;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;

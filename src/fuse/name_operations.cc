@@ -41,8 +41,6 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
-    context.directory_nodes.replace_locked_node(request.get_node_id(), attributes.inode_id,
-                                                context.locked_node_ids);
     reply_with_directory(
         request, attributes,
         context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));

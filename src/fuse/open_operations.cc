@@ -1,4 +1,3 @@
-#include "base/experiment.h"
 #include "fuse/operations.h"
 #include "fuse/system_call.h"
 
@@ -101,19 +100,7 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
   MountContext& context = request.get_context();
   const InodeId directory_id = link.directory_id;
-  if (const auto inode_id = is_experiment_enabled("create-in-commit")
-                                ? request.get_namespace().take_reserved_id(link)
-                                : std::nullopt) {
-    const fuse_entry_param entry =
-        to_entry({.inode_id = *inode_id, .mode = mode & ALLPERMS, .link_count = 1});
-    context.deferred_files[entry.ino].link = std::move(link);
-    info.fh = kNoHandleId;
-    info.direct_io = 1;
-    request.reply(fuse_reply_create, &entry, &info);
-    co_return {};
-  }
-  if (!is_experiment_enabled("serial-creates") &&
-      context.pending_creates.record_create(directory_id, request.get_thread_id()) &&
+  if (context.pending_creates.record_create(directory_id, request.get_thread_id()) &&
       (co_await inspect_create_call(request.get_thread_id())).open_flags) {
     context.pending_creates.enable();
     request.reply(fuse_reply_err, ENOSYS);

@@ -7,7 +7,6 @@
 #include <csignal>
 #include <fstream>
 
-#include "base/experiment.h"
 #include "fuse/session.h"
 
 namespace ridge {
@@ -99,7 +98,7 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   const auto send_reply = [&, request = std::exchange(request_, nullptr)] {
     fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
   };
-  if (may_suspend && !is_experiment_enabled("one-copier") && context_.read_streams.has_concurrent_streams()) {
+  if (may_suspend && context_.read_streams.has_concurrent_streams()) {
     co_await run_bulk_work(data.size(), send_reply);
   } else {
     send_reply();

@@ -2,7 +2,6 @@
 
 #include <fuse_lowlevel.h>
 
-#include "base/experiment.h"
 #include "fuse/mount_context.h"
 
 namespace ridge {
@@ -74,12 +73,7 @@ Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, 
   if (const auto create =
           request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
     co_await create->finished.wait();
-  auto& locked_ids = request.get_context().locked_node_ids;
-  const bool is_tracked =
-      (std::is_same_v<Parameters, Link> || ...) && is_experiment_enabled("directory-aliases");
-  if (is_tracked) locked_ids.insert(request.get_node_id());
   request.finish(co_await handler(request, std::move(arguments)...));
-  if (is_tracked) locked_ids.erase(locked_ids.find(request.get_node_id()));
 }
 
 // Starts `handler`. The arguments become its parameters, which must not point into the kernel's request.

@@ -9,9 +9,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/experiment.h"
 #include "fuse/mount_context.h"
-#include "fuse/ring_transport.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -30,8 +28,6 @@ constexpr uint64_t kRequestedFlags = FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC | FU
                                      FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA | FUSE_ASYNC_DIO |
                                      FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
                                      FUSE_INIT_EXT | kDirectIoAllowMmap;
-
-std::optional<RingTransport> ring;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -65,15 +61,12 @@ struct FuseSession::Callbacks {
     const FuseSession& self = static_cast<MountContext*>(context)->session;
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
-      const uint64_t flags =
-          self.offered_flags_ &
-          (kRequestedFlags | (is_experiment_enabled("io-uring") ? RingTransport::kInitFlag : 0));
+      const uint64_t flags = self.offered_flags_ & kRequestedFlags;
       reply.flags = static_cast<uint32_t>(flags);
       reply.flags2 = flags >> 32;
       spdlog::debug("FUSE_INIT: offered={:#x} flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}",
                     self.offered_flags_, reply.flags, reply.flags2, reply.max_write, reply.max_pages);
     }
-    if (ring && ring->send_reply(vectors, count)) return 0;
     return ::writev(descriptor, vectors, count);
   }
 
@@ -83,7 +76,6 @@ struct FuseSession::Callbacks {
 };
 
 FuseSession::~FuseSession() {
-  ring.reset();
   if (is_mounted_) fuse_session_unmount(session_);
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
@@ -140,7 +132,7 @@ Task<> FuseSession::read_requests() {
       length = ::read(descriptor, buffer.data(), buffer.size());
       error_number = errno;
     };
-    if (!is_experiment_enabled("one-copier") && write_streams_.has_concurrent_streams()) {
+    if (write_streams_.has_concurrent_streams()) {
       co_await run_bulk_work(kMaxWriteSize, read_request);
     } else {
       read_request();
@@ -169,12 +161,6 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
     exit_status_ = Error{ErrorCode::kIo, "libfuse ended the session"};
   } else if (is_initializing_) {
     is_initializing_ = false;
-    if (is_experiment_enabled("io-uring")) {
-      RIDGE_ASSERT((offered_flags_ & RingTransport::kInitFlag) != 0, "fuse.enable_uring is off");
-      ring.emplace(fuse_session_fd(session_), [this](char* data, size_t size) {
-        dispatch_request({std::shared_ptr<char[]>(std::shared_ptr<void>(), data), size}, size);
-      });
-    }
     report_ready_();
   }
   return std::exchange(request_buffer_, {});
@@ -198,7 +184,7 @@ std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, B
 
 Bytes FuseSession::keep_request_bytes(std::string_view bytes) {
   // Smaller ranges are copied, so that the write buffer's accounting stays close to the memory that it pins.
-  if (ring || bytes.size() < kMaxWriteSize / 8 * 7) return Bytes::copy_from(bytes);
+  if (bytes.size() < kMaxWriteSize / 8 * 7) return Bytes::copy_from(bytes);
   const Buffer buffer = std::exchange(request_buffer_, {});
   return buffer.share(bytes.data() - buffer.data(), bytes.size());
 }

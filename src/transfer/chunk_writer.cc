@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/experiment.h"
 #include "base/simulation_hooks.h"
 
 namespace ridge {
@@ -127,15 +126,6 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   options.redundancy_bytes = redundancy_bytes;
   options.should_cache = !is_concurrent && redundancy_bytes > 0;
   const auto upload = planner.get_link_monitor().track_upload();
-  if (is_experiment_enabled("commit-with-blobs")) {
-    early_store.spawn(task_internal::store_result(
-        writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options),
-        early_reply));
-    while (write_.layer.units.back().target_id == TargetId{}) co_await sleep_for(50us);
-    auto charge = planner.charge_buffer(redundancy_bytes);
-    background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
-    co_return {};
-  }
   std::optional<Result<PutBlobReply>> reply;
   TaskGroup first_store;
   first_store.spawn(task_internal::store_result(

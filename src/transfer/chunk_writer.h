@@ -39,10 +39,6 @@ class ChunkUpload {
   Task<> wait_for_redundancy();
   void abandon_redundancy();
 
-  // The experiment commit-with-blobs.
-  std::optional<Result<PutBlobReply>> early_reply;
-  TaskGroup early_store;
-
  private:
   using Stripe = std::vector<PendingUnit>;
 
