@@ -15,7 +15,7 @@ The shard skips a chunk that is being moved or has no free destination, and coun
 recent sources, and is also triggered by a target below its share. A pass fills only the targets with at least half of the largest deficit, because workers
 spread blobs about evenly over their destinations. A blob moves only if it fits in its source's excess, so none goes back and forth.
 
-In the simulation of that case (200 files, 2,000 blobs), one run leaves every server within 6 of 125 blobs. The least possible number of moves is 500. The test allows 625, after one schedule needed 563.
+In the simulation of that case (200 files, 2,000 blobs), one run leaves every server within 6 of 125 blobs. The least possible number of moves is 500. The test allows a quarter more than the least, after one schedule needed 563.
 
 | Where it runs | Verdict |
 | --- | --- |

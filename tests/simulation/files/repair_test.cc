@@ -277,20 +277,21 @@ class Rebalancing : public FileCluster {
     EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
     for (int index = 12; index < 16; ++index) cluster->start_node(fmt::format("storage-{}", index));
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    excess_bytes_ = (co_await rebalance_targets(get_connection(), {.is_dry_run = true})).value().excess_bytes;
   }
 
   Task<> expect_even_targets() {
     co_await sleep_for(1min);
     CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
     for (const TargetReport& target : view.targets) EXPECT_NEAR(target.status.blob_count, 125, 6);
-    // 500 blobs belong on the new servers.
-    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, 625 * 8 * kKiB);
+    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, excess_bytes_ * 5 / 4);
     co_await expect_contents(files_);
     co_await expect_clean_check();
   }
 
  private:
   std::vector<TestFile> files_;
+  uint64_t excess_bytes_ = 0;  // The least that must move.
 };
 
 SIMULATION_TEST_F(Rebalancing, OneCommandConvergesOnWideStripes) {
