@@ -58,7 +58,7 @@ Task<> WriteSet::renew_members() {
   std::vector<TargetId> previous_ids;
   for (const Member& member : members_) {
     previous_ids.push_back(member.target_id);
-    if (member.placed_bytes < quota_bytes_ && !is_filling_up(member))
+    if (member.placed_bytes < get_quota_bytes() && !is_filling_up(member))
       request.kept_target_ids.push_back(member.target_id);
   }
   const auto reply = co_await with_timeout(kRenewalTimeout, connection_.call_shard(kRootShard, request));
@@ -83,10 +83,24 @@ Task<> WriteSet::renew_members() {
   quota_bytes_ = (*reply)->quota_bytes;
 }
 
+bool WriteSet::are_disks_busy() const { return disk_time_ && *disk_time_ >= kBusyDiskTime; }
+
+uint64_t WriteSet::get_quota_bytes() const { return are_disks_busy() ? quota_bytes_ / 4 : quota_bytes_; }
+
+Task<> WriteSet::query_member_load(TargetId target_id) {
+  const auto reply = co_await connection_.call_target(target_id, GetTargetLoadRequest{}, {.timeout = 250ms});
+  const auto member = std::ranges::find(members_, target_id, &Member::target_id);
+  if (reply && member != members_.end()) member->queued_bytes = reply->pending_cost;
+}
+
 Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placement) {
   const TimePoint now = get_time();
   is_resuming_ |= now >= std::exchange(idle_time_, now + kIdleTimeout);
   std::erase_if(members_, [&](const Member& member) { return !is_healthy(get_target(member)); });
+  if (are_disks_busy() && now >= next_load_query_time_) {
+    next_load_query_time_ = now + 250ms;
+    for (const Member& member : members_) load_queries_.spawn(query_member_load(member.target_id));
+  }
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
@@ -98,7 +112,7 @@ Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placem
                              std::max(width_, members_.size());
   const auto is_due = [&] {
     const auto is_exhausted = [&](const Member& member) {
-      return is_filling_up(member) || (now >= next_renewal_time_ && member.placed_bytes >= quota_bytes_);
+      return is_filling_up(member) || (now >= next_renewal_time_ && member.placed_bytes >= get_quota_bytes());
     };
     return (now >= next_renewal_time_ && (is_resuming_ || members_.size() < needed_width_)) ||
            std::ranges::any_of(members_, is_exhausted);
@@ -153,7 +167,18 @@ void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   double turn_bytes = std::min((is_turn_long ? kLongTurnBytes : kShortTurnBytes) * available_bytes /
                                    static_cast<double>(max_available_bytes),
                                available_bytes / 64);
-  if (member->latency > 0s) {
+  if (are_disks_busy() && member->queued_bytes) {
+    double total_bytes = 0;
+    double count = 0;
+    for (const Member& other : members_) {
+      total_bytes += static_cast<double>(other.queued_bytes.value_or(0));
+      count += other.queued_bytes.has_value();
+    }
+    turn_bytes *= std::clamp(std::pow((total_bytes / count + kShortTurnBytes) /
+                                          (static_cast<double>(*member->queued_bytes) + kShortTurnBytes),
+                                      2),
+                             1 / kMaxLatencyRatio, kMaxLatencyRatio);
+  } else if (member->latency > 0s) {
     turn_bytes *= std::clamp(to_seconds(get_typical_latency()) / to_seconds(member->latency),
                              1 / kMaxLatencyRatio, kMaxLatencyRatio);
   }

@@ -44,10 +44,14 @@ class WriteSet {
     uint64_t placed_bytes = 0;
     // Rises with each placement. The member keeps its position in the order until the integer part changes.
     double turn = 0;
-    Duration latency{};  // A moving average.
+    Duration latency{};                    // A moving average.
+    std::optional<uint64_t> queued_bytes;  // At its disk, as of the last query.
   };
 
   Task<> renew_members();
+  Task<> query_member_load(TargetId target_id);
+  bool are_disks_busy() const;
+  uint64_t get_quota_bytes() const;
   void add_member(TargetId target_id);
   void insert_member(Member member);
   bool is_filling_up(const Member& member) const;
@@ -68,7 +72,9 @@ class WriteSet {
   TimePoint idle_time_ = TimePoint::min();         // A write after this time resumes the set.
   bool is_resuming_ = false;
   Condition renewed_;
+  TimePoint next_load_query_time_ = TimePoint::min();
   TaskGroup renewal_;
+  TaskGroup load_queries_;
 };
 
 }  // namespace ridge
