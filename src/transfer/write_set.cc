@@ -16,7 +16,7 @@ constexpr uint64_t kPendingBytesPerMember = 2 * kMiB;
 // Long turns batch small blobs, which saves CPU time. Short ones balance disks that have queues.
 constexpr double kShortTurnBytes = 256 * kKiB;
 constexpr double kLongTurnBytes = 2 * kMiB;
-constexpr Duration kBusyDiskTime = 100ms;
+constexpr uint64_t kBusyDriftFactor = 4;
 constexpr double kMaxLatencyRatio = 4;
 constexpr Duration kMinRenewalInterval = 1s;
 constexpr Duration kRenewalTimeout = 5s;
@@ -29,6 +29,12 @@ size_t draw_index(size_t size) { return get_runtime().get_random()() % size; }
 
 bool WriteSet::is_healthy(const TargetInfo& target) const {
   return is_target_assignable(target) && !monitor_.is_suspect(target.id);
+}
+
+// While the disks are the limit, connections cost no time, and a faster drift balances bursts and repairs
+// better.
+bool WriteSet::has_used_quota(const Member& member) const {
+  return member.placed_bytes >= (disk_time_ < kBusyDiskTime ? quota_bytes_ : quota_bytes_ / kBusyDriftFactor);
 }
 
 // Nearly full targets must fill evenly, or the last copies find no domain with room.
@@ -58,7 +64,7 @@ Task<> WriteSet::renew_members() {
   std::vector<TargetId> previous_ids;
   for (const Member& member : members_) {
     previous_ids.push_back(member.target_id);
-    if (member.placed_bytes < get_quota_bytes() && !is_filling_up(member))
+    if (!has_used_quota(member) && !is_filling_up(member))
       request.kept_target_ids.push_back(member.target_id);
   }
   const auto reply = co_await with_timeout(kRenewalTimeout, connection_.call_shard(kRootShard, request));
@@ -83,24 +89,10 @@ Task<> WriteSet::renew_members() {
   quota_bytes_ = (*reply)->quota_bytes;
 }
 
-bool WriteSet::are_disks_busy() const { return disk_time_ && *disk_time_ >= kBusyDiskTime; }
-
-uint64_t WriteSet::get_quota_bytes() const { return are_disks_busy() ? quota_bytes_ / 4 : quota_bytes_; }
-
-Task<> WriteSet::query_member_load(TargetId target_id) {
-  const auto reply = co_await connection_.call_target(target_id, GetTargetLoadRequest{}, {.timeout = 250ms});
-  const auto member = std::ranges::find(members_, target_id, &Member::target_id);
-  if (reply && member != members_.end()) member->queued_bytes = reply->pending_cost;
-}
-
 Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placement) {
   const TimePoint now = get_time();
   is_resuming_ |= now >= std::exchange(idle_time_, now + kIdleTimeout);
   std::erase_if(members_, [&](const Member& member) { return !is_healthy(get_target(member)); });
-  if (are_disks_busy() && now >= next_load_query_time_) {
-    next_load_query_time_ = now + 250ms;
-    for (const Member& member : members_) load_queries_.spawn(query_member_load(member.target_id));
-  }
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
@@ -112,7 +104,7 @@ Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placem
                              std::max(width_, members_.size());
   const auto is_due = [&] {
     const auto is_exhausted = [&](const Member& member) {
-      return is_filling_up(member) || (now >= next_renewal_time_ && member.placed_bytes >= get_quota_bytes());
+      return is_filling_up(member) || (now >= next_renewal_time_ && has_used_quota(member));
     };
     return (now >= next_renewal_time_ && (is_resuming_ || members_.size() < needed_width_)) ||
            std::ranges::any_of(members_, is_exhausted);
@@ -163,22 +155,11 @@ void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   const auto member = std::ranges::find(members_, target_id, &Member::target_id);
   const auto available_bytes = static_cast<double>(
       std::max<uint64_t>(get_target(*member).available_bytes, max_available_bytes / 64 + 1));
-  const bool is_turn_long = byte_count < kLargeUnitSize && disk_time_ && *disk_time_ < kBusyDiskTime;
+  const bool is_turn_long = byte_count < kLargeUnitSize && disk_time_ < kBusyDiskTime;
   double turn_bytes = std::min((is_turn_long ? kLongTurnBytes : kShortTurnBytes) * available_bytes /
                                    static_cast<double>(max_available_bytes),
                                available_bytes / 64);
-  if (are_disks_busy() && member->queued_bytes) {
-    double total_bytes = 0;
-    double count = 0;
-    for (const Member& other : members_) {
-      total_bytes += static_cast<double>(other.queued_bytes.value_or(0));
-      count += other.queued_bytes.has_value();
-    }
-    turn_bytes *= std::clamp(std::pow((total_bytes / count + kShortTurnBytes) /
-                                          (static_cast<double>(*member->queued_bytes) + kShortTurnBytes),
-                                      2),
-                             1 / kMaxLatencyRatio, kMaxLatencyRatio);
-  } else if (member->latency > 0s) {
+  if (member->latency > 0s) {
     turn_bytes *= std::clamp(to_seconds(get_typical_latency()) / to_seconds(member->latency),
                              1 / kMaxLatencyRatio, kMaxLatencyRatio);
   }
@@ -193,7 +174,7 @@ void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
 }
 
 void WriteSet::record_latency(TargetId target_id, Duration latency, Duration disk_time) {
-  disk_time_ = (15 * disk_time_.value_or(2 * kBusyDiskTime) + disk_time) / 16;
+  disk_time_ = (15 * disk_time_ + disk_time) / 16;
   const auto member = std::ranges::find(members_, target_id, &Member::target_id);
   if (member != members_.end())
     member->latency = member->latency == 0s ? latency : (member->latency + latency) / 2;

@@ -39,21 +39,21 @@ class WriteSet {
   Duration get_typical_latency() const;
 
  private:
+  // Disks that take longer for a put have queues.
+  static constexpr Duration kBusyDiskTime = 100ms;
+
   struct Member {
     TargetId target_id{};
     uint64_t placed_bytes = 0;
     // Rises with each placement. The member keeps its position in the order until the integer part changes.
     double turn = 0;
-    Duration latency{};                    // A moving average.
-    std::optional<uint64_t> queued_bytes;  // At its disk, as of the last query.
+    Duration latency{};  // A moving average.
   };
 
   Task<> renew_members();
-  Task<> query_member_load(TargetId target_id);
-  bool are_disks_busy() const;
-  uint64_t get_quota_bytes() const;
   void add_member(TargetId target_id);
   void insert_member(Member member);
+  bool has_used_quota(const Member& member) const;
   bool is_filling_up(const Member& member) const;
   const TargetInfo& get_target(const Member& member) const {
     return *connection_.get_map()->find_target(member.target_id);
@@ -64,17 +64,15 @@ class WriteSet {
   std::vector<Member> members_;  // The next to be used is first.
   uint64_t quota_bytes_ = UINT64_MAX;
   uint64_t pending_bytes_ = 0;
-  std::optional<Duration> disk_time_;  // A moving average of PutBlobReply::disk_time.
-  size_t width_ = 0;                   // Of the last request.
-  size_t needed_width_ = 0;            // The most that a write has needed since.
+  Duration disk_time_ = 2 * kBusyDiskTime;  // A moving average of PutBlobReply::disk_time.
+  size_t width_ = 0;                        // Of the last request.
+  size_t needed_width_ = 0;                 // The most that a write has needed since.
   TimePoint next_renewal_time_ = TimePoint::min();
   TimePoint renewal_deadline_ = TimePoint::min();  // Writes wait for the present request until then.
   TimePoint idle_time_ = TimePoint::min();         // A write after this time resumes the set.
   bool is_resuming_ = false;
   Condition renewed_;
-  TimePoint next_load_query_time_ = TimePoint::min();
   TaskGroup renewal_;
-  TaskGroup load_queries_;
 };
 
 }  // namespace ridge
