@@ -11,7 +11,7 @@
 
 namespace ridge {
 
-// Serves ResyncChunkRequest on one thread of a storage server, with a bound on the bytes in memory.
+// Serves ResyncBatchRequest on one thread of a storage server, with a bound on the bytes in memory.
 class ResyncWorker {
  public:
   // Adds its handler to `node_service`, which must be destroyed first. `get_writer_idle_time` supplies
@@ -20,7 +20,8 @@ class ResyncWorker {
                std::function<Duration()> get_writer_idle_time);
 
  private:
-  Task<Result<ResyncChunkReply>> resync_chunk(const Identity& caller, ResyncChunkRequest request);
+  Task<Result<ResyncBatchReply>> resync_batch(const Identity& caller, ResyncBatchRequest batch);
+  Task<Result<ResyncChunkReply>> resync_chunk(const ResyncChunkRequest& request);
 
   ClusterConnection& connection_;
   std::function<Duration()> get_writer_idle_time_;

@@ -219,7 +219,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     return std::pair(state_.get_edit_count(task.inode_id), state_.map_tracker.get_placement_version());
   };
   const auto snapshot_versions = get_versions();
-  const Result<WorkerPool::Slot> slot = co_await workers_.acquire_slot(snapshot.chunk, size.source_bytes);
+  const Result<WorkerPool::Slot> slot =
+      co_await workers_.acquire_slot(snapshot.chunk, plan, size.source_bytes);
   if (!slot) co_return Attempt{make_retry(slot.error())};
   if (task.is_pausable && state_.is_resync_paused()) co_return Attempt{make_pause_failure()};
   if (get_versions() != snapshot_versions && !snapshot.is_candidate) {

@@ -12,6 +12,11 @@ constexpr Duration kSlowTaskTime = 3s;
 // A target collects the blobs of failed tasks once their grant closes, so grants are used only briefly.
 constexpr Duration kGrantUseTime = 10s;
 constexpr size_t kSpareGrantCount = 2;
+// Tasks up to this size go to a worker together, in one call for each interval.
+constexpr uint64_t kMaxBatchedTaskBytes = 256 * kKiB;
+constexpr Duration kBatchInterval = 10ms;
+// A silent worker is left this soon if others have the bytes too.
+constexpr Duration kReplaceableSilenceTimeout = 500ms;
 
 // Keeps a counter raised for its lifetime, which cancellation can end.
 class CountGuard {
@@ -24,6 +29,11 @@ class CountGuard {
   uint64_t& counter_;
 };
 
+// False for the first resync of new contents, which needs the blob on its worker's server.
+bool may_have_other_source(const ResyncChunkRequest& request) {
+  return !request.chunk.flags.is_exposed || get_current_copy(request.chunk).layers.size() > 1;
+}
+
 uint64_t draw_index(uint64_t size) { return get_runtime().get_random()() % size; }
 
 }  // namespace
@@ -35,16 +45,23 @@ WorkerPool::Worker* WorkerPool::find_worker(TargetId target_id, bool should_incl
   if (target == nullptr || target->state != TargetState::kUp) return nullptr;
   const auto [entry, is_new] = workers_.try_emplace(target->address);
   if (is_new) entry->second.address = target->address;
-  return should_include_avoided || entry->second.avoided_until <= get_time() ? &entry->second : nullptr;
+  const bool is_avoided =
+      entry->second.avoided_until > get_time() || target->health != TargetHealth::kHealthy;
+  return should_include_avoided || !is_avoided ? &entry->second : nullptr;
 }
 
-WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk) {
+WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk, const ResyncPlan& plan) {
+  const bool adds_parity = std::ranges::any_of(
+      plan.copies, [](const CopyPlan& copy) { return copy.parity_mirror_id != MirrorId{}; });
+  const auto rank_layer = [&](const Layer& layer) {
+    const bool is_read =
+        !plan.patch || layer.generation > plan.patch->base_generation || (adds_parity && !layer.parity);
+    return std::pair(is_read, count_bytes(layer.ranges));
+  };
   const ClusterMap& map = state_.shard.get_map();
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
-    const BlobList& units = std::ranges::max_element(copy.layers, {}, [](const Layer& layer) {
-                              return count_bytes(layer.ranges);
-                            })->units;
+    const BlobList& units = std::ranges::max_element(copy.layers, {}, rank_layer)->units;
     const uint64_t first_index = draw_index(units.size());
     for (size_t offset = 0; offset < units.size(); ++offset) {
       const BlobRef& blob = units[(first_index + offset) % units.size()];
@@ -67,16 +84,18 @@ uint64_t WorkerPool::get_window_bytes() const {
                   state_.options.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
 }
 
-Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, uint64_t byte_count) {
+Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, const ResyncPlan& plan,
+                                                        uint64_t byte_count) {
   const FileOptions& options = state_.options;
   const auto get_share = [byte_count](uint64_t max_task_count, uint64_t max_bytes) {
     return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
   };
   Slot slot;
+  slot.byte_count_ = byte_count;
   // The worker may fail while the task waits for it.
   for (TimePoint avoided_until; slot.worker_ == nullptr || slot.worker_->avoided_until != avoided_until;) {
     slot.worker_permit_ = {};
-    Worker* worker = slot.worker_ = choose_worker(chunk);
+    Worker* worker = slot.worker_ = choose_worker(chunk, plan);
     if (worker == nullptr) co_return make_error(ErrorCode::kUnreachable, "no storage server is up");
     avoided_until = worker->avoided_until;
     if (worker->window.get_used_count() == 0) worker->last_prompt_time = get_time();
@@ -93,21 +112,56 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, uint
   co_return slot;
 }
 
+Task<> WorkerPool::send_batch(Worker& worker, std::shared_ptr<Batch> batch) {
+  if (batch == worker.open_batch) {
+    if (const TimePoint send_time = worker.last_call_time + kBatchInterval; send_time > get_time())
+      co_await batch->is_full.wait_until(send_time);
+    if (batch == worker.open_batch) worker.open_batch.reset();
+  }
+  const std::vector<ResyncChunkRequest>& requests = batch->request.requests;
+  CallOptions options{.timeout = state_.options.task_timeout};
+  // A worker that has failed before may only be busy.
+  if (worker.avoided_until + kAvoidanceTime <= get_time() &&
+      std::ranges::any_of(requests, may_have_other_source))
+    options.silence_timeout = kReplaceableSilenceTimeout;
+  const TimePoint start_time = worker.last_call_time = get_time();
+  Result<ResyncBatchReply>& reply = batch->reply;
+  reply =
+      co_await state_.connection.get_rpc_client().call(worker.address, kNodeRoute, batch->request, options);
+  if (reply && reply->replies.size() != requests.size())
+    reply = Error{ErrorCode::kProtocol, "the reply count differs from the request count"};
+  const TimePoint now = get_time();
+  if (reply) {
+    for (const ResyncChunkReply& task_reply : reply->replies)
+      state_.pacer.record_task(now - start_time, task_reply.writer_idle_time);
+    if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
+  } else {
+    worker.avoided_until = now + kAvoidanceTime;
+  }
+  batch->has_reply.set();
+}
+
 Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const ResyncChunkRequest& request) {
   Worker& worker = *slot.worker_;
   const CountGuard running(running_task_count_);
-  const TimePoint start_time = get_time();
-  Result<ResyncChunkReply> reply = co_await state_.connection.get_rpc_client().call(
-      worker.address, kNodeRoute, request, {.timeout = state_.options.task_timeout});
-  const TimePoint now = get_time();
-  if (!reply) {
-    worker.avoided_until = now + kAvoidanceTime;
-    co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
-                         format_address(worker.address), reply.error().message);
+  const bool is_small = slot.byte_count_ <= kMaxBatchedTaskBytes &&
+                        estimate_record_size(request.chunk) <= kMaxBatchedTaskBytes / 4;
+  const std::shared_ptr<Batch> batch =
+      is_small && worker.open_batch ? worker.open_batch : std::make_shared<Batch>();
+  const size_t index = batch->request.requests.size();
+  batch->request.requests.push_back(request);
+  if (is_small) worker.open_batch = batch;
+  if (index + 1 == ResyncBatchRequest::kMaxRequestCount) {
+    worker.open_batch.reset();
+    batch->is_full.set();
   }
-  state_.pacer.record_task(now - start_time, reply->writer_idle_time);
-  if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
-  co_return reply;
+  if (index == 0) calls_.spawn(send_batch(worker, batch));
+  co_await batch->has_reply.wait();
+  if (!batch->reply) {
+    co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
+                         format_address(worker.address), batch->reply.error().message);
+  }
+  co_return std::move(batch->reply->replies[index]);
 }
 
 std::optional<BlobId> WorkerPool::take_blob_ids(uint32_t count) {
