@@ -22,26 +22,16 @@ struct ResyncChunkReply {
 // Carries out a plan on a snapshot, and returns the new blobs once they are durable. The worker commits
 // nothing: the leader applies the result. A retry needs new blob ids: a duplicate fails with kConflict.
 struct ResyncChunkRequest {
+  static constexpr MethodId kMethod = 600;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = ResyncChunkReply;
+
   uint64_t map_epoch = 0;  // The worker's map must be at least this new.
   Chunk chunk;             // Normalized.
   ResyncPlan plan;
   BlobId first_blob_id{};  // Consecutive ids of one open grant.
   uint32_t blob_id_count = 0;
   std::vector<TargetId> excluded_target_ids;  // They take none of the new blobs.
-};
-
-struct ResyncBatchReply {
-  std::vector<ResyncChunkReply> replies;  // In the order of the requests.
-};
-
-// Runs the requests concurrently, and replies once all have ended.
-struct ResyncBatchRequest {
-  static constexpr MethodId kMethod = 600;
-  static constexpr Role kMinimumRole = Role::kServer;
-  using Reply = ResyncBatchReply;
-  static constexpr size_t kMaxRequestCount = 32;
-
-  std::vector<ResyncChunkRequest> requests;
 };
 
 }  // namespace ridge

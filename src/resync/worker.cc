@@ -4,7 +4,6 @@
 
 #include "base/simulation_hooks.h"
 #include "resync/chunk_task.h"
-#include "runtime/task_group.h"
 
 namespace ridge {
 namespace {
@@ -53,29 +52,11 @@ ResyncWorker::ResyncWorker(ClusterConnection& connection, RpcService& node_servi
       get_writer_idle_time_(std::move(get_writer_idle_time)),
       blob_writer_(connection),
       memory_budget_(kMemoryBudgetBytes) {
-  node_service.add_handler(this, &ResyncWorker::resync_batch);
+  node_service.add_handler(this, &ResyncWorker::resync_chunk);
 }
 
-Task<Result<ResyncBatchReply>> ResyncWorker::resync_batch(const Identity& /*caller*/,
-                                                          ResyncBatchRequest batch) {
-  if (batch.requests.size() > ResyncBatchRequest::kMaxRequestCount) {
-    co_return make_error(ErrorCode::kTooLarge, "a batch has {} chunks; the limit is {}",
-                         batch.requests.size(), ResyncBatchRequest::kMaxRequestCount);
-  }
-  std::vector<Task<Result<ResyncChunkReply>>> tasks;
-  tasks.reserve(batch.requests.size());
-  for (const ResyncChunkRequest& request : batch.requests) tasks.push_back(resync_chunk(request));
-  ResyncBatchReply batch_reply;
-  for (Result<ResyncChunkReply>& reply : co_await when_all(std::move(tasks))) {
-    const ChunkIndex index = batch.requests[batch_reply.replies.size()].chunk.index;
-    batch_reply.replies.push_back(
-        reply ? std::move(*reply)
-              : ResyncChunkReply{{.chunk_index = index}, reply.error().message, reply.error().code});
-  }
-  co_return batch_reply;
-}
-
-Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const ResyncChunkRequest& request) {
+Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*caller*/,
+                                                          ResyncChunkRequest request) {
   RIDGE_CO_TRY(validate_request(request));
   if (auto result = resync_without_data(request.chunk, request.plan))
     co_return ResyncChunkReply{std::move(*result)};

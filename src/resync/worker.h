@@ -11,7 +11,7 @@
 
 namespace ridge {
 
-// Serves ResyncBatchRequest on one thread of a storage server, with a bound on the bytes in memory.
+// Serves ResyncChunkRequest on one thread of a storage server, with a bound on the bytes in memory.
 class ResyncWorker {
  public:
   // Adds its handler to `node_service`, which must be destroyed first. `get_writer_idle_time` supplies
@@ -20,8 +20,7 @@ class ResyncWorker {
                std::function<Duration()> get_writer_idle_time);
 
  private:
-  Task<Result<ResyncBatchReply>> resync_batch(const Identity& caller, ResyncBatchRequest batch);
-  Task<Result<ResyncChunkReply>> resync_chunk(const ResyncChunkRequest& request);
+  Task<Result<ResyncChunkReply>> resync_chunk(const Identity& caller, ResyncChunkRequest request);
 
   ClusterConnection& connection_;
   std::function<Duration()> get_writer_idle_time_;

@@ -17,6 +17,7 @@ bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.ne
 
 }  // namespace
 
+// Returns an upper bound of the encoded size of the chunk's copies.
 uint64_t estimate_record_size(const Chunk& chunk) {
   constexpr uint64_t kRangeBytes = 12;
   constexpr uint64_t kBlobBytes = 28;

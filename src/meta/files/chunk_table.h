@@ -20,9 +20,6 @@ inline constexpr uint64_t kFullRecordLoadPercent = UINT32_MAX;
 // Returns the size of the chunk's patches, in percent of the bounds in `options`.
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options);
 
-// Returns an upper bound of the encoded size of the chunk's copies.
-uint64_t estimate_record_size(const Chunk& chunk);
-
 // Stores chunks, and keeps everything that is derived from their blobs.
 class ChunkTable {
  public:

@@ -12,9 +12,6 @@ constexpr Duration kSlowTaskTime = 3s;
 // A target collects the blobs of failed tasks once their grant closes, so grants are used only briefly.
 constexpr Duration kGrantUseTime = 10s;
 constexpr size_t kSpareGrantCount = 2;
-// Tasks up to this size go to a worker together, in one call for each interval.
-constexpr uint64_t kMaxBatchedTaskBytes = 256 * kKiB;
-constexpr Duration kBatchInterval = 10ms;
 // A silent worker is left this soon if others have the bytes too.
 constexpr Duration kReplaceableSilenceTimeout = 500ms;
 
@@ -91,7 +88,6 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, cons
     return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
   };
   Slot slot;
-  slot.byte_count_ = byte_count;
   // The worker may fail while the task waits for it.
   for (TimePoint avoided_until; slot.worker_ == nullptr || slot.worker_->avoided_until != avoided_until;) {
     slot.worker_permit_ = {};
@@ -112,56 +108,26 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, cons
   co_return slot;
 }
 
-Task<> WorkerPool::send_batch(Worker& worker, std::shared_ptr<Batch> batch) {
-  if (batch == worker.open_batch) {
-    if (const TimePoint send_time = worker.last_call_time + kBatchInterval; send_time > get_time())
-      co_await batch->is_full.wait_until(send_time);
-    if (batch == worker.open_batch) worker.open_batch.reset();
-  }
-  const std::vector<ResyncChunkRequest>& requests = batch->request.requests;
-  CallOptions options{.timeout = state_.options.task_timeout};
-  // A worker that has failed before may only be busy.
-  if (worker.avoided_until + kAvoidanceTime <= get_time() &&
-      std::ranges::any_of(requests, may_have_other_source))
-    options.silence_timeout = kReplaceableSilenceTimeout;
-  const TimePoint start_time = worker.last_call_time = get_time();
-  Result<ResyncBatchReply>& reply = batch->reply;
-  reply =
-      co_await state_.connection.get_rpc_client().call(worker.address, kNodeRoute, batch->request, options);
-  if (reply && reply->replies.size() != requests.size())
-    reply = Error{ErrorCode::kProtocol, "the reply count differs from the request count"};
-  const TimePoint now = get_time();
-  if (reply) {
-    for (const ResyncChunkReply& task_reply : reply->replies)
-      state_.pacer.record_task(now - start_time, task_reply.writer_idle_time);
-    if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
-  } else {
-    worker.avoided_until = now + kAvoidanceTime;
-  }
-  batch->has_reply.set();
-}
-
 Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const ResyncChunkRequest& request) {
   Worker& worker = *slot.worker_;
   const CountGuard running(running_task_count_);
-  const bool is_small = slot.byte_count_ <= kMaxBatchedTaskBytes &&
-                        estimate_record_size(request.chunk) <= kMaxBatchedTaskBytes / 4;
-  const std::shared_ptr<Batch> batch =
-      is_small && worker.open_batch ? worker.open_batch : std::make_shared<Batch>();
-  const size_t index = batch->request.requests.size();
-  batch->request.requests.push_back(request);
-  if (is_small) worker.open_batch = batch;
-  if (index + 1 == ResyncBatchRequest::kMaxRequestCount) {
-    worker.open_batch.reset();
-    batch->is_full.set();
-  }
-  if (index == 0) calls_.spawn(send_batch(worker, batch));
-  co_await batch->has_reply.wait();
-  if (!batch->reply) {
+  const TimePoint start_time = get_time();
+  CallOptions options{.timeout = state_.options.task_timeout};
+  // A worker that has just failed gets the full timeout, because it may only be busy.
+  if (may_have_other_source(request) &&
+      (worker.avoided_until == TimePoint() || worker.avoided_until + kAvoidanceTime <= start_time))
+    options.silence_timeout = kReplaceableSilenceTimeout;
+  Result<ResyncChunkReply> reply =
+      co_await state_.connection.get_rpc_client().call(worker.address, kNodeRoute, request, options);
+  const TimePoint now = get_time();
+  if (!reply) {
+    worker.avoided_until = now + kAvoidanceTime;
     co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
-                         format_address(worker.address), batch->reply.error().message);
+                         format_address(worker.address), reply.error().message);
   }
-  co_return std::move(batch->reply->replies[index]);
+  state_.pacer.record_task(now - start_time, reply->writer_idle_time);
+  if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
+  co_return reply;
 }
 
 std::optional<BlobId> WorkerPool::take_blob_ids(uint32_t count) {

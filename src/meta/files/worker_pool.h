@@ -3,7 +3,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
-#include <memory>
 
 #include "meta/files/file_state.h"
 #include "protocol/resync_messages.h"
@@ -21,7 +20,6 @@ class WorkerPool {
     friend class WorkerPool;
 
     Worker* worker_ = nullptr;
-    uint64_t byte_count_ = 0;
     Semaphore::Permit worker_permit_;
     Semaphore::Permit pool_permit_;
   };
@@ -33,7 +31,7 @@ class WorkerPool {
   Task<Result<Slot>> acquire_slot(const Chunk& chunk, const ResyncPlan& plan, uint64_t byte_count);
   // Returns the first of `count` consecutive ids of a committed grant of kLeaderSession.
   Task<BlobId> allocate_blob_ids(uint32_t count);
-  // Small tasks for one worker share a call. A worker that fails a call is avoided for some seconds.
+  // A worker that fails a call is avoided for some seconds.
   Task<Result<ResyncChunkReply>> call_worker(const Slot& slot, const ResyncChunkRequest& request);
 
   uint64_t get_running_task_count() const { return running_task_count_; }
@@ -42,19 +40,10 @@ class WorkerPool {
   // A task takes a share of a window's units for its count or its bytes, whichever is greater.
   static constexpr uint64_t kWindowUnitCount = uint64_t{1} << 24;
 
-  struct Batch {
-    ResyncBatchRequest request;
-    Result<ResyncBatchReply> reply = Error();
-    Event is_full;
-    Event has_reply;
-  };
-
   struct Worker {
     Address address;
     Semaphore window{kWindowUnitCount};
     uint64_t waiting_task_count = 0;
-    std::shared_ptr<Batch> open_batch;  // Not sent yet.
-    TimePoint last_call_time = TimePoint::min();
     TimePoint avoided_until;
     TimePoint last_prompt_time;  // When it was last idle, or last finished a task quickly.
   };
@@ -67,7 +56,6 @@ class WorkerPool {
 
   Worker* find_worker(TargetId target_id, bool should_include_avoided);
   Worker* choose_worker(const Chunk& chunk, const ResyncPlan& plan);
-  Task<> send_batch(Worker& worker, std::shared_ptr<Batch> batch);
   uint64_t get_window_bytes() const;
   std::optional<BlobId> take_blob_ids(uint32_t count);
   Task<> open_grants();
@@ -79,7 +67,6 @@ class WorkerPool {
   std::deque<LeaderGrant> grants_;
   Condition grants_opened_;
   TaskGroup grant_opener_;
-  TaskGroup calls_;
 };
 
 }  // namespace ridge

@@ -178,10 +178,8 @@ SIMULATION_TEST_F(Space, ADuplicatedResyncRequestStoresNoSecondBlob) {
     for (uint32_t index = 0; index < kRequestCount; ++index) {
       // Each pair arrives in reverse order.
       request.first_blob_id = make_blob_id(grant_id, index ^ 1);
-      CO_ASSERT_ASSIGN(const ResyncBatchReply reply,
-                       co_await server->get_rpc_client().call(map->targets[0].address, kNodeRoute,
-                                                              ResyncBatchRequest{{request}}));
-      EXPECT_EQ(reply.replies.at(0).failure_code == ErrorCode::kConflict, is_duplicate);
+      const auto reply = co_await server->get_rpc_client().call(map->targets[0].address, kNodeRoute, request);
+      EXPECT_EQ(reply.has_error_code(ErrorCode::kConflict), is_duplicate);
     }
     EXPECT_EQ((co_await get_disk_totals()).blob_count, 1 + kRequestCount);
   }

@@ -243,7 +243,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
   EXPECT_EQ(reached_methods, expected_methods);
   EXPECT_THAT(refused_methods,
               testing::IsSupersetOf({DeleteBlobsRequest::kMethod, ListBlobsRequest::kMethod,
-                                     ResyncBatchRequest::kMethod, RegisterTargetsRequest::kMethod,
+                                     ResyncChunkRequest::kMethod, RegisterTargetsRequest::kMethod,
                                      PrepareRequest::kMethod, ReadExportRequest::kMethod,
                                      RevokeKeyRequest::kMethod, ReadAuditLogRequest::kMethod}));
 }

@@ -57,9 +57,7 @@ class Transfer : public BlobIdSource {
           return target.state == TargetState::kUp && get_host({.target_id = target.id}).has_running_process();
         })->address;
     RpcClient server_client(cluster->get_connection_options({.role = Role::kServer}).key);
-    RIDGE_CO_ASSIGN(const ResyncBatchReply batch,
-                    co_await server_client.call(address, kNodeRoute, ResyncBatchRequest{{request}}));
-    const ResyncChunkReply& reply = batch.replies.at(0);
+    RIDGE_CO_ASSIGN(ResyncChunkReply reply, co_await server_client.call(address, kNodeRoute, request));
     RIDGE_CO_TRY(LayoutEditor(layout, store, get_map()).apply_resync(FileLayout(layout), {}, reply.result));
     co_return reply;
   }
