@@ -16,14 +16,19 @@ constexpr uint64_t kMergeSizeRatio = 4;
 constexpr uint64_t kSmallCopyHiddenBytes = 64 * kKiB;
 // Smaller layers are narrow stripes, whose separate parity is larger than their merge.
 constexpr uint64_t kMinSeparatelyEncodedBytes = RIDGE_STEP_SIZE(64) * kKiB;
+constexpr uint64_t kNearlyFullHiddenDivisor = 32;
+
+uint64_t count_stored_bytes(const ChunkCopy& copy) {
+  uint64_t byte_count = 0;
+  for (const Layer& layer : copy.layers) byte_count += count_bytes(layer.ranges);
+  return byte_count;
+}
 
 // Returns how many overwritten or zeroed bytes a copy on `target` may keep. The fuller the target, the fewer.
 uint64_t get_max_hidden_bytes(uint64_t visible_bytes, const TargetInfo* target) {
-  const auto has_free_percent = [&](uint64_t percent) {
-    return target == nullptr || target->available_bytes >= target->capacity_bytes / 100 * percent;
-  };
-  if (!has_free_percent(10)) return visible_bytes / 32;
-  if (!has_free_percent(40)) return visible_bytes / 3;
+  if (target != nullptr && is_target_nearly_full(*target)) return visible_bytes / kNearlyFullHiddenDivisor;
+  if (target != nullptr && target->available_bytes < target->capacity_bytes / 100 * 40)
+    return visible_bytes / 3;
   return std::max(visible_bytes / 3, std::min(visible_bytes, kSmallCopyHiddenBytes));
 }
 
@@ -32,12 +37,9 @@ uint64_t get_max_hidden_bytes(uint64_t visible_bytes, const TargetInfo* target) 
 size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map) {
   const std::vector<Layer>& layers = copy.layers;
   if (is_copy_folded(copy)) return layers.size();
-  uint64_t stored_bytes = 0;
+  const uint64_t stored_bytes = count_stored_bytes(copy);
   size_t range_count = 0;
-  for (const Layer& layer : layers) {
-    stored_bytes += count_bytes(layer.ranges);
-    range_count += layer.ranges.size();
-  }
+  for (const Layer& layer : layers) range_count += layer.ranges.size();
   const uint64_t visible_bytes = count_bytes(copy.data_ranges);
   // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
   if (stored_bytes - visible_bytes >
@@ -68,6 +70,18 @@ size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry) {
     new_bytes += count_bytes(layer->ranges);
   const bool are_new_layers_small = new_count > 1 && new_bytes < new_count * kMinSeparatelyEncodedBytes;
   return std::min(shaped_count, layers.size() - (are_new_layers_small ? new_count : 0));
+}
+
+bool is_target_nearly_full(const TargetInfo& target) {
+  return target.available_bytes < target.capacity_bytes / 10;
+}
+
+bool has_reclaimable_bytes(const Chunk& chunk) {
+  return std::ranges::any_of(chunk.copies, [&](const ChunkCopy& copy) {
+    if (copy.generation != chunk.generation || is_copy_folded(copy)) return false;
+    const uint64_t visible_bytes = count_bytes(copy.data_ranges);
+    return count_stored_bytes(copy) - visible_bytes > visible_bytes / kNearlyFullHiddenDivisor;
+  });
 }
 
 bool is_merge_urgent(const ChunkCopy& copy) { return copy.layers.size() >= kUrgentLayerCount; }

@@ -16,6 +16,12 @@ size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map);
 // merge.
 size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry);
 
+// True if the target is so full that its copies are folded even for a few overwritten bytes.
+bool is_target_nearly_full(const TargetInfo& target);
+
+// True if a current copy would be folded on a nearly full target.
+bool has_reclaimable_bytes(const Chunk& chunk);
+
 // True if the copy has so many layers that they are merged even if that loses redundancy.
 bool is_merge_urgent(const ChunkCopy& copy);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "layout/merge_rule.h"
+
 namespace ridge {
 namespace {
 
@@ -14,6 +16,8 @@ bool has_later_chunks(const Inode& inode) {
 }
 
 bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.needs_work(); }
+
+bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimable_bytes(*chunk); }
 
 }  // namespace
 
@@ -163,6 +167,12 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
     overfull_chunks_[{inode_id, index}] = load_percent;
   } else {
     overfull_chunks_.erase({inode_id, index});
+  }
+  if (const bool was_foldable = is_foldable(old_chunk); was_foldable && !is_foldable(new_chunk)) {
+    transaction.erase(make_key(FileKey::kFoldableChunk, inode_id, index));
+  } else if (!was_foldable && is_foldable(new_chunk)) {
+    transaction.put(make_key(FileKey::kFoldableChunk, inode_id, index), {});
+    ++foldable_sequence_;
   }
   if (index == 0) return;
 

@@ -61,6 +61,8 @@ class ChunkTable {
   // The chunks of the file that were at their bounds when they were last stored in this term, with their
   // get_patch_load_percent().
   std::vector<std::pair<ChunkIndex, uint64_t>> list_overfull_chunks(InodeId inode_id) const;
+  // Rises whenever a chunk gets a FileKey::kFoldableChunk key.
+  uint64_t get_foldable_sequence() const { return foldable_sequence_; }
 
  private:
   struct ReferenceChange {
@@ -77,6 +79,7 @@ class ChunkTable {
   DeletionQueue& deletions_;
   const FileOptions& options_;
   ChunkCache cache_;
+  uint64_t foldable_sequence_ = 0;
   std::vector<ReferenceChange> reference_changes_;  // Of the present transaction.
   absl::btree_map<std::pair<InodeId, ChunkIndex>, uint64_t> overfull_chunks_;
 };

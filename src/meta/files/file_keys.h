@@ -13,6 +13,7 @@ enum class FileKey : uint8_t {
   kTargetGroup = 'B',
   kChunk = 'C',
   kDeletedFile = 'D',
+  kFoldableChunk = 'F',
   kGrant = 'G',
   kScanCursor = 'H',
   kIndexBuildCursor = 'I',

@@ -29,7 +29,8 @@ class FileStore::Implementation {
   ResyncScheduler scheduler{*state, pass_runner};
   HealthScanner health_scanner{*state};
   SpaceReclaimer space_reclaimer{*state};
-  SpaceReporter space_reporter{state->shard.get_id(), state->totals, state->connection};
+  FoldScanner fold_scanner{*state};
+  SpaceReporter space_reporter{state->shard.get_id(), state->totals, fold_scanner, state->connection};
   ContentService content_service{*state, pass_runner, scheduler};
   WriterResyncService writer_resync_service{*state};
   MirrorService mirror_service{*state, pass_runner};

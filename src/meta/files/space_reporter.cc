@@ -10,8 +10,9 @@ constexpr Duration kDeletionStallTimeout = 20s;
 
 }  // namespace
 
-SpaceReporter::SpaceReporter(ShardId shard_id, const FileTotals& totals, ClusterConnection& connection)
-    : shard_id_(shard_id), totals_(totals), connection_(connection) {
+SpaceReporter::SpaceReporter(ShardId shard_id, const FileTotals& totals, const FoldScanner& fold_scanner,
+                             ClusterConnection& connection)
+    : shard_id_(shard_id), totals_(totals), fold_scanner_(fold_scanner), connection_(connection) {
   tasks_.spawn(send_reports());
 }
 
@@ -27,7 +28,8 @@ ShardSpace SpaceReporter::measure_space() {
           .domain_count = counts.deferred_bytes > 0 ? totals_.get().deferred_domain_count : 0,
           .is_deleting = get_time() < release_deadline_ ||
                          (pending_count > 0 && get_time() < deletion_progress_time_ + kDeletionStallTimeout),
-          .is_resyncing = counts.exposed_queue_length + counts.redundant_queue_length > 0};
+          .is_resyncing = counts.exposed_queue_length + counts.redundant_queue_length > 0 ||
+                          fold_scanner_.may_free_space()};
 }
 
 Task<> SpaceReporter::send_reports() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/connection.h"
+#include "meta/files/fold_scanner.h"
 #include "meta/files/totals.h"
 #include "protocol/space_messages.h"
 #include "runtime/task_group.h"
@@ -10,7 +11,8 @@ namespace ridge {
 // Tells the root group how much space the shard's files still need, and whether the shard is freeing space.
 class SpaceReporter {
  public:
-  SpaceReporter(ShardId shard_id, const FileTotals& totals, ClusterConnection& connection);
+  SpaceReporter(ShardId shard_id, const FileTotals& totals, const FoldScanner& fold_scanner,
+                ClusterConnection& connection);
 
   // Call it when the totals may have changed.
   void record_change() { changed_.notify_all(); }
@@ -23,6 +25,7 @@ class SpaceReporter {
 
   ShardId shard_id_;
   const FileTotals& totals_;
+  const FoldScanner& fold_scanner_;
   ClusterConnection& connection_;
   uint64_t pending_deletion_count_ = 0;
   TimePoint deletion_progress_time_;               // Of the last change of `pending_deletion_count_`.

@@ -104,6 +104,7 @@ SIMULATION_TEST_F(LayeredCopy, SmallOverwritesCostAFewTimesTheirBytes) {
     co_await expect_clean_check();
     co_await destroy_server(co_await get_server(file, 1));
     co_await expect_contents(file);
+    co_await truncate_file(file, 0);
     co_await remove_file(file);
   }
 }
