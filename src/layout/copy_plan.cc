@@ -85,6 +85,14 @@ bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
   return copy != nullptr && copy->generation == chunk.generation && (is_data || has_complete_parity(*copy));
 }
 
+bool is_merge(const Chunk& chunk, const ResyncPlan& plan) {
+  return std::ranges::any_of(plan.copies, [&](const CopyPlan& copy_plan) {
+    const ChunkCopy* copy = find_copy(chunk, copy_plan.mirror_id);
+    return copy_plan.needs_data && copy != nullptr && copy->generation == chunk.generation &&
+           !is_copy_folded(*copy);
+  });
+}
+
 ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                        const ResyncScope& scope, bool should_fold) {
   ResyncPlan plan;

@@ -24,9 +24,17 @@ uint64_t count_stored_bytes(const ChunkCopy& copy) {
   return byte_count;
 }
 
-// Returns how many overwritten or zeroed bytes a copy on `target` may keep. The fuller the target, the fewer.
-uint64_t get_max_hidden_bytes(uint64_t visible_bytes, const TargetInfo* target) {
-  if (target != nullptr && is_target_nearly_full(*target)) return visible_bytes / kNearlyFullHiddenDivisor;
+// Returns how many overwritten or zeroed bytes a copy may keep. The fuller its first target, the fewer.
+uint64_t get_max_hidden_bytes(const ChunkCopy& copy, const ClusterMap& map) {
+  const uint64_t visible_bytes = count_bytes(copy.data_ranges);
+  const BlobList& units = copy.layers.front().units;
+  const TargetInfo* target = map.find_target(units.front().target_id);
+  if (target != nullptr && is_target_nearly_full(*target)) {
+    // The file must not count as unprotected for a fold that does not fit.
+    const bool does_fold_fit =
+        visible_bytes / units.size() <= target->available_bytes + target->resync_reserve_bytes / 2;
+    return does_fold_fit ? visible_bytes / kNearlyFullHiddenDivisor : UINT64_MAX;
+  }
   if (target != nullptr && target->available_bytes < target->capacity_bytes / 100 * 40)
     return visible_bytes / 3;
   return std::max(visible_bytes / 3, std::min(visible_bytes, kSmallCopyHiddenBytes));
@@ -42,8 +50,7 @@ size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map) {
   for (const Layer& layer : layers) range_count += layer.ranges.size();
   const uint64_t visible_bytes = count_bytes(copy.data_ranges);
   // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
-  if (stored_bytes - visible_bytes >
-          get_max_hidden_bytes(visible_bytes, map.find_target(layers.front().units.front().target_id)) ||
+  if (stored_bytes - visible_bytes > get_max_hidden_bytes(copy, map) ||
       std::max(range_count, copy.data_ranges.size()) > kMaxStableRangeCount ||
       std::ranges::adjacent_find(layers, {}, &Layer::generation) != layers.end()) {
     return 0;

@@ -17,6 +17,8 @@ struct ResyncChunkReply {
   ErrorCode failure_code = ErrorCode::kInternal;
   // The time since a client of any shard last stored a blob on a target of the worker's thread.
   Duration writer_idle_time = Duration::max();
+  // The blobs of a failed merge, which the shard deletes at once. A retry may need their space.
+  std::vector<BlobRef> abandoned_blobs;
 };
 
 // Carries out a plan on a snapshot, and returns the new blobs once they are durable. The worker commits
@@ -32,6 +34,7 @@ struct ResyncChunkRequest {
   BlobId first_blob_id{};  // Consecutive ids of one open grant.
   uint32_t blob_id_count = 0;
   std::vector<TargetId> excluded_target_ids;  // They take none of the new blobs.
+  std::vector<TargetId> suspect_target_ids;   // They did not answer the shard, so they are the last choice.
 };
 
 }  // namespace ridge

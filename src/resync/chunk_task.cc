@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "layout/copy_plan.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -38,6 +39,14 @@ void ChunkTask::record_failure(const Status& status) {
   if (status || !reply_.failure_reason.empty()) return;
   reply_.failure_code = status.error().code;
   reply_.failure_reason = fmt::format("chunk {}: {}", chunk_.index, status.error().message);
+}
+
+void ChunkTask::abandon_copy(const CopyResult& result) {
+  if (!result.layer || !is_merge(chunk_, request_.plan)) return;
+  for (size_t index = get_first_new_unit(result); index < get_stripe_width(*result.layer); ++index) {
+    const BlobRef& blob = get_unit(*result.layer, index);
+    if (blob.target_id != TargetId{}) reply_.abandoned_blobs.push_back(blob);
+  }
 }
 
 Status ChunkTask::check_placement(const CopyResult& result) {
@@ -96,7 +105,9 @@ Task<> ChunkTask::write_copies() {
   co_await writes.join();
   if (!reply_.failure_reason.empty()) {
     std::erase_if(reply_.result.copies, [&](const CopyResult& result) {
-      return request_.plan.is_atomic || is_optional_fold(result);
+      const bool is_useless = request_.plan.is_atomic || is_optional_fold(result);
+      if (is_useless) abandon_copy(result);
+      return is_useless;
     });
   }
 }
@@ -133,7 +144,8 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
                                          .allows_weak_placement = job.allows_weak_placement,
                                          .excluded_target_ids = request_.excluded_target_ids});
   record_failure(status);
-  if (status) reply_.result.copies.push_back(std::move(result));
+  if (!status) co_return abandon_copy(result);
+  reply_.result.copies.push_back(std::move(result));
 }
 
 Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {

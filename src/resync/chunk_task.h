@@ -32,6 +32,7 @@ class ChunkTask : private BlobIdSource {
   Task<> write_copy(CopyJob job, ByteChain contents);
   Task<Status> replace_blob(BlobId blob_id);
   Task<Result<ByteChain>> rebuild_unit(const Layer& layer, size_t unit_index);
+  void abandon_copy(const CopyResult& result);
   void record_failure(const Status& status);
 
   const ResyncChunkRequest& request_;

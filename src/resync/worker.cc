@@ -66,6 +66,10 @@ Task<Result<ResyncChunkReply>> ResyncWorker::resync_chunk(const Identity& /*call
                          request.first_blob_id);
   }
   RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
+  for (const TargetId target_id : request.suspect_target_ids) {
+    monitor_.record_failure(target_id);
+    blob_writer_.record_failure(target_id);
+  }
   const auto permit = co_await memory_budget_.acquire(get_charged_bytes(request));
   ResyncChunkReply reply = co_await ChunkTask(connection_, monitor_, blob_writer_, request).run();
   reply.writer_idle_time = get_writer_idle_time_();

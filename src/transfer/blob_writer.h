@@ -54,6 +54,8 @@ class BlobWriter {
 
   // Returns kRefused if the writable targets cannot take `slots` under the placement rule.
   Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement);
+  // Makes the target the last choice for some seconds.
+  void record_failure(TargetId target_id) { monitor_.record_failure(target_id); }
 
  private:
   struct Choice {

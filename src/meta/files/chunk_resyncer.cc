@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "layout/copy_plan.h"
 #include "layout/health.h"
 #include "meta/files/file_edit.h"
 
@@ -14,6 +15,7 @@ namespace {
 // A plan can have several steps, such as one for each copy that must be written again.
 constexpr int kMaxAttemptCount = 2 * kMaxDataMirrorCount;
 constexpr int kMaxFailedAttemptCount = 3;
+constexpr Duration kMergeRetryDelay = 300ms;
 constexpr size_t kMaxReplacementCount = 2048;
 
 class GrantPin {
@@ -41,10 +43,11 @@ std::optional<ChunkFailure> get_worker_failure(const ResyncChunkReply& reply) {
                       {reply.failure_code, reply.failure_reason}};
 }
 
-// Returns the blobs of `result` that have ids from `request`, sorted by id.
-std::vector<BlobRef> list_new_blobs(const ResyncChunkRequest& request, const ResyncResult& result,
+// Returns the blobs of `reply` that have ids from `request`, sorted by id.
+std::vector<BlobRef> list_new_blobs(const ResyncChunkRequest& request, const ResyncChunkReply& reply,
                                     uint64_t& byte_count) {
-  std::vector<BlobRef> blobs;
+  const ResyncResult& result = reply.result;
+  std::vector<BlobRef> blobs = reply.abandoned_blobs;
   for (const CopyResult& copy : result.copies) {
     if (!copy.layer) continue;
     visit_layer_blobs(*copy.layer, [&](const BlobRef& blob, uint64_t size) {
@@ -171,8 +174,11 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
                                                     const ResyncChunkRequest& request, ResyncChunkReply reply,
                                                     ChunkOutcome& outcome) {
   const BackgroundTransaction transaction(state_.leadership);
+  std::erase_if(reply.abandoned_blobs, [&](const BlobRef& blob) {
+    return state_.shard.get_map().find_target(blob.target_id) == nullptr;
+  });
   uint64_t written_bytes = 0;
-  const std::vector<BlobRef> blobs = list_new_blobs(request, reply.result, written_bytes);
+  const std::vector<BlobRef> blobs = list_new_blobs(request, reply, written_bytes);
   if (const Status claim = state_.grants.check_claim(kLeaderSession, blobs); !claim) {
     return {make_retry(claim.error())};
   }
@@ -235,7 +241,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
   ResyncChunkRequest request{.map_epoch = state_.shard.get_map().epoch,
                              .chunk = std::move(snapshot.chunk),
                              .plan = std::move(plan),
-                             .excluded_target_ids = task.excluded_target_ids};
+                             .excluded_target_ids = task.excluded_target_ids,
+                             .suspect_target_ids = workers_.list_suspect_targets()};
   request.blob_id_count = size.blob_count + kSpareBlobIdCount;
   request.first_blob_id = co_await workers_.allocate_blob_ids(request.blob_id_count);
   const GrantPin pin(state_.grants, get_grant_id(request.first_blob_id));
@@ -247,7 +254,12 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     }
   }
   co_await state_.leadership.wait_for_capacity();
-  co_return commit_result(task, snapshot.layout, request, std::move(*reply), outcome);
+  const bool awaits_space = !reply->failure_reason.empty() && reply->failure_code == ErrorCode::kBusy &&
+                            is_merge(request.chunk, request.plan);
+  Attempt attempt = commit_result(task, snapshot.layout, request, std::move(*reply), outcome);
+  // The slot holds back the next merges until deletions have freed space.
+  if (awaits_space) co_await sleep_for(kMergeRetryDelay);
+  co_return attempt;
 }
 
 // Resyncs the chunk as it was at the file's candidate snapshot, or else gives that snapshot up.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "layout/copy_plan.h"
 #include "layout/health.h"
 
 namespace ridge {
@@ -81,6 +82,25 @@ uint64_t WorkerPool::get_window_bytes() const {
                   state_.options.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
 }
 
+// No space is reserved for a merge. On full targets, many at once would each get only a part of what they
+// need.
+uint64_t WorkerPool::get_merge_window_bytes() const {
+  const ClusterMap& map = state_.shard.get_map();
+  uint64_t free_bytes = 0;
+  for (const TargetInfo& target : map.targets)
+    free_bytes += is_target_writable(target) ? target.resync_reserve_bytes : 0;
+  return std::max<uint64_t>(free_bytes / 4 / map.get_shard_count(), 1);
+}
+
+std::vector<TargetId> WorkerPool::list_suspect_targets() const {
+  std::vector<TargetId> target_ids;
+  if (failed_worker_ == nullptr || failed_worker_->avoided_until <= get_time()) return target_ids;
+  for (const TargetInfo& target : state_.shard.get_map().targets) {
+    if (target.address == failed_worker_->address) target_ids.push_back(target.id);
+  }
+  return target_ids;
+}
+
 Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, const ResyncPlan& plan,
                                                         uint64_t byte_count) {
   const FileOptions& options = state_.options;
@@ -88,6 +108,11 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, cons
     return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
   };
   Slot slot;
+  if (is_merge(chunk, plan)) {
+    slot.merge_permit_ = co_await merge_window_.acquire(
+        std::min(kWindowUnitCount,
+                 kWindowUnitCount * measure_plan(chunk, plan).written_bytes / get_merge_window_bytes()));
+  }
   // The worker may fail while the task waits for it.
   for (TimePoint avoided_until; slot.worker_ == nullptr || slot.worker_->avoided_until != avoided_until;) {
     slot.worker_permit_ = {};
@@ -122,6 +147,7 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
   const TimePoint now = get_time();
   if (!reply) {
     worker.avoided_until = now + kAvoidanceTime;
+    failed_worker_ = &worker;
     co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
                          format_address(worker.address), reply.error().message);
   }

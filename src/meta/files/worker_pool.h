@@ -20,6 +20,7 @@ class WorkerPool {
     friend class WorkerPool;
 
     Worker* worker_ = nullptr;
+    Semaphore::Permit merge_permit_;
     Semaphore::Permit worker_permit_;
     Semaphore::Permit pool_permit_;
   };
@@ -33,6 +34,8 @@ class WorkerPool {
   Task<BlobId> allocate_blob_ids(uint32_t count);
   // A worker that fails a call is avoided for some seconds.
   Task<Result<ResyncChunkReply>> call_worker(const Slot& slot, const ResyncChunkRequest& request);
+  // Returns the targets of the server whose worker failed last, while it is avoided.
+  std::vector<TargetId> list_suspect_targets() const;
 
   uint64_t get_running_task_count() const { return running_task_count_; }
 
@@ -57,12 +60,15 @@ class WorkerPool {
   Worker* find_worker(TargetId target_id, bool should_include_avoided);
   Worker* choose_worker(const Chunk& chunk, const ResyncPlan& plan);
   uint64_t get_window_bytes() const;
+  uint64_t get_merge_window_bytes() const;
   std::optional<BlobId> take_blob_ids(uint32_t count);
   Task<> open_grants();
 
   FileState& state_;
   absl::node_hash_map<Address, Worker> workers_;
+  const Worker* failed_worker_ = nullptr;
   Semaphore window_{kWindowUnitCount};
+  Semaphore merge_window_{kWindowUnitCount};
   uint64_t running_task_count_ = 0;
   std::deque<LeaderGrant> grants_;
   Condition grants_opened_;

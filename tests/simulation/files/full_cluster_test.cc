@@ -124,7 +124,7 @@ SIMULATION_TEST_F(FullCluster, OverwritesWaitForTheSpaceOfOldContents) {
 SIMULATION_TEST_F(FullCluster, NewFilesGetTheSpaceOfBytesThatPatchesHide) {
   co_await start_small_cluster();
   const size_t file_count = 4 * kCapacity / 4 / (2 * kFileSize);
-  files = co_await put_files(file_count, kFileSize, kTwoMirrors);
+  files = co_await put_files(file_count, kFileSize, kTwoMirrors, "patched");
   for (TestFile& file : files) co_await write_range(file, 1000, 60'000);
   EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   EXPECT_EQ((co_await get_status()).counts.stored_bytes, file_count * 2 * (kFileSize + 60'000));
