@@ -3,8 +3,14 @@
 // Python.h must precede the standard headers.
 #include "stable_abi.h"
 // A comment keeps the formatter from sorting the two groups.
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <shared_mutex>
+#include <thread>
 
 #include "ridge/ridge_cpp.h"
 
@@ -53,14 +59,55 @@ Object allocate_bytes(size_t size) {
   return Object(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
 }
 
-Object copy_to_bytes(const ridgefs::Result& result) {
-  Object data = allocate_bytes(result->data_size);
-  const auto copy_data = [&result, destination = PyBytes_AsString(data.get())] {
-    result.copy_data(destination);
-  };
-  result->data_size >= kLargeBufferBytes ? call_without_gil(copy_data) : copy_data();
-  return data;
-}
+// Copies results into new bytes objects. The page faults of large ones cost more than receiving them does, so
+// several threads share that work.
+class ResultCopier {
+ public:
+  // The object is filled by finish_copies() at the latest, until which it and `result` must stay alive.
+  Object start_copy(const ridgefs::Result& result) {
+    Object data = allocate_bytes(result->data_size);
+    if (result->data_size < kLargeBufferBytes) {
+      result.copy_data(PyBytes_AsString(data.get()));
+    } else {
+      copies_.emplace_back(&result, PyBytes_AsString(data.get()));
+      byte_count_ += result->data_size;
+    }
+    return data;
+  }
+
+  void finish_copies() {
+    if (copies_.empty()) return;
+    std::atomic<size_t> next_index = 0;
+    const auto run_copies = [&] {
+      for (size_t index = next_index++; index < copies_.size(); index = next_index++) {
+        const auto [result, destination] = copies_[index];
+        populate_pages(destination, (*result)->data_size);
+        result->copy_data(destination);
+      }
+    };
+    const size_t thread_count = std::min({kMaxThreadCount, copies_.size(), byte_count_ / kMinThreadBytes});
+    call_without_gil([&] {
+      std::vector<std::jthread> threads;
+      while (threads.size() + 1 < thread_count) threads.emplace_back(run_copies);
+      run_copies();
+    });
+  }
+
+ private:
+  static constexpr size_t kMaxThreadCount = 4;
+  static constexpr size_t kHugePageSize = size_t{2} << 20;
+  static constexpr size_t kMinThreadBytes = size_t{1} << 20;
+
+  // One call replaces a fault for each page. If it fails, the faults happen as usual.
+  static void populate_pages(char* data, size_t size) {
+    const size_t page_offset = reinterpret_cast<uintptr_t>(data) % ::getpagesize();
+    if (size >= kHugePageSize) ::madvise(data - page_offset, size + page_offset, MADV_HUGEPAGE);
+    ::madvise(data - page_offset, size + page_offset, MADV_POPULATE_WRITE);
+  }
+
+  std::vector<std::pair<const ridgefs::Result*, char*>> copies_;
+  size_t byte_count_ = 0;
+};
 
 Object convert_attributes(const ridge_attributes& attributes) {
   Object result(PyStructSequence_New(attributes_type));
@@ -74,9 +121,9 @@ Object convert_attributes(const ridge_attributes& attributes) {
   return result;
 }
 
-Object convert_result(uint32_t operation, const ridgefs::Result& result) {
+Object convert_result(uint32_t operation, const ridgefs::Result& result, ResultCopier& copier) {
   if (result->error_number != 0) return make_os_error(result->error_number, result->error_message);
-  if (operation == RIDGE_GET) return copy_to_bytes(result);
+  if (operation == RIDGE_GET) return copier.start_copy(result);
   if (operation == RIDGE_STAT) return convert_attributes(result->attributes);
   if (operation != RIDGE_LIST) return make_none();
   Object entries(PyList_New(0));
@@ -128,13 +175,15 @@ Object execute_requests(PyObject* client, PyObject* arguments) {
                     operations);
     const auto timeout =
         operations.size() < request_count ? std::chrono::milliseconds(0) : kSignalCheckInterval;
-    for (ridgefs::Result& finished :
-         call_without_gil([&] { return queue.wait(kRequestsPerSubmit, timeout); })) {
-      const ridgefs::Result result = std::move(finished);
+    const std::vector<ridgefs::Result> results =
+        call_without_gil([&] { return queue.wait(kRequestsPerSubmit, timeout); });
+    ResultCopier copier;
+    for (const ridgefs::Result& result : results) {
       const auto index = reinterpret_cast<Py_ssize_t>(result->user_data);
-      PyList_SetItem(values.get(), index, convert_result(operations[index], result).release());
+      PyList_SetItem(values.get(), index, convert_result(operations[index], result, copier).release());
       ++finished_count;
     }
+    copier.finish_copies();
     ReleasedViews::destroy_views();
     check_status(PyErr_CheckSignals());
   }

@@ -23,7 +23,7 @@ def start_cluster(parent_directory: Path, storage_count: int) -> Iterator[Path]:
     """Sets RIDGE_CONFIG, and returns a mount of the new cluster."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent_directory))).resolve()
-        run_ridge("local", "up", directory / "cluster", "--storage", storage_count)
+        run_ridge("local", "up", directory / "cluster", "--storage", storage_count, "--tls")
         stack.callback(run_ridge, "local", "down", directory / "cluster")
         os.environ["RIDGE_CONFIG"] = str(directory / "cluster" / "ridge.toml")
         mount_point = directory / "mount"

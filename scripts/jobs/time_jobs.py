@@ -16,18 +16,19 @@ from pathlib import Path
 
 import netCDF4
 import numpy
+from numpy.typing import NDArray
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-JOB_NAMES = ("netcdf", "ncatted", "ncks", "ncrcat", "fortran", "readers", "tree")
+JOB_NAMES = ("netcdf", "ncatted", "ncks", "ncrcat", "fortran", "readers", "streams", "tree")
 FILES_PER_DIRECTORY = 100
 READER_COUNT = 16
 
 
 def run_program(*command: object) -> str:
-    return subprocess.run([str(word) for word in command], check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def write_classic_file(path: Path, record_count: int) -> numpy.ndarray:
+def write_classic_file(path: Path, record_count: int) -> NDArray[numpy.float32]:
     values = numpy.random.default_rng().random((record_count, 720, 1440), dtype=numpy.float32)
     with tempfile.NamedTemporaryFile() as local_file:
         with netCDF4.Dataset(local_file.name, "w", format="NETCDF3_64BIT_OFFSET") as dataset:
@@ -38,7 +39,7 @@ def write_classic_file(path: Path, record_count: int) -> numpy.ndarray:
     return values
 
 
-def check_classic_file(path: Path, expected_values: numpy.ndarray) -> None:
+def check_classic_file(path: Path, expected_values: NDArray[numpy.float32]) -> None:
     with netCDF4.Dataset(path.name, memory=path.read_bytes()) as dataset:
         if not numpy.array_equal(dataset["temperature"][:], expected_values):
             raise ValueError(f"{path} has the wrong values")
@@ -84,7 +85,8 @@ class Jobs:
 
     def run_ncatted(self) -> None:
         values = write_classic_file(self.input_directory / "edited.nc", self.scale_count(42))
-        self.time_program("ncatted", "ncatted", "-a", "units,temperature,c,c,K", self.job_directory / "edited.nc")
+        self.time_program("ncatted", "ncatted", "-a", "units,temperature,c,c,K",
+                          self.job_directory / "edited.nc")
         check_classic_file(self.input_directory / "edited.nc", values)
 
     def run_ncks(self) -> None:
@@ -110,11 +112,25 @@ class Jobs:
     def run_readers(self) -> None:
         local_path = self.program_directory / "shared"
         local_path.write_bytes(os.urandom(self.scale_count(200) << 20))
-        shutil.copyfile(local_path, self.input_directory / "shared")
-        script = f'for _ in $(seq {READER_COUNT}); do cksum <"$0" & done; wait'
-        output = self.time_program("readers", "sh", "-c", script, self.job_directory / "shared")
-        if output.split() != run_program("cksum", local_path).split()[:2] * READER_COUNT:
-            raise ValueError(f"the readers have the wrong checksums: {output}")
+        checksum = run_program("sh", "-c", 'cksum <"$0"', local_path)
+        # cmp reads blocks of the file system's preferred size, and cksum always reads 64 KiB.
+        for name, command, expected_output in (("readers", 'cmp "$0" "$1" 2>&1', ""),
+                                               ("readers_64k", 'cksum <"$0"', checksum)):
+            shutil.copyfile(local_path, self.input_directory / name)
+            script = f"for _ in $(seq {READER_COUNT}); do {command} & done; wait"
+            output = self.time_program(name, "sh", "-c", script, self.job_directory / name, local_path)
+            if output != expected_output * READER_COUNT:
+                raise ValueError(f"the readers got the wrong bytes: {output}")
+
+    def run_streams(self) -> None:
+        for name, stream_count in (("one_stream", 1), ("four_streams", 4)):
+            fio_command = ("fio", f"--name={name}", f"--numjobs={stream_count}", "--bs=1M",
+                           f"--size={self.scale_count(1024)}M", "--fallocate=none", "--verify_state_save=0")
+            run_program(*fio_command, f"--directory={self.input_directory}", "--rw=write", "--end_fsync=1",
+                        "--verify=crc32c", "--do_verify=0")
+            report = run_program(*fio_command, f"--directory={self.job_directory}", "--rw=read",
+                                 "--verify=crc32c", "--group_reporting", "--output-format=json")
+            self.durations_s[name] = json.loads(report)["jobs"][0]["read"]["runtime"] / 1000
 
     def run_tree(self) -> None:
         directory_count = self.scale_count(1000)
@@ -131,7 +147,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="where the inputs are written")
     parser.add_argument("other_mount", type=Path, nargs="?",
-                        help="the same directory through another mount, so that the jobs start with cold caches")
+                        help="the same directory through another mount, whose caches are then cold")
     parser.add_argument("--jobs", nargs="+", choices=JOB_NAMES, default=JOB_NAMES)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size of each input")
     arguments = parser.parse_args()

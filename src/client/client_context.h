@@ -40,6 +40,8 @@ struct ClientContext {
   SpaceChecker space_checker{*connection};
   WriteBudget write_budget{options.write_buffer_bytes};
   Semaphore put_budget{options.write_buffer_bytes};
+  // Bounds the bytes that gets have in flight, so that the first results of a batch arrive early.
+  Semaphore get_budget{128 * kMiB};
   Semaphore read_ahead_budget{options.read_ahead_bytes};
   // The inodes that have a handle or uncommitted writes.
   absl::btree_map<InodeId, FileWriter*> file_writers;

@@ -22,6 +22,11 @@ Task<> store_data(Task<Result<ByteChain>> task, std::optional<Result<ByteChain>>
   data = co_await task;
 }
 
+Task<> hold_permit(Semaphore::Permit permit) {
+  co_await sleep_for(100ms);
+  permit = {};
+}
+
 // Returns the first offset in `range` that is data, or a hole.
 std::optional<uint64_t> find_offset(const LayoutView& view, ByteRange range, SeekTarget target) {
   RangeList data_ranges;
@@ -101,6 +106,26 @@ Task<Result<FileContents>> FileReader::read(ByteRange range) {
   co_return contents;
 }
 
+std::optional<ByteChain> FileReader::find_cached_range(ByteRange range) {
+  const FileLayout& layout = cached_view_->get_layout();
+  const Chunk* chunk = cached_view_->find_chunk(range.begin / kChunkSize);
+  if (context_.options.cache_bytes == 0 || chunk == nullptr ||
+      range.end > std::min(layout.size, get_chunk_range(chunk->index).end) ||
+      context_.names.get_leases().find_attributes(initial_attributes_.inode_id, layout.layout_version) ==
+          nullptr)
+    return std::nullopt;
+  std::optional<ByteChain> data = context_.chunk_reader.find_cached_range(
+      *chunk, get_range_in_chunk(range, chunk->index), get_demand_purpose());
+  if (data) read_ahead_.record_read(range, layout.size);
+  return data;
+}
+
+ReadPurpose FileReader::get_demand_purpose() const {
+  const bool is_scan =
+      cached_view_->get_layout().size > context_.options.cache_bytes && read_ahead_.is_streaming();
+  return is_scan ? ReadPurpose::kScan : ReadPurpose::kDemand;
+}
+
 Task<Result<FileContents>> FileReader::read_atomically(ByteRange range) {
   FileContents contents{initial_attributes_};
   std::optional<Snapshot> snapshot;
@@ -114,6 +139,9 @@ Task<Result<FileContents>> FileReader::read_atomically(ByteRange range) {
                            "{} bytes exceed the limit of {} for one get; read it in ranges", rest.size(),
                            kMaxReadSize);
     }
+    // A get that waits for a server must not hold up the others, so the permit is returned after a while.
+    TaskGroup permit_holder;
+    permit_holder.spawn(hold_permit(co_await context_.get_budget.acquire(std::min(rest.size(), kChunkSize))));
     RIDGE_CO_ASSIGN(const FileContents page, co_await read_page(rest, std::exchange(snapshot, {})));
     if (page.attributes.data_generation == contents.attributes.data_generation || contents.data.empty()) {
       contents.data.append(page.data);
@@ -181,9 +209,7 @@ Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, std::optio
 Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
                                               ReadPurpose purpose) {
   range = view->get_readable_prefix(range);
-  if (purpose == ReadPurpose::kDemand && view->get_layout().size > context_.options.cache_bytes &&
-      read_ahead_.is_streaming())
-    purpose = ReadPurpose::kScan;
+  if (purpose == ReadPurpose::kDemand) purpose = get_demand_purpose();
   const std::vector<const Chunk*> chunks = view->find_chunks(range);
   std::vector<std::optional<Result<ByteChain>>> parts(chunks.size());
   const auto has_failed = [](const auto& part) { return part && part->has_error(); };

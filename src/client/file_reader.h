@@ -21,6 +21,8 @@ class FileReader {
 
   // The attributes are those of the last layout that was used.
   Task<Result<FileContents>> read(ByteRange range);
+  // Returns all of `range` if a lease confirms the layout and the cache has the bytes.
+  std::optional<ByteChain> find_cached_range(ByteRange range);
   // Returns `range` as of one generation. The constructor's `reply` counts as the confirmation.
   Task<Result<FileContents>> read_atomically(ByteRange range);
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
@@ -36,6 +38,7 @@ class FileReader {
   Task<Result<ByteChain>> confirm_and_read(ByteRange range, std::optional<Snapshot>& snapshot);
   Task<Result<ByteChain>> read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
                                     ReadPurpose purpose = ReadPurpose::kDemand);
+  ReadPurpose get_demand_purpose() const;
   Task<> prefetch_range(ByteRange range);
   Duration get_failure_timeout(const LayoutView& view, ByteRange range) const;
 

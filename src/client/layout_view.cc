@@ -23,6 +23,11 @@ ByteRange LayoutView::get_readable_prefix(ByteRange range) const {
   return intersect_range(get_known_prefix(range), {0, layout_.size});
 }
 
+const Chunk* LayoutView::find_chunk(ChunkIndex index) const {
+  const auto entry = chunks_.find(index);
+  return entry == chunks_.end() ? nullptr : &entry->second;
+}
+
 std::vector<const Chunk*> LayoutView::find_chunks(ByteRange range) const {
   std::vector<const Chunk*> chunks;
   if (range.empty()) return chunks;

@@ -21,6 +21,8 @@ class LayoutView {
   ByteRange get_known_prefix(ByteRange range) const;
   // Returns the same, without the part that is past the end of the file.
   ByteRange get_readable_prefix(ByteRange range) const;
+  // Returns null for a hole or an unknown chunk.
+  const Chunk* find_chunk(ChunkIndex index) const;
   // Returns the stored chunks that overlap `range`, in order.
   std::vector<const Chunk*> find_chunks(ByteRange range) const;
 

@@ -111,6 +111,8 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   if (const std::optional<FileWriter::Overlay> overlay = handle.writer->find_overlay(range)) {
     RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
     if (is_fully_buffered(range, *overlay)) co_return overlay_extents(range, {}, overlay->extents);
+    if (std::optional<ByteChain> data = handle.reader.find_cached_range(range))
+      co_return overlay_extents(range, std::move(*data), overlay->extents);
     if (range.end <= handle.writer->get_committed_attributes().size) {
       Result<FileContents> contents = co_await handle.reader.read(range);
       if (!contents) co_return co_await handle.describe_error(contents.error());

@@ -6,8 +6,6 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 512;
-// A smaller reply may be a slice of its connection's buffer, all of which it would keep alive.
-constexpr uint64_t kMinSharedBytes = 16 * kKiB;
 // The memory of a compute node returns to its job soon after the job has read its input.
 constexpr Duration kIdleTimeout = 2min;
 constexpr Duration kPrefetchIdleTimeout = 2s;
@@ -79,8 +77,6 @@ Task<Result<ByteChain>> BlobCache::read_range(Key key, ByteRange range, ReadPurp
 Task<> BlobCache::fill_entry(Entry& entry, Task<Result<Bytes>> fetch) {
   Result<Bytes> bytes = co_await fetch;
   if (!bytes) index_.erase({entry.key, entry.range.end});
-  if (bytes && bytes->size() < kMinSharedBytes && options_.keeps_read_ranges)
-    bytes = Bytes::copy_from(bytes->view());
   entry.bytes = std::move(bytes);
   entry.fetched.set();
 }

@@ -101,6 +101,23 @@ Task<Result<ByteChain>> ChunkReader::read_chunk(const FileLayout& layout, const 
   co_return contents;
 }
 
+std::optional<ByteChain> ChunkReader::find_cached_range(const Chunk& chunk, ByteRange range,
+                                                        ReadPurpose purpose) {
+  ByteChain data;
+  for (const Extent& extent : resolve_extents(get_current_copy(chunk), {range})) {
+    if (extent.layer == nullptr) {
+      data.append_zeros(extent.range.size());
+      continue;
+    }
+    const std::optional<ByteChain> part =
+        cache_.find_range({extent.layer->units[extent.unit_index].blob_id},
+                          {extent.unit_offset, extent.unit_offset + extent.range.size()}, purpose);
+    if (!part) return std::nullopt;
+    data.append(*part);
+  }
+  return data;
+}
+
 Task<Result<ByteChain>> ChunkReader::read_mirror(const Chunk& chunk, MirrorId mirror_id, ByteRange range) {
   if (range.empty()) co_return ByteChain();
   const ChunkCopy* copy = find_copy(chunk, mirror_id);

@@ -26,12 +26,15 @@ class ChunkReader {
 
   // Returns the contents at the chunk's generation, with zeros for holes. It hedges to another mirror or to
   // parity when a server is slow, and never returns other contents. kDataUnavailable names the cause; the
-  // caller then fetches the layout again, because the blobs may have been replaced and deleted. Only this
-  // method uses the cache.
+  // caller then fetches the layout again, because the blobs may have been replaced and deleted.
   Task<Result<ByteChain>> read_chunk(const FileLayout& layout, const Chunk& chunk, ByteRange range,
                                      ReadPurpose purpose = ReadPurpose::kDemand);
 
-  // Returns what one data mirror holds, current or not, using only its blobs and its parity.
+  // Returns the same if the cache has all of it from the first current copy.
+  std::optional<ByteChain> find_cached_range(const Chunk& chunk, ByteRange range, ReadPurpose purpose);
+
+  // Returns what one data mirror holds, current or not, using only its blobs and its parity. It bypasses the
+  // cache.
   Task<Result<ByteChain>> read_mirror(const Chunk& chunk, MirrorId mirror_id, ByteRange range);
 
   // Reads every blob of the current copies from its disk, compares the copies, and recomputes their parity.

@@ -64,7 +64,7 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
 
 
 def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Callable[..., Cluster],
-                                                           tmp_path: Path) -> None:
+                                                            tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=4)
     source_directory = tmp_path / "source"
     source_directory.mkdir()
