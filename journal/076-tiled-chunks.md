@@ -17,6 +17,8 @@ A copy is tiled if at most 15 layers fill the whole chunk with no overlap. That 
 space. Any other chunk is folded as before. So is one with a second data mirror, because the placement rule compares
 units of one generation.
 
+Later, [240](240-patches-with-redundancy.md) gave every layer its own redundancy, which replaced tiling.
+
 The cost is about 94 blobs for a chunk instead of 10, and nine stripes that three simultaneous server losses could hit
 instead of one.
 
