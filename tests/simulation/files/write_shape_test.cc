@@ -6,7 +6,8 @@ namespace {
 class WriteShape : public FileCluster {
  protected:
   Task<> start_paused_cluster(WriteShapeOptions shape) {
-    co_await start_cluster({.storage_count = 6, .write_shape = shape});
+    write_shape = shape;
+    co_await start_cluster({.storage_count = 6});
     co_await set_paused(true);
   }
 
