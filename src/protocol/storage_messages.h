@@ -64,6 +64,7 @@ struct ReadBlobRequest {
   uint32_t offset = 0;
   uint32_t length = 0;
   uint64_t capability = 0;  // A user key needs the one in Chunk::capabilities, or gets kPermissionDenied.
+  bool should_bypass_cache = false;
 };
 
 // Deletes blobs. Unknown ids are ignored, so it is safe to retry. A deleted blob may reappear after a crash,

@@ -131,6 +131,7 @@ Task<Result<ByteChain>> ChunkReader::read_mirror(const Chunk& chunk, MirrorId mi
 
 Task<std::vector<MirrorFault>> ChunkReader::verify_chunk(const Chunk& chunk) {
   SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
+  reader.bypass_target_caches();
   RangeList ranges;
   for (const ChunkCopy& copy : chunk.copies) ranges = unite_ranges(ranges, copy.data_ranges);
   std::vector<MirrorFault> faults;

@@ -260,7 +260,8 @@ ReadBlobRequest SourceReader::make_request(const Layer& layer, size_t unit_index
           .io_class = io_class_,
           .offset = static_cast<uint32_t>(range.begin),
           .length = static_cast<uint32_t>(range.size()),
-          .capability = find_capability(capabilities_, blob.blob_id)};
+          .capability = find_capability(capabilities_, blob.blob_id),
+          .should_bypass_cache = should_bypass_cache_};
 }
 
 Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, TargetMonitor& monitor,

@@ -29,6 +29,9 @@ class SourceReader {
     purpose_ = purpose;
   }
 
+  // Makes the targets read from their disks.
+  void bypass_target_caches() { should_bypass_cache_ = true; }
+
   // Returns the current contents of `ranges`, concatenated. `preferred_mirror_id` is asked first if current.
   Task<Result<ByteChain>> read_ranges(const Chunk& chunk, RangeList ranges,
                                       MirrorId preferred_mirror_id = {});
@@ -72,6 +75,7 @@ class SourceReader {
   ClusterConnection& connection_;
   TargetMonitor& monitor_;
   IoClass io_class_;
+  bool should_bypass_cache_ = false;
   std::span<const ReadCapability> capabilities_;
   BlobCache* cache_ = nullptr;
   SlowDomains* slow_domains_ = nullptr;
