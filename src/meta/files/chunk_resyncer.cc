@@ -244,7 +244,7 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
                              .excluded_target_ids = task.excluded_target_ids,
                              .suspect_target_ids = workers_.list_suspect_targets()};
   request.blob_id_count = size.blob_count + kSpareBlobIdCount;
-  request.first_blob_id = co_await workers_.allocate_blob_ids(request.blob_id_count);
+  request.first_blob_id = co_await blob_ids_.allocate_blob_ids(request.blob_id_count);
   const GrantPin pin(state_.grants, get_grant_id(request.first_blob_id));
   Result<ResyncChunkReply> reply = co_await workers_.call_worker(*slot, request);
   if (!reply) co_return Attempt{make_retry(reply.error())};

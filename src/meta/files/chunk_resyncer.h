@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "meta/files/blob_id_allocator.h"
+#include "meta/files/file_state.h"
 #include "meta/files/worker_pool.h"
 
 namespace ridge {
@@ -35,7 +37,10 @@ struct ChunkOutcome {
 // Resyncs and repairs single chunks: plans from a snapshot, has a worker write the blobs, and commits them.
 class ChunkResyncer {
  public:
-  explicit ChunkResyncer(FileState& state) : state_(state), workers_(state) {}
+  explicit ChunkResyncer(FileState& state)
+      : state_(state),
+        workers_(state.connection, state.options, state.pacer),
+        blob_ids_(state.leadership, state.grants) {}
 
   // Succeeds once the mirrors in scope hold what the chunk held at the call, or it was overwritten. Calls for
   // one chunk run one after another. `snapshot`, if set, was read in the present iteration of the event loop.
@@ -67,6 +72,7 @@ class ChunkResyncer {
 
   FileState& state_;
   WorkerPool workers_;
+  BlobIdAllocator blob_ids_;
   absl::flat_hash_set<ChunkId> locked_chunks_;
   Condition chunk_unlocked_;
 };

@@ -40,7 +40,7 @@ struct FileOptions {
   Duration max_paced_age = 30s;
 
   // The passes over a file that keeps changing are this far apart, and skip chunks that changed meanwhile,
-  Duration settle_time = 250ms;
+  Duration debounce_interval = 250ms;
   // until a change has waited for this long, plus `max_deferral_per_chunk` for each chunk that needs resync.
   Duration max_deferral = 3s;
   Duration max_deferral_per_chunk = 30ms;

@@ -19,7 +19,7 @@ constexpr uint64_t kSharePeriod = 8;
 constexpr Duration kRetryTimePerFile = 200us;
 constexpr Duration kMaxTransientRetryDelay = 4s;
 constexpr Duration kMaxDeferral = 1min;
-constexpr int kIdleSettleTimeCount = 4;
+constexpr int kIdleIntervalCount = 4;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -208,7 +208,7 @@ ResyncScheduler::PassContext ResyncScheduler::begin_pass(Job& job, const Inode& 
       state_.queue.get_age(pending_since) < max_deferral) {
     pass.options.deferral_rule = {
         .settled_generation = job.last_generation.value_or(layout.data_generation),
-        .is_file_idle = get_time() - job.last_change_time >= kIdleSettleTimeCount * options.settle_time};
+        .is_file_idle = get_time() - job.last_change_time >= kIdleIntervalCount * options.debounce_interval};
   }
   return pass;
 }
@@ -278,7 +278,7 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
   Job job(*this, inode_id);
   if (is_expedited) job.expedited_before = state_.queue.take_timestamp();
   const auto [recent_inode_id, recent_time] = get_recent_pass(inode_id);
-  if (const TimePoint start_time = recent_time + state_.options.settle_time;
+  if (const TimePoint start_time = recent_time + state_.options.debounce_interval;
       recent_inode_id == inode_id && !is_expedited && get_time() < start_time) {
     co_await jobs_expedited_.wait_until(start_time);
   }
@@ -301,7 +301,7 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
     }
     if (result.is_file_dequeued || !end_pass(job, pass, result)) break;
     const bool is_urgent = result.has_deferred_chunks && pass.timestamp < expedited_before_;
-    co_await jobs_expedited_.wait_for(is_urgent ? 0s : state_.options.settle_time);
+    co_await jobs_expedited_.wait_for(is_urgent ? 0s : state_.options.debounce_interval);
   }
 }
 

@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kAvoidanceTime = 3s;
 constexpr Duration kSlowTaskTime = 3s;
-// A target collects the blobs of failed tasks once their grant closes, so grants are used only briefly.
-constexpr Duration kGrantUseTime = 10s;
-constexpr size_t kSpareGrantCount = 2;
 // A silent worker is left this soon if others have the bytes too.
 constexpr Duration kReplaceableSilenceTimeout = 500ms;
 
@@ -36,10 +33,8 @@ uint64_t draw_index(uint64_t size) { return get_runtime().get_random()() % size;
 
 }  // namespace
 
-WorkerPool::WorkerPool(FileState& state) : state_(state) {}
-
 WorkerPool::Worker* WorkerPool::find_worker(TargetId target_id, bool should_include_avoided) {
-  const TargetInfo* target = state_.shard.get_map().find_target(target_id);
+  const TargetInfo* target = connection_.get_map()->find_target(target_id);
   if (target == nullptr || target->state != TargetState::kUp) return nullptr;
   const auto [entry, is_new] = workers_.try_emplace(target->address);
   if (is_new) entry->second.address = target->address;
@@ -56,7 +51,7 @@ WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk, const ResyncPl
         !plan.patch || layer.generation > plan.patch->base_generation || (adds_parity && !layer.parity);
     return std::pair(is_read, count_bytes(layer.ranges));
   };
-  const ClusterMap& map = state_.shard.get_map();
+  const ClusterMap& map = *connection_.get_map();
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
     const BlobList& units = std::ranges::max_element(copy.layers, {}, rank_layer)->units;
@@ -77,15 +72,15 @@ WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk, const ResyncPl
 }
 
 uint64_t WorkerPool::get_window_bytes() const {
-  const ClusterMap& map = state_.shard.get_map();
-  return std::max(state_.options.min_task_window_bytes,
-                  state_.options.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
+  const ClusterMap& map = *connection_.get_map();
+  return std::max(options_.min_task_window_bytes,
+                  options_.task_window_bytes_per_target * map.targets.size() / map.get_shard_count());
 }
 
 // No space is reserved for a merge. On full targets, many at once would each get only a part of what they
 // need.
 uint64_t WorkerPool::get_merge_window_bytes() const {
-  const ClusterMap& map = state_.shard.get_map();
+  const ClusterMap& map = *connection_.get_map();
   uint64_t free_bytes = 0;
   for (const TargetInfo& target : map.targets)
     free_bytes += is_target_writable(target) ? target.resync_reserve_bytes : 0;
@@ -95,7 +90,7 @@ uint64_t WorkerPool::get_merge_window_bytes() const {
 std::vector<TargetId> WorkerPool::list_suspect_targets() const {
   std::vector<TargetId> target_ids;
   if (failed_worker_ == nullptr || failed_worker_->avoided_until <= get_time()) return target_ids;
-  for (const TargetInfo& target : state_.shard.get_map().targets) {
+  for (const TargetInfo& target : connection_.get_map()->targets) {
     if (target.address == failed_worker_->address) target_ids.push_back(target.id);
   }
   return target_ids;
@@ -103,7 +98,6 @@ std::vector<TargetId> WorkerPool::list_suspect_targets() const {
 
 Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, const ResyncPlan& plan,
                                                         uint64_t byte_count) {
-  const FileOptions& options = state_.options;
   const auto get_share = [byte_count](uint64_t max_task_count, uint64_t max_bytes) {
     return std::max(kWindowUnitCount / max_task_count, kWindowUnitCount * byte_count / max_bytes);
   };
@@ -120,16 +114,16 @@ Task<Result<WorkerPool::Slot>> WorkerPool::acquire_slot(const Chunk& chunk, cons
     if (worker == nullptr) co_return make_error(ErrorCode::kUnreachable, "no storage server is up");
     avoided_until = worker->avoided_until;
     if (worker->window.get_used_count() == 0) worker->last_prompt_time = get_time();
-    if (worker->waiting_task_count > options.max_job_count / 8 &&
+    if (worker->waiting_task_count > options_.max_job_count / 8 &&
         get_time() - worker->last_prompt_time > kSlowTaskTime) {
       co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} is slow",
                            format_address(worker->address));
     }
     const CountGuard waiting(worker->waiting_task_count);
     slot.worker_permit_ = co_await worker->window.acquire(
-        get_share(options.max_worker_task_count, options.worker_window_bytes));
+        get_share(options_.max_worker_task_count, options_.worker_window_bytes));
   }
-  slot.pool_permit_ = co_await window_.acquire(get_share(options.max_task_count, get_window_bytes()));
+  slot.pool_permit_ = co_await window_.acquire(get_share(options_.max_task_count, get_window_bytes()));
   co_return slot;
 }
 
@@ -137,13 +131,13 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
   Worker& worker = *slot.worker_;
   const CountGuard running(running_task_count_);
   const TimePoint start_time = get_time();
-  CallOptions options{.timeout = state_.options.task_timeout};
+  CallOptions options{.timeout = options_.task_timeout};
   // A worker that has just failed gets the full timeout, because it may only be busy.
   if (may_have_other_source(request) &&
       (worker.avoided_until == TimePoint() || worker.avoided_until + kAvoidanceTime <= start_time))
     options.silence_timeout = kReplaceableSilenceTimeout;
   Result<ResyncChunkReply> reply =
-      co_await state_.connection.get_rpc_client().call(worker.address, kNodeRoute, request, options);
+      co_await connection_.get_rpc_client().call(worker.address, kNodeRoute, request, options);
   const TimePoint now = get_time();
   if (!reply) {
     worker.avoided_until = now + kAvoidanceTime;
@@ -151,43 +145,9 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
     co_return make_error(ErrorCode::kUnreachable, "the resync worker at {} failed: {}",
                          format_address(worker.address), reply.error().message);
   }
-  state_.pacer.record_task(now - start_time, reply->writer_idle_time);
+  pacer_.record_task(now - start_time, reply->writer_idle_time);
   if (now - start_time < kSlowTaskTime) worker.last_prompt_time = now;
   co_return reply;
-}
-
-std::optional<BlobId> WorkerPool::take_blob_ids(uint32_t count) {
-  for (; !grants_.empty(); grants_.pop_front()) {
-    LeaderGrant& grant = grants_.front();
-    if (grant.used_count == 0) grant.retirement_time = get_time() + kGrantUseTime;
-    if (grant.used_count + count <= kBlobsPerGrant && get_time() < grant.retirement_time &&
-        state_.grants.renew_grant(kLeaderSession, grant.id)) {
-      return make_blob_id(grant.id, std::exchange(grant.used_count, grant.used_count + count));
-    }
-  }
-  return std::nullopt;
-}
-
-Task<BlobId> WorkerPool::allocate_blob_ids(uint32_t count) {
-  RIDGE_ASSERT(count <= kBlobsPerGrant);
-  while (true) {
-    const std::optional<BlobId> blob_id = take_blob_ids(count);
-    if (grants_.size() <= kSpareGrantCount && grant_opener_.size() == 0) grant_opener_.spawn(open_grants());
-    if (blob_id) co_return *blob_id;
-    if (grants_.empty()) co_await grants_opened_.wait();
-  }
-}
-
-Task<> WorkerPool::open_grants() {
-  std::vector<LeaderGrant> grants;
-  Transaction& transaction = state_.leadership.begin_transaction();
-  while (grants.size() < 2 * kSpareGrantCount) {
-    grants.push_back({*state_.grants.open_grant(transaction, kLeaderSession)});
-  }
-  // A later leader would issue the ids of an uncommitted grant again.
-  co_await state_.leadership.commit_transaction();
-  grants_.insert(grants_.end(), grants.begin(), grants.end());
-  grants_opened_.notify_all();
 }
 
 }  // namespace ridge

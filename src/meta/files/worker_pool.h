@@ -2,15 +2,14 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <deque>
-
-#include "meta/files/file_state.h"
+#include "cluster/connection.h"
+#include "meta/files/resync_pacer.h"
 #include "protocol/resync_messages.h"
-#include "runtime/task_group.h"
+#include "runtime/synchronization.h"
 
 namespace ridge {
 
-// Chooses resync workers, bounds the tasks at each and at all of them, and supplies the tasks' blob ids.
+// Chooses resync workers, and bounds the tasks at each and at all of them.
 class WorkerPool {
   struct Worker;
 
@@ -25,13 +24,12 @@ class WorkerPool {
     Semaphore::Permit pool_permit_;
   };
 
-  explicit WorkerPool(FileState& state);
+  WorkerPool(ClusterConnection& connection, const FileOptions& options, ResyncPacer& pacer)
+      : connection_(connection), options_(options), pacer_(pacer) {}
 
   // Waits for a slot at a worker that holds data that `plan` reads, or else at any. Fails if no target is up,
   // or if the worker is slow and so many tasks wait for it that they would keep other workers idle.
   Task<Result<Slot>> acquire_slot(const Chunk& chunk, const ResyncPlan& plan, uint64_t byte_count);
-  // Returns the first of `count` consecutive ids of a committed grant of kLeaderSession.
-  Task<BlobId> allocate_blob_ids(uint32_t count);
   // A worker that fails a call is avoided for some seconds.
   Task<Result<ResyncChunkReply>> call_worker(const Slot& slot, const ResyncChunkRequest& request);
   // Returns the targets of the server whose worker failed last, while it is avoided.
@@ -51,28 +49,19 @@ class WorkerPool {
     TimePoint last_prompt_time;  // When it was last idle, or last finished a task quickly.
   };
 
-  struct LeaderGrant {
-    GrantId id{};
-    uint64_t used_count = 0;
-    TimePoint retirement_time;
-  };
-
   Worker* find_worker(TargetId target_id, bool should_include_avoided);
   Worker* choose_worker(const Chunk& chunk, const ResyncPlan& plan);
   uint64_t get_window_bytes() const;
   uint64_t get_merge_window_bytes() const;
-  std::optional<BlobId> take_blob_ids(uint32_t count);
-  Task<> open_grants();
 
-  FileState& state_;
+  ClusterConnection& connection_;
+  const FileOptions& options_;
+  ResyncPacer& pacer_;
   absl::node_hash_map<Address, Worker> workers_;
   const Worker* failed_worker_ = nullptr;
   Semaphore window_{kWindowUnitCount};
   Semaphore merge_window_{kWindowUnitCount};
   uint64_t running_task_count_ = 0;
-  std::deque<LeaderGrant> grants_;
-  Condition grants_opened_;
-  TaskGroup grant_opener_;
 };
 
 }  // namespace ridge

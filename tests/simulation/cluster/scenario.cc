@@ -29,7 +29,7 @@ MetaNodeOptions draw_meta_options() {
   meta.files.deletion_grace_period = draw_value<Duration>({20ms, 500ms, 4s});
   meta.files.max_job_count = draw_value({2, 4096, 4096});
   meta.files.task_timeout = draw_value<Duration>({3s, 60s});
-  meta.files.settle_time = draw_value<Duration>({10ms, 250ms});
+  meta.files.debounce_interval = draw_value<Duration>({10ms, 250ms});
   meta.files.max_retry_delay = draw_value<Duration>({2s, 8s});
   meta.files.max_layer_count = draw_value({6, 1024});
   return meta;
