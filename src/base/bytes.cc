@@ -90,7 +90,8 @@ ByteChain ByteChain::slice(size_t offset, size_t length) const {
 }
 
 void ByteChain::copy_to(char* destination) const {
-  for (const Bytes& bytes : slices_) destination = std::ranges::copy(bytes.view(), destination).out;
+  // std::ranges::copy() from constant characters is a loop in libstdc++ 12, not memcpy().
+  for (const Bytes& bytes : slices_) destination += bytes.view().copy(destination, bytes.size());
 }
 
 Bytes ByteChain::flatten() const {

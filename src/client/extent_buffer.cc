@@ -115,7 +115,7 @@ ByteChain overlay_extents(ByteRange range, ByteChain base, const std::vector<Buf
   const Buffer buffer(range.size());
   base.copy_to(buffer.data());
   for (const BufferedExtent& extent : extents) {
-    std::ranges::copy(extent.bytes.view(), buffer.data() + (extent.offset - range.begin));
+    extent.bytes.view().copy(buffer.data() + (extent.offset - range.begin), extent.bytes.size());
   }
   return buffer.share();
 }

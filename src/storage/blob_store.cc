@@ -103,7 +103,7 @@ Task<Status> BlobStore::put_blob(PutBlobRequest request) {
     RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
     if (is_duplicate) co_return {};
   }
-  co_return co_await write_blob(std::move(record), request.io_class, request.should_cache);
+  co_return co_await write_blob(record, request.io_class, request.should_cache);
 }
 
 Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskClass disk_class) {
@@ -116,7 +116,7 @@ Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskCla
   co_return make_error(ErrorCode::kAlreadyExists, "blob {} exists with other contents", header.blob_id);
 }
 
-Task<Status> BlobStore::write_blob(Record record, IoClass io_class, bool should_cache) {
+Task<Status> BlobStore::write_blob(Record& record, IoClass io_class, bool should_cache) {
   const BlobId blob_id = record.header.blob_id;
   const uint32_t blob_size = record.header.blob_size;
   const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
@@ -127,13 +127,12 @@ Task<Status> BlobStore::write_blob(Record record, IoClass io_class, bool should_
   resync_cache_.remove_blob(blob_id);
   if (should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
 
-  const Status status =
-      co_await append_record(std::move(record), get_disk_class(io_class, DiskClass::kClientWrite));
+  const Status status = co_await append_record(record, get_disk_class(io_class, DiskClass::kClientWrite));
   if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
 }
 
-Task<Status> BlobStore::append_record(Record record, DiskClass disk_class) {
+Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class) {
   std::optional<DiskScheduler::Permit> permit;
   auto admission = engine_.scheduler.acquire_write(disk_class, record.header.blob_size);
   if (options_.shares_server && engine_.budget.get_claimed_bytes() > kLongQueueBytes)
@@ -144,8 +143,8 @@ Task<Status> BlobStore::append_record(Record record, DiskClass disk_class) {
     co_return make_error(ErrorCode::kBusy, "{} bytes wait to be written to {}",
                          engine_.budget.get_claimed_bytes(), options_.directory);
   }
-  NewRecordList records;
-  records.push_back({std::move(record)});
+  NewRecordList records(1);
+  records.front().record = std::move(record);
   co_return co_await engine_.writer.append_records(std::move(records), DataAge::kNew);
 }
 

@@ -8,7 +8,7 @@
 
 namespace ridge::storage {
 
-using NewRecordList = absl::InlinedVector<NewRecord, 1>;
+using NewRecordList = std::vector<NewRecord>;
 
 // Data that is moved has outlived the data that was written with it, so it gets segments of its own. Deleting
 // a checkpoint then empties whole segments (journal/253-segments-by-lifetime.md).
