@@ -29,6 +29,15 @@ struct ReportSpaceRequest {
   ShardSpace space;
 };
 
+// Makes the root group probe a target now, because its free space differs much from the map's.
+struct RefreshTargetRequest {
+  static constexpr MethodId kMethod = 272;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  TargetId target_id{};
+};
+
 struct GetSpaceActivityReply {
   // On any shard. See ShardSpace.
   bool is_deleting = false;

@@ -65,6 +65,14 @@ Task<Result<EmptyReply>> SpaceReserver::report_space(const Identity& /*caller*/,
   co_return EmptyReply{};
 }
 
+Task<Result<EmptyReply>> SpaceReserver::refresh_target(const Identity& /*caller*/,
+                                                       RefreshTargetRequest request) {
+  if (to_integer(request.target_id) - 1 >= state_.get_records<TargetRecord>().size())
+    co_return make_error(ErrorCode::kInvalidArgument, "target {} does not exist", request.target_id);
+  monitor_.watch_target(request.target_id);
+  co_return EmptyReply{};
+}
+
 Task<Result<GetSpaceActivityReply>> SpaceReserver::get_activity(const Identity& /*caller*/,
                                                                 GetSpaceActivityRequest /*request*/) {
   GetSpaceActivityReply reply;

@@ -281,7 +281,7 @@ TargetStatus BlobStore::get_status() {
   const ScrubState& scrub = scrubber_.get_state();
   return {
       .capacity_bytes = engine_.budget.get_capacity(),
-      .available_bytes = failure ? 0 : engine_.budget.get_client_bytes(),
+      .available_bytes = failure ? 0 : engine_.budget.get_available_bytes(),
       .stored_bytes = engine_.index.get_stored_bytes(),
       .live_bytes = engine_.index.get_live_bytes(),
       .blob_count = engine_.index.get_blobs().size(),

@@ -62,6 +62,13 @@ uint64_t SpaceBudget::get_client_bytes() {
   return subtract_saturating(get_resync_bytes(), get_resync_reserve() + reserved_bytes_);
 }
 
+uint64_t SpaceBudget::get_available_bytes() {
+  // Compaction leaves up to 4% of garbage.
+  const uint64_t reclaimable_bytes =
+      subtract_saturating(index_.get_garbage_bytes(), index_.get_stored_bytes() / 25 + kCompactionSlack);
+  return subtract_saturating(get_resync_bytes() + reclaimable_bytes, get_resync_reserve() + reserved_bytes_);
+}
+
 SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {
   claimed_bytes_ += byte_count;
   return {this, {byte_count}};

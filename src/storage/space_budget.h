@@ -41,6 +41,8 @@ class SpaceBudget {
   uint64_t get_resync_bytes();
   // What client writes may use.
   uint64_t get_client_bytes();
+  // The same after compaction.
+  uint64_t get_available_bytes();
   // The size of the reserve that only resync and compaction may use.
   uint64_t get_resync_reserve();
   // The part of ClusterSettings::reserved_bytes that is free.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/connection.h"
+#include "protocol/space_messages.h"
 #include "rpc/capability.h"
 #include "rpc/server.h"
 #include "storage/blob_store.h"
@@ -15,6 +16,7 @@ namespace {
 // Deletions in one iteration of the event loop.
 constexpr size_t kDeletionStepSize = 4096;
 constexpr Duration kMapFetchTimeout = 200ms;
+constexpr Duration kSpaceCheckInterval = 50ms;
 
 Status authorize_io_class(const Identity& caller, IoClass io_class) {
   if (io_class > IoClass::kScrub)
@@ -37,6 +39,7 @@ class TargetService {
   TargetService(storage::BlobStore& store, TargetId target_id, RpcServer& server,
                 ClusterConnection& connection)
       : store_(store),
+        target_id_(target_id),
         connection_(connection),
         capabilities_(server.get_cluster_secret()),
         collector_(store, std::bind_front(query_grants, std::ref(connection))),
@@ -71,6 +74,7 @@ class TargetService {
     const uint64_t map_epoch = request.map_epoch;
     const TimePoint start_time = get_time();
     const Status status = co_await store_.put_blob(std::move(request));
+    check_published_space();
     // Writes that failed on a full cluster have left blobs that no file references.
     if (status.has_error_code(ErrorCode::kNoSpace)) collector_.request_round();
     RIDGE_CO_TRY(status);
@@ -82,6 +86,23 @@ class TargetService {
       co_await with_timeout(kMapFetchTimeout, connection_.require_map_epoch(map_epoch));
     reply.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count);
     co_return reply;
+  }
+
+  // Placement and merges go by the map's free space, and a small target can fill between two probes.
+  void check_published_space() {
+    if (get_time() < next_space_check_time_) return;
+    next_space_check_time_ = get_time() + kSpaceCheckInterval;
+    const TargetInfo* target = connection_.get_map()->find_target(target_id_);
+    if (target == nullptr || target->state != TargetState::kUp) return;
+    const TargetStatus status = store_.get_status();
+    const auto [low_bytes, high_bytes] = std::minmax(status.available_bytes, target->available_bytes);
+    if (high_bytes - low_bytes > high_bytes / 8 + status.capacity_bytes / 64) tasks_.spawn(request_probe());
+  }
+
+  Task<> request_probe() {
+    next_space_check_time_ = TimePoint::max();
+    std::ignore = co_await connection_.call_shard(kRootShard, RefreshTargetRequest{target_id_});
+    next_space_check_time_ = get_time() + kSpaceCheckInterval;
   }
 
   bool try_defer_redundancy(uint64_t byte_count, uint32_t domain_count) {
@@ -103,6 +124,7 @@ class TargetService {
       store_.delete_blob(blob_id);
       if (++deleted_count % kDeletionStepSize == 0) co_await yield_now();
     }
+    check_published_space();
     co_return EmptyReply{};
   }
 
@@ -134,6 +156,8 @@ class TargetService {
   }
 
   storage::BlobStore& store_;
+  TargetId target_id_;
+  TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
   storage::GarbageCollector collector_;
