@@ -76,7 +76,7 @@ SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {
 
 uint64_t SpaceBudget::get_segment_size_limit() {
   const uint64_t limit = std::clamp(index_.get_stored_bytes() / 8, kInitialSegmentSize, kMaxSegmentSize);
-  return std::min(limit, std::max(get_capacity() / 16, kMinSegmentSize));
+  return std::min(limit, std::max(get_capacity() / 48, kMinSegmentSize));
 }
 
 uint64_t SpaceBudget::get_preallocation_limit() {
