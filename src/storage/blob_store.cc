@@ -194,13 +194,15 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
   }
 
   // Only a read from the disk can show that a damaged blob is readable again.
-  const bool is_cacheable = request.io_class == IoClass::kClient && !location->is_damaged;
+  const bool is_cacheable =
+      request.io_class == IoClass::kClient && !location->is_damaged && !request.should_bypass_cache;
   if (auto cached_reply = is_cacheable ? read_cache_.find_reply(request) : std::nullopt)
     co_return std::move(*cached_reply);
 
   ReadBlobReply reply;
   const std::optional<Bytes> cached_data = resync_cache_.find_data(blob_id);
-  if (cached_data && request.io_class != IoClass::kScrub && request.expected_unit_set_id == 0) {
+  if (cached_data && !request.should_bypass_cache && request.io_class != IoClass::kScrub &&
+      request.expected_unit_set_id == 0) {
     reply.data = cached_data->slice(request.offset, request.length);
   } else {
     const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientRead);
