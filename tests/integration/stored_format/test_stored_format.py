@@ -56,9 +56,9 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
     cluster.wait_for_resync()
     cluster.run("mirror", "verify", "-r", "ridge:/")
     cluster.run("fsck")
-    # The second mirror of this file has nosync, and the fold may have moved its only current copy.
-    [only_server] = cluster.get_layout("/mirrored/frozen")["mirrors"][0]["servers"]
-    for server in sorted({server["name"] for server in cluster.run_json("server", "list")} - {only_server}):
+    cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "^nosync", "ridge:/mirrored/frozen")
+    cluster.wait_for_resync()
+    for server in sorted(server["name"] for server in cluster.run_json("server", "list")):
         cluster.run_local("kill", server)
         assert describe_tree(mount_point) == manifest
         cluster.run_local("start", server)

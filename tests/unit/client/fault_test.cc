@@ -91,8 +91,9 @@ SIMULATION_TEST_F(ClientFaults, ImmediateSyncWaitsForRestartingServers) {
   std::string data = make_random_data(100'000);
   CO_ASSERT_ASSIGN(const Attributes attributes,
                    co_await client->put_file(root_user, in_root("a"), to_chain(data)));
-  std::set<std::string> servers = co_await list_servers(attributes.inode_id, MirrorId{1});
-  servers.merge(co_await list_servers(attributes.inode_id, MirrorId{2}));
+  // One server cannot take both copies of a patch.
+  const std::set<std::string> servers(cluster.get_storage_names().begin() + 1,
+                                      cluster.get_storage_names().end());
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
   for (const std::string& name : servers) cluster.get_host(name).kill();
 
@@ -106,14 +107,13 @@ SIMULATION_TEST_F(ClientFaults, ImmediateSyncWaitsForRestartingServers) {
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), data));
 
   // The wait is bounded.
-  for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}}) {
-    for (const std::string& name : co_await list_servers(attributes.inode_id, mirror_id))
-      cluster.get_host(name).kill();
-  }
+  for (const std::string& name : servers) cluster.get_host(name).kill();
   CO_ASSERT_OK(co_await file.write(20, to_chain("patch")));
   const Status status = co_await file.sync();
   CO_ASSERT_FALSE(status.has_value());
-  EXPECT_THAT(status.error().message, HasSubstr("the data is saved"));
+  EXPECT_THAT(status.error().message, HasSubstr("2 failure domains"));
+  CO_ASSERT_ASSIGN(const GetLayoutReply unchanged, co_await get_layout(attributes.inode_id));
+  EXPECT_EQ(unchanged.layout->data_generation, reply.layout->data_generation);
 }
 
 SIMULATION_TEST_F(ClientFaults, ReportsFailedBackgroundFlushToEveryLaterCall) {

@@ -194,7 +194,7 @@ SIMULATION_TEST_F(Transfer, RebuildsWithoutTheBusiestSource) {
 }
 
 SIMULATION_TEST_F(Transfer, WritesOnTooFewDomainsAndReportsTheFileAsUnprotected) {
-  co_await start({.geometry = {4, 2}, .sync_mode = SyncMode::kImmediate}, 6);
+  co_await start({.geometry = {4, 2}}, 6);
   // resync() uses the server of the first target.
   for (const uint32_t id : {4, 5, 6}) get_host(BlobRef{TargetId{id}}).kill();
   co_await write(0, 200'000);
