@@ -34,13 +34,7 @@ Task<Status> remove_files(std::string directory) {
   co_return co_await file_system.sync_directory(directory);
 }
 
-}  // namespace
-
-Task<Status> mark_thread_damaged(const MetaNodeOptions& options, uint32_t thread_index, std::string reason) {
-  return replace_file(get_marker_path(options, thread_index), std::move(reason));
-}
-
-Task<Status> discard_damaged_data(const MetaNodeOptions& options, uint32_t thread_index) {
+Task<Status> try_discard_data(const MetaNodeOptions& options, uint32_t thread_index) {
   const std::string marker_path = get_marker_path(options, thread_index);
   const Result<std::string> reason = co_await read_whole_file(marker_path);
   if (reason.has_error_code(ErrorCode::kNotFound)) co_return {};
@@ -67,6 +61,24 @@ Task<Status> discard_damaged_data(const MetaNodeOptions& options, uint32_t threa
   RIDGE_CO_TRY(co_await get_runtime().get_file_system().remove(marker_path));
   spdlog::warn("discarded the damaged data of {}; its replicas are rebuilt from snapshots", directory);
   co_return co_await get_runtime().get_file_system().sync_directory(directory);
+}
+
+}  // namespace
+
+Task<> mark_thread_damaged(const MetaNodeOptions& options, uint32_t thread_index, std::string reason) {
+  for (;; co_await sleep_for(kRetryInterval)) {
+    const Status status = co_await replace_file(get_marker_path(options, thread_index), reason);
+    if (status) co_return;
+    spdlog::error("cannot mark metadata thread {} as damaged: {}", thread_index, status.error().message);
+  }
+}
+
+Task<Status> discard_damaged_data(const MetaNodeOptions& options, uint32_t thread_index) {
+  for (;; co_await sleep_for(kRetryInterval)) {
+    const Status status = co_await try_discard_data(options, thread_index);
+    if (status || status.has_error_code(ErrorCode::kCorrupt)) co_return status;
+    spdlog::error("cannot start metadata thread {}: {}", thread_index, status.error().message);
+  }
 }
 
 }  // namespace ridge

@@ -196,35 +196,35 @@ bool is_disk_error(ErrorCode code) {
          code == ErrorCode::kBusy;
 }
 
+Task<Result<std::unique_ptr<KeyValueStore>>> open_verified_store(const MetaNodeOptions& options,
+                                                                 uint32_t thread_index,
+                                                                 const StoreOpener& open_store,
+                                                                 bool should_verify) {
+  RIDGE_CO_ASSIGN(auto store, co_await open_thread_store(options, thread_index, open_store));
+  if (should_verify) RIDGE_CO_TRY(co_await store->verify_files());
+  co_return store;
+}
+
 }  // namespace
 
 Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity& identity,
                              uint32_t thread_index, StoreOpener open_store, bool should_verify_store) {
   std::optional<MetaDiskMonitor> disk_monitor;
   if (thread_index == 0) disk_monitor.emplace(options.data_directory, identity.thread_count);
-  std::optional<std::string> unmarked_damage;
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
-    Status status;
-    if (unmarked_damage) status = co_await mark_thread_damaged(options, thread_index, *unmarked_damage);
-    if (status) {
-      unmarked_damage.reset();
-      status = co_await discard_damaged_data(options, thread_index);
-      if (status.has_error_code(ErrorCode::kCorrupt)) co_return status;
-    }
-    if (status) {
-      auto store = co_await open_thread_store(options, thread_index, open_store);
-      if (!store) status = store.error();
-      if (store && should_verify_store) status = co_await (*store)->verify_files();
-      if (status) {
-        RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-        MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store),
-                          disk_monitor);
-        status = co_await thread.run();
-      }
+    RIDGE_CO_TRY(co_await discard_damaged_data(options, thread_index));
+    auto store = co_await open_verified_store(options, thread_index, open_store, should_verify_store);
+    Status status = store ? Status() : store.error();
+    if (store) {
+      RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
+      MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store),
+                        disk_monitor);
+      status = co_await thread.run();
     }
     if (status || !is_disk_error(status.error().code)) co_return status;
     spdlog::error("metadata thread {} stops and recovers: {}", thread_index, status.error().message);
-    if (status.has_error_code(ErrorCode::kCorrupt)) unmarked_damage = status.error().message;
+    if (status.has_error_code(ErrorCode::kCorrupt))
+      co_await mark_thread_damaged(options, thread_index, status.error().message);
     should_verify_store = status.has_error_code(ErrorCode::kIo);
   }
 }
