@@ -16,7 +16,9 @@ InodeId DirectoryNodes::get_inode_id(NodeId node_id) const {
 
 NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
   const auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
-  const NodeId node_id = entry == ids_by_inode_and_parent_.end() ? ++last_node_id_ : entry->second;
+  const NodeId node_id = entry == ids_by_inode_and_parent_.end() || should_replace_node(entry->second)
+                             ? ++last_node_id_
+                             : entry->second;
   Node& node = nodes_[node_id];
   // The kernel needs no lock to change a node's name within its parent.
   if (node.link != link) {
@@ -98,6 +100,21 @@ void DirectoryNodes::finish_move(NodeId node_id) {
   add_to_indexes(node_id);
   const Node& node = nodes_.at(node_id);
   if (node.contains_working_directory) mark_as_working_directory(node.link.parent_id);
+}
+
+void DirectoryNodes::add_requests(NodeId node_id, int count) {
+  if (!uses_aliases_) return;
+  // The kernel may forget the node once the caller of a request is killed.
+  if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) entry->second.request_count += count;
+}
+
+bool DirectoryNodes::should_replace_node(NodeId node_id) const {
+  const Node& node = nodes_.at(node_id);
+  if (node.request_count == 0 || node.contains_working_directory) return false;
+  NodeLink first_link;
+  first_link.parent_id = node_id;
+  const auto child = ids_by_link_.lower_bound({first_link, 0});
+  return child == ids_by_link_.end() || child->first.parent_id != node_id;
 }
 
 void DirectoryNodes::add_to_indexes(NodeId node_id) {

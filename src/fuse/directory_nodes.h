@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
@@ -49,6 +50,15 @@ class DirectoryNodes {
   // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
   std::vector<NodeId> remove_link(const NodeLink& link);
 
+  // From now on add_reference() replaces a node that has requests, unless it has subdirectories or is a
+  // working directory.
+  void enable_aliases() { uses_aliases_ = true; }
+  // Counts a request that may hold the kernel's lock of the node, until the result is destroyed.
+  [[nodiscard]] auto track_request(NodeId node_id) {
+    add_requests(node_id, 1);
+    return absl::Cleanup([this, node_id] { add_requests(node_id, -1); });
+  }
+
   // getcwd(2) and ".." follow another client's rename only if the kernel does move the node.
 
   // Marks the node and its ancestors as parts of a working directory's path.
@@ -66,11 +76,14 @@ class DirectoryNodes {
     InodeId inode_id{};
     NodeLink link;
     uint64_t reference_count = 0;
+    int request_count = 0;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;
   };
 
+  void add_requests(NodeId node_id, int count);
+  bool should_replace_node(NodeId node_id) const;
   void add_to_indexes(NodeId node_id);
   void remove_from_indexes(NodeId node_id);
   bool may_be_ancestor(NodeId ancestor_id, NodeId node_id) const;
@@ -79,6 +92,7 @@ class DirectoryNodes {
   absl::btree_map<std::pair<InodeId, NodeId>, NodeId> ids_by_inode_and_parent_;
   absl::btree_set<std::pair<NodeLink, NodeId>> ids_by_link_;
   NodeId last_node_id_ = kRootNodeId;
+  bool uses_aliases_ = false;
 };
 
 }  // namespace ridge

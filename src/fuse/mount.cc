@@ -66,6 +66,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
                        .session = session,
                        .refresher = refresher,
                        .notification_threads = notification_threads};
+  if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;
@@ -89,16 +90,18 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       allows_other_users = name == "allow_other";
     } else if (name == "leases" || name == "noleases") {
       options.client.uses_leases = name == "leases";
+    } else if (name == "parallel_renames") {
+      options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
       // Only the kernel can check every way of opening a device.
       if (name == "dev") options.fuse_options.emplace_back("default_permissions");
     } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
                !name.starts_with("comment=") && !name.starts_with("user=")) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "unknown mount option '{}'; the options are allow_other, noallow_other, leases, noleases, {}", name,
-          fmt::join(kFuseOptions, ", "));
+      return make_error(ErrorCode::kInvalidArgument,
+                        "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
+                        "noleases, parallel_renames, {}",
+                        name, fmt::join(kFuseOptions, ", "));
     }
   }
   if (allows_other_users && !can_assert_users) {

@@ -101,6 +101,7 @@ Task<Status> handle_refresh_lookup(Request& request, std::string name) {
 }
 
 Task<Status> handle_lookup(Request& request, Link link) {
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   request.mark_as_repeatable();
   const MountContext& context = request.get_context();
   if (context.refresher.is_refresh_lookup(link)) co_return co_await handle_refresh_lookup(request, link.name);
@@ -187,7 +188,9 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {
-  return request.get_namespace().unlink(request.get_credentials(), link.directory_id, std::move(link.name));
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
+                                                    std::move(link.name));
 }
 
 Task<Status> handle_rmdir(Request& request, Link link) {
@@ -199,6 +202,7 @@ Task<Status> handle_rmdir(Request& request, Link link) {
 
 Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
                            unsigned flags) {
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }

@@ -117,6 +117,23 @@ def test_create_without_o_excl_survives_concurrent_unlinks(directories: Director
     assert os.listdir(directories[0]) == []
 
 
+def test_ranks_publish_in_one_directory_with_parallel_renames(shared_cluster: Cluster,
+                                                              directories: Directories) -> None:
+    directory = shared_cluster.mount("-o", "parallel_renames") / directories[0].name
+
+    def publish_files(rank: int) -> None:
+        for index in range(10):
+            (directory / f"{rank}.tmp").write_text(f"{rank} {index}")
+            (directory / f"{rank}.tmp").rename(directory / f"{rank}.{index}")
+            if index > 0:
+                (directory / f"{rank}.{index - 1}").unlink()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(publish_files, range(8)))
+    contents = {path.name: path.read_text() for path in directories[0].iterdir()}
+    assert contents == {f"{rank}.9": f"{rank} 9" for rank in range(8)}
+
+
 @requires_root
 def test_permissions_of_the_directory_apply_but_not_those_of_the_new_file(directories: Directories) -> None:
     script = f"""

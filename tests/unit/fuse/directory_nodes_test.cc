@@ -60,5 +60,21 @@ TEST_F(DirectoryNodesTest, ReusesAMovingNodeOnlyOnceTheMoveIsFinished) {
   EXPECT_EQ(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
 }
 
+TEST_F(DirectoryNodesTest, ReplacesOnlyABusyLeafAndOnlyWithAliases) {
+  const auto look_up_while_busy = [&](NodeId node_id, const NodeLink& link) {
+    const auto tracking = nodes_.track_request(node_id);
+    return nodes_.add_reference(link, nodes_.get_inode_id(node_id));
+  };
+  const NodeLink link(old_parent_id_, "d");
+  EXPECT_EQ(look_up_while_busy(node_id_, link), node_id_);
+  nodes_.enable_aliases();
+  EXPECT_EQ(look_up_while_busy(old_parent_id_, {kRootNodeId, "a"}), old_parent_id_);
+  const NodeId alias_id = look_up_while_busy(node_id_, link);
+  EXPECT_NE(alias_id, node_id_);
+  EXPECT_EQ(nodes_.add_reference(link, kMovedInode), alias_id);
+  nodes_.mark_as_working_directory(alias_id);
+  EXPECT_EQ(look_up_while_busy(alias_id, link), alias_id);
+}
+
 }  // namespace
 }  // namespace ridge
