@@ -36,7 +36,7 @@ servers with little memory.
 
 The writer's memory helps nobody. Its copies compete with the writer's next files, so a burst ends about when it does with
 immediate sync, which exposes no file, needs less memory and has no second commit. `7690e98` adds it and `2ed2b44`
-removes it.
+removes it. [231](231-writer-resync.md) later reversed this decision.
 
 ## Cheaper disk reads
 

@@ -156,7 +156,9 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   state_.claim_blobs(transaction, blobs);
   state_.pacer.record_commit(deferred_bytes);
   for (const ChunkIndex index : claimed_indexes) state_.claims.add_claim(inode.id, index);
+  const bool was_queued = inode.contents.queue_entry.has_value();
   edit.finish(get_write_queue_update(inode));
+  if (!was_queued && !blobs.empty() && is_file_protected(layout)) edit.record_exposure(0s);
   return {};
 }
 

@@ -117,6 +117,8 @@ void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId trun
   }
 }
 
+void FileEdit::record_exposure(Duration duration) { record_duration(state_.statistics.exposure, duration); }
+
 bool FileEdit::finish(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
   // A new file has no layout before the edit.
@@ -130,7 +132,7 @@ bool FileEdit::finish(const QueueUpdate& update) {
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
   const FileCounts counts = count_file(contents, !inode_.links.empty());
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
-    record_duration(state_.statistics.exposure, state_.queue.get_age(old_entry->pending_since));
+    record_exposure(state_.queue.get_age(old_entry->pending_since));
   }
   state_.chunks.queue_dropped_blobs(log_change());
   update_derived_state(counts, contents.layout.truncating_session_id);

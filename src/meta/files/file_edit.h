@@ -27,6 +27,8 @@ class FileEdit final : public ChunkStore {
 
   // Updates the resync queue, the indexes and the counters. Returns true if the inode must be stored.
   bool finish(const QueueUpdate& update = {});
+  // Counts a save that was protected after `duration`. finish() does so for a file that was stale.
+  void record_exposure(Duration duration);
   // Stores the inode too.
   void finish_and_store(const QueueUpdate& update = {});
   // Ends the edit by removing the file from the queue and the counters, and dropping its first chunks.

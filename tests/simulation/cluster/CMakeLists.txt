@@ -42,7 +42,7 @@ ridge_add_planted_bug_test(cache-ignores-blob-id "stale read|corrupt read|two ve
 ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(content-leases-lost-in-failover "stale page" --fault isolate-leader)
 ridge_add_planted_bug_test(early-blob-deletion "data loss")
-ridge_add_planted_bug_test(failed-save-not-marked "neither saved nor marked" --fault full-disk)
+ridge_add_planted_bug_test(failed-save-not-marked "neither saved nor marked")
 ridge_add_planted_bug_test(ignore-log-write-error "stale read|wrong names|metadata log .* is damaged" --fault meta-write-errors)
 ridge_add_planted_bug_test(layout-change-not-logged "data loss by a restore")
 ridge_add_planted_bug_test(immediate-patch-with-one-copy "immediate file")

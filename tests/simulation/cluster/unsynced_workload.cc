@@ -10,15 +10,26 @@ constexpr Duration kOutcomeTimeout = 4min;
 
 class UnsyncedWorkload final : public Workload {
  public:
-  explicit UnsyncedWorkload(const Scenario& scenario) : policy_(draw_policy(scenario)) {}
+  explicit UnsyncedWorkload(const Scenario& scenario)
+      : policy_(draw_policy(scenario)), server_count_(scenario.cluster.storage_count) {}
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(directory_id_, co_await create_directory(client, "unsynced", policy_));
-    co_return {};
+    // Random faults rarely last until a save gives up, so some runs start with one that has failed.
+    if (!draw_boolean(0.1)) co_return {};
+    SimulatedNetwork& network = get_simulator().get_network();
+    const std::string host_name = get_simulator().get_executing_host()->get_name();
+    const Link link{directory_id_, "failed"};
+    RIDGE_CO_ASSIGN(const Attributes initial, co_await client.put_file({}, link, Bytes::copy_from("old")));
+    for (uint32_t index = 0; index < server_count_; ++index)
+      network.block(host_name, fmt::format("storage-{}", index));
+    const Status status = co_await write_and_drop_handle(client, link, initial);
+    network.heal();
+    co_return status;
   }
 
   Task<> run_operation(Client& client) override {
-    record_outcome("write without a sync", co_await write_and_drop_handle(client));
+    record_outcome("write without a sync", co_await create_and_change_file(client));
   }
 
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override {
@@ -30,9 +41,13 @@ class UnsyncedWorkload final : public Workload {
   }
 
  private:
-  Task<Status> write_and_drop_handle(Client& client) {
+  Task<Status> create_and_change_file(Client& client) {
     const Link link{directory_id_, std::to_string(++file_count_)};
     RIDGE_CO_ASSIGN(const Attributes initial, co_await client.put_file({}, link, Bytes::copy_from("old")));
+    co_return co_await write_and_drop_handle(client, link, initial);
+  }
+
+  Task<Status> write_and_drop_handle(Client& client, const Link& link, const Attributes& initial) {
     {
       RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, initial.inode_id, O_WRONLY));
       const Bytes data = Bytes::copy_from("new");
@@ -53,6 +68,7 @@ class UnsyncedWorkload final : public Workload {
   }
 
   Policy policy_;
+  uint32_t server_count_;
   InodeId directory_id_{};
   uint64_t file_count_ = 0;
   std::vector<std::pair<InodeId, Link>> changed_files_;

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "admin/cluster_admin.h"
 #include "admin/file_admin.h"
 #include "client/stored_chunk.h"
@@ -72,6 +74,11 @@ SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
   for (const InodeId inode_id : inode_ids) co_await check_mirrors(inode_id);
   EXPECT_EQ(co_await count_server_tasks(), 0U);
   EXPECT_OK(co_await check_consistency());
+  // The exposure statistics include the files that were never stale.
+  CO_ASSERT_ASSIGN(const ShardStatus status,
+                   co_await get_file_status(cluster.get_connection(), StatusDetail::kCounters));
+  const auto& counts = status.statistics.exposure.counts;
+  EXPECT_GE(std::reduce(counts.begin(), counts.end()), inode_ids.size());
 }
 
 SIMULATION_TEST_F(WriterResync, FinishesAfterTheSaveHasReturned) {
