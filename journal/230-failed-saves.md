@@ -31,7 +31,8 @@ log and `Client::close()` report the failure.
 The first version aborted the metadata node in `lost restore`, where `MapTracker` indexed a vector with target 0. The
 integration test found it. The random simulation now has a workload of unsynced writes and the planted bug
 `failed-save-not-marked`. We guessed that partitions would reach it; 500 seeds of `--fault isolate` did not, and seed 41 of
-`--fault full-disk` did.
+`--fault full-disk` did. Once writers waited for space, that took two minutes, so one run in ten of that workload now starts with
+a save that cannot reach any server.
 
 ## When a buffer is saved
 

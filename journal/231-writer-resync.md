@@ -33,7 +33,19 @@ Targets in memory, TLS, 1,000 processes, an idle 32-core machine, alternately. B
 
 CPU, connections and memory are medians. The first run met untouched memory. The stream limit was 2.3 to 2.6 s.
 
-LARGE_TABLE
+With write sets, at `--scale 0.1` on 8 cores of a busy machine. `shared` and `rewrite` ran only once on each side, so trust
+their counts more than their times.
+
+| Burst | Resync by | Durable, s | Protected, s | Network bytes for a byte | Connections | Storage memory, GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `large` | Servers | 2.21, 2.16, 1.62 | 2.27, 2.23, 1.67 | 2.16 | 1,143 to 1,270 | 1.1 |
+| `large` | Writer | 1.38, 1.06, 1.03 | 1.40, 1.10, 1.07 | 1.26 | 93 to 238 | 0.4 |
+| `shared` | Servers | 0.77 | 1.78 | 2.31 | 1,539 | 1.7 |
+| `shared` | Writer | 0.86 | 0.94 | 1.27 | 278 | 0.7 |
+| `rewrite` | Servers | 4.56 | 4.61 | 2.41 | 1,113 | 0.8 |
+| `rewrite` | Writer | 2.35 | 2.40 | 2.22 | 687 | 0.7 |
+
+The stream limit of `large` was 0.61 to 0.76 s.
 
 ## Guarding the time to durable
 
@@ -57,7 +69,8 @@ durable / protected.
 
 We first meant to leave a slow link to the setting, but a default that doubles the time to durable is wrong. While it
 uploads, the client now samples `SO_MEMINFO`: a socket with packets in the device's queue waits for the link, and one without
-waits for its peer. A bottleneck beyond the host, such as a rack's uplink, is not detected.
+waits for its peer. With two mirrors, `ridge cp` sent 2.00 bytes for each byte on plain loopback, and 1.00 behind a `tbf` queue
+of 400 Mbit/s. A bottleneck beyond the host, such as a rack's uplink, is not detected.
 
 Parity of up to 26% always stays with the writer. That is the share that the pacer gives resync on disks, and the servers
 would move 68% more bytes for it. The last row is the price, and `resync_buffer = 0` avoids it.
@@ -76,6 +89,13 @@ So background resync is for `mount` and `admin` keys, which can destroy any file
 Wrong parity never becomes data, because of the rebuilt unit's checksum, and `mirror verify` finds it. Until then the file
 is reported as more tolerant than it is. A `user` key can still do that to its own bytes through a commit with parity, as
 it always could.
+
+## One write path
+
+Puts and open files each had their own code to store, commit and retire grants. Both now call `WritePath::store_chunk()` and
+`commit()`, so a mount gets all of the above. `FilePutter` remains as a front end that feeds chunks from a source, and
+`FileWriter` as one that buffers and orders writes. Each keeps its own retry loop. A put through the buffers would lose its one
+atomic commit for files that are larger than they are.
 
 ## Checks
 
