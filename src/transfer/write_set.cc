@@ -11,6 +11,7 @@ namespace {
 
 // Members beyond those of one chunk. They replace a failed one at once, and let a busy one be skipped.
 constexpr size_t kSpareMemberCount = 2;
+constexpr size_t kBusySpareMemberCount = 8;  // While the disks have queues.
 constexpr uint64_t kPendingBytesPerMember = 2 * kMiB;
 // What a member takes before the next one has its turn, if they are equally full and fast.
 // Long turns batch small blobs, which saves CPU time. Short ones balance disks that have queues.
@@ -96,12 +97,13 @@ Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placem
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
+  const size_t spare_count = disk_time_ > kBusyDiskTime ? kBusySpareMemberCount : kSpareMemberCount;
   const size_t width =
-      std::max<size_t>(required_count + kSpareMemberCount, pending_bytes_ / kPendingBytesPerMember);
+      std::max<size_t>(required_count + spare_count, pending_bytes_ / kPendingBytesPerMember);
   needed_width_ = std::clamp<size_t>(width, needed_width_, kMaxWriteSetWidth);
   // A set that has fewer members than its width has found no more targets, or has just lost some.
-  const bool is_too_narrow = std::min<size_t>(required_count + kSpareMemberCount, kMaxWriteSetWidth) >
-                             std::max(width_, members_.size());
+  const bool is_too_narrow =
+      std::min<size_t>(required_count + spare_count, kMaxWriteSetWidth) > std::max(width_, members_.size());
   const auto is_due = [&] {
     const auto is_exhausted = [&](const Member& member) {
       return is_filling_up(member) || (now >= next_renewal_time_ && has_used_quota(member));

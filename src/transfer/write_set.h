@@ -64,9 +64,9 @@ class WriteSet {
   std::vector<Member> members_;  // The next to be used is first.
   uint64_t quota_bytes_ = UINT64_MAX;
   uint64_t pending_bytes_ = 0;
-  Duration disk_time_ = 2 * kBusyDiskTime;  // A moving average of PutBlobReply::disk_time.
-  size_t width_ = 0;                        // Of the last request.
-  size_t needed_width_ = 0;                 // The most that a write has needed since.
+  Duration disk_time_ = kBusyDiskTime;  // A moving average of PutBlobReply::disk_time.
+  size_t width_ = 0;                    // Of the last request.
+  size_t needed_width_ = 0;             // The most that a write has needed since.
   TimePoint next_renewal_time_ = TimePoint::min();
   TimePoint renewal_deadline_ = TimePoint::min();  // Writes wait for the present request until then.
   TimePoint idle_time_ = TimePoint::min();         // A write after this time resumes the set.
