@@ -3,7 +3,6 @@
 #include "admin/cluster_admin.h"
 #include "client/namespace/path_resolution.h"
 #include "monitoring/metrics.h"
-#include "monitoring/node_monitor.h"
 #include "report/cluster_description.h"
 #include "report/layout_format.h"
 
@@ -26,8 +25,8 @@ HttpResponse make_error_response(const Error& error) {
 
 }  // namespace
 
-ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection)
-    : connection_(std::move(connection)) {
+ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection, int http_port_offset)
+    : connection_(std::move(connection)), http_port_offset_(http_port_offset) {
   tasks_.spawn(sample_backlog());
 }
 
@@ -55,8 +54,9 @@ Task<Status> ClusterMonitor::refresh_overview() {
   Json meta_nodes = Json::array();
   for (const MetaNodeInfo& node : cluster.map.meta_nodes) {
     if (node.is_removed) continue;
-    const Address http_address{node.address.host, get_default_http_address(node.address).port};
-    meta_nodes.push_back({{"name", node.name}, {"default_http_address", format_address(http_address)}});
+    const Address http_address{node.address.host,
+                               static_cast<uint16_t>(node.address.port + http_port_offset_)};
+    meta_nodes.push_back({{"name", node.name}, {"http_address", format_address(http_address)}});
   }
   overview_ = {{"time_s", time_s},
                {"status", std::move(status)},

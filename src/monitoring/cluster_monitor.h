@@ -14,7 +14,8 @@ namespace ridge {
 // The status page, its data and the metrics of the whole cluster, as a metadata node serves them.
 class ClusterMonitor {
  public:
-  explicit ClusterMonitor(std::unique_ptr<ClusterConnection> connection);
+  // `http_port_offset` is this node's HTTP port minus its RPC port. The page assumes it for the other nodes.
+  ClusterMonitor(std::unique_ptr<ClusterConnection> connection, int http_port_offset);
 
   // Answers /metrics/cluster and /api/*.
   Task<HttpResponse> handle_request(const HttpRequest& request);
@@ -25,6 +26,7 @@ class ClusterMonitor {
   Task<HttpResponse> describe_file(std::string path);
 
   std::unique_ptr<ClusterConnection> connection_;
+  int http_port_offset_;
   ShardCaller caller_{*connection_};
   NamespaceClient names_{caller_};
   FileAdmin file_admin_{caller_, {}};

@@ -29,17 +29,17 @@ class NodeMonitor {
     }
     spdlog::info("serving http://{}/", format_address((*listener)->get_local_address()));
     TaskGroup tasks;
-    if (is_meta_node()) tasks.spawn(start_cluster_monitor());
+    if (is_meta_node()) tasks.spawn(start_cluster_monitor((*listener)->get_local_address().port));
     co_await serve_http(**listener, std::bind_front(&NodeMonitor::handle_request, this));
   }
 
  private:
   bool is_meta_node() const { return storage_thread_count_ == 0; }
 
-  Task<> start_cluster_monitor() {
+  Task<> start_cluster_monitor(uint16_t http_port) {
     // The node's own connection reports a failure, and ends the process.
     Result<std::unique_ptr<ClusterConnection>> connection = co_await connect_as_server(node_);
-    if (connection) cluster_monitor_.emplace(std::move(*connection));
+    if (connection) cluster_monitor_.emplace(std::move(*connection), http_port - node_.address.port);
   }
 
   // These two return false if a thread does not answer.

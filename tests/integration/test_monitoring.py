@@ -124,6 +124,14 @@ def test_promtool_accepts_rules_and_metrics(shared_cluster: Cluster) -> None:
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
 
+def test_page_has_the_address_of_each_metadata_node(shared_cluster: Cluster) -> None:
+    overview = json.loads(fetch_page(get_http_address(shared_cluster, "meta-1"), "/api/overview")[1])
+    nodes = shared_cluster.list_nodes()
+    assert {node["name"]: node["http_address"] for node in overview["meta_nodes"]} == {
+        name: node["http_address"] for name, node in nodes.items() if node["role"] == "meta"
+    }
+
+
 def test_layout_of_any_name(shared_cluster: Cluster, store_directory: str) -> None:
     address = get_http_address(shared_cluster, "meta-1")
     for path in (f"{store_directory}/{name}" for name in (*UNUSUAL_NAMES, "a+b&c=%41")):

@@ -72,9 +72,9 @@ function listProblems(status) {
 
 function showSource(overview) {
   const source = clearElement("source");
-  addChild(source, "span", `Data from ${new Date(1000 * overview.time_s).toLocaleString()}. Default addresses of this page:`);
+  addChild(source, "span", `Data from ${new Date(1000 * overview.time_s).toLocaleString()}. This page on each metadata node:`);
   for (const node of overview.meta_nodes) {
-    addChild(source, "a", `${node.name} ${node.default_http_address}`, { href: `http://${node.default_http_address}/` });
+    addChild(source, "a", `${node.name} ${node.http_address}`, { href: `http://${node.http_address}/` });
   }
 }
 
