@@ -29,6 +29,13 @@ A burst of write-only files costs no message for content leases. A mount with on
 After the last close it only polls, for a minute. The first version erased its record after 5 s, so an occasional reader
 paid a log write in nearly every open.
 
+| Frames that an idle mount sent in 12 s, by `strace` | 22a004f | Now |
+| --- | --- | --- |
+| One file open | 36: 12 keep-alives, 23 pings, 1 poll | 46: 15 renewals more, 5 pings fewer |
+| 72 s after the last close | 18 | 15 |
+
+I did not run 2,000 idle mounts. With one open file each they would send 2,500 renewals a second in all.
+
 ## The model came first
 
 `specs/contents.pml` has 1.0 million states, and removing any of seven rules violates it. Its first version found a fault

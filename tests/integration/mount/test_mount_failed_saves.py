@@ -13,8 +13,8 @@ from pathlib import Path
 
 from file_trees import MIB
 from harness import Cluster, wait_until
-from mount_support import (FALLOC_FL_KEEP_SIZE, PYTHON, allocate_range, check_libc_result, expect_error, libc,
-                           open_descriptor, run_program)
+from mount_support import (FALLOC_FL_KEEP_SIZE, KERNEL_VERSION, PYTHON, allocate_range, check_libc_result,
+                           expect_error, libc, open_descriptor, run_program)
 
 # More than a target of the test's cluster holds, and less than a chunk, so that it is saved as one blob.
 OVERSIZED_BYTE_COUNT = 8 * MIB - 4096
@@ -63,22 +63,30 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
     old_contents = random.randbytes(1000)
     (directory / "exit").write_bytes(old_contents)
     cluster.wait_for_resync()
-    run_program(PYTHON, "-c", f"import os; os.write(os.open('exit', os.O_WRONLY), bytes({OVERSIZED_BYTE_COUNT}))",
+    run_program(PYTHON, "-c",
+                f"import os; os.write(os.open('exit', os.O_WRONLY), bytes({OVERSIZED_BYTE_COUNT}))",
                 cwd=directory)
     run_program(PYTHON, "-c", f"import os; d = os.open('dup2', os.O_WRONLY | os.O_CREAT | os.O_APPEND);"
-                f"os.write(d, bytes({OVERSIZED_BYTE_COUNT})); os.dup2(0, d)", cwd=directory, stdin=subprocess.DEVNULL)
-    store_into_mapping_after_close(directory / "mapping")
-    wait_until(lambda: cluster.get_status()["lost_file_count"] == 3, "three files are lost", timeout_s=60)
+                f"os.write(d, bytes({OVERSIZED_BYTE_COUNT})); os.dup2(0, d)", cwd=directory,
+                stdin=subprocess.DEVNULL)
+    # Shared mappings need Linux 6.6.
+    mapped_names = ["mapping"] if KERNEL_VERSION >= (6, 6) else []
+    for name in mapped_names:
+        store_into_mapping_after_close(directory / name)
+    lost_names = ["dup2", "exit", *mapped_names]
+    wait_until(lambda: cluster.get_status()["lost_file_count"] == len(lost_names), "the files are lost",
+               timeout_s=60)
     lost_files = cluster.run_json("lost", "list", exit_code=None)
     assert sorted((file["path"], file["state"]) for file in lost_files) == [
-        ("/dup2", "lost"), ("/exit", "lost"), ("/mapping", "lost")]
+        (f"/{name}", "lost") for name in lost_names]
     assert all("failed to save" in file["reason"] for file in lost_files)
-    with expect_error(errno.EIO):
-        (directory / "mapping").read_bytes()
+    for name in mapped_names:
+        with expect_error(errno.EIO):
+            (directory / name).read_bytes()
 
     cluster.run("lost", "restore", "ridge:/exit")
     assert (directory / "exit").read_bytes() == old_contents
-    for name in ("dup2", "mapping"):
+    for name in ("dup2", *mapped_names):
         (directory / name).unlink()
     assert cluster.run_json("lost", "list") == []
     cluster.run("fsck")

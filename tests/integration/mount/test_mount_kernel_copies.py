@@ -1,7 +1,6 @@
 """Calls that use the kernel's cached size or pages, on a descriptor that was open before a remote save."""
 
 import contextlib
-import errno
 import fcntl
 import mmap
 import os
@@ -21,8 +20,7 @@ from pathlib import Path
 import kernel_reads
 import pytest
 from harness import Cluster, wait_until
-from mount_support import (KERNEL_VERSION, Directories, mount_in_foreground, open_descriptor, run_program,
-                           start_python)
+from mount_support import Directories, mount_in_foreground, open_descriptor, run_program, start_python
 
 ReadFunction = Callable[[int], bytes]
 
@@ -137,7 +135,8 @@ def test_opening_an_unchanged_file_keeps_its_mapped_pages(directories: Directori
 def test_mount_that_is_cut_off_drops_its_pages(start_cluster: Callable[..., Cluster], options: str) -> None:
     offset = 16 << 20
     fault_source = ("import mmap, sys\nfile = open(sys.argv[1])\n"
-                    "mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)\nprint()\ninput()\nprint(mapping[0])")
+                    "mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)\n"
+                    "print()\ninput()\nprint(mapping[0])")
     cluster = start_cluster(storage_count=2)
     mount = cluster.mount("-o", options)
     paths = [mount / "idle", mount / "faulting"]
