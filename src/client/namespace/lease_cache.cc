@@ -16,6 +16,9 @@ constexpr uint64_t kHashBytes = 16;
 // Leasing a name set costs the shard a listing, so it takes this many failed lookups.
 constexpr uint32_t kNameSetMissCount = RIDGE_STEP_SIZE(3);
 constexpr Duration kNameSetRetryDelay = 1s;
+// This many confirmed reads of one shard in this time are worth a renewal.
+constexpr uint32_t kMaxConfirmedReadCount = 4;
+constexpr Duration kConfirmedReadWindow = 200ms;
 // A shard stores a holder of content leases for less than this many periods after its last renewal. A new
 // leader waits for a stored holder, which must therefore keep polling.
 constexpr int kContentPollingPeriodCount = 150;
@@ -363,6 +366,17 @@ Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
     shard.recalls_received.notify_all();
   }
   set_holder(shard, 0);
+}
+
+// Lookups in a directory that many clients change get no lease. A valid holder still spares the leader a
+// round trip to its followers for each of them.
+void LeaseCache::record_confirmed_read(ShardLeases& shard) {
+  if (get_time() >= shard.first_confirmed_read_time + kConfirmedReadWindow) {
+    shard.first_confirmed_read_time = get_time();
+    shard.confirmed_read_count = 0;
+  }
+  if (++shard.confirmed_read_count == kMaxConfirmedReadCount && shard.renewal_requested.has_waiters())
+    request_renewal(shard);
 }
 
 void LeaseCache::request_renewal(ShardLeases& shard) {

@@ -85,6 +85,7 @@ class LeaseCache {
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request& request, RequestStamp& stamp) {
     stamp = stamp_request(shard_id);
+    if (is_enabled_ && stamp.valid_holder_id == 0) record_confirmed_read(get_shard(shard_id));
     request.header.session_id = caller_.get_session_id();
     request.header.valid_holder_id = stamp.valid_holder_id;
     request.header.change_epoch = own_changes_.get_epoch();
@@ -152,6 +153,9 @@ class LeaseCache {
     absl::flat_hash_map<InodeId, PresentNames> present_names;
     absl::flat_hash_map<InodeId, NameSet> name_sets;
     uint64_t inserted_bytes = 0;  // An estimate, since the maps were last empty.
+    // Of the reads that the leader had to confirm with its followers.
+    TimePoint first_confirmed_read_time = TimePoint::min();
+    uint32_t confirmed_read_count = 0;
     bool is_renewal_requested = false;
     Condition renewal_requested;
     TaskGroup renewal;
@@ -163,6 +167,7 @@ class LeaseCache {
 
   ShardLeases& get_shard(ShardId shard_id);
   RequestStamp stamp_request(ShardId shard_id);
+  static void record_confirmed_read(ShardLeases& shard);
   static void request_renewal(ShardLeases& shard);
   bool use_lease(ShardLeases& shard, TimePoint end_time);
   // Returns when the granted leases end, or nullopt if they may have been recalled already.

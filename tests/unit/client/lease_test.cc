@@ -186,6 +186,19 @@ SIMULATION_TEST_F(Leases, LetALeaderWithoutAQuorumAnswerOnlyWhileTheHolderIsVali
   EXPECT_LT(get_time() - start_time, kValidityPeriod);
 }
 
+SIMULATION_TEST_F(Leases, FrequentReadsWithoutALeaseNeedNoFollower) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_ASSIGN(const std::string leader_name,
+                   co_await cluster.find_leader_name(get_shard_id(kRootInode)));
+  for (int index = 0; index < 10; ++index)
+    CO_ASSERT_OK(co_await get_names().get_inode(root_user, kRootInode));
+  co_await sleep_for(20ms);
+  for (const std::string& name : cluster.get_meta_names()) {
+    if (name != leader_name) cluster.get_host(name).pause();
+  }
+  EXPECT_TRUE(co_await with_timeout(50ms, get_names().get_inode(root_user, kRootInode)));
+}
+
 SIMULATION_TEST_F(Leases, KeepAnUnlinkedFileThatWasOpenedWithoutARequest) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_OK(co_await lease_name(in_root("a")));
