@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "meta/files/blob_id_allocator.h"
 #include "meta/files/file_state.h"
+#include "meta/files/resync_blob_id_allocator.h"
 #include "meta/files/worker_pool.h"
 
 namespace ridge {
@@ -72,7 +72,7 @@ class ChunkResyncer {
 
   FileState& state_;
   WorkerPool workers_;
-  BlobIdAllocator blob_ids_;
+  ResyncBlobIdAllocator blob_ids_;
   absl::flat_hash_set<ChunkId> locked_chunks_;
   Condition chunk_unlocked_;
 };

@@ -1,4 +1,4 @@
-#include "meta/files/blob_id_allocator.h"
+#include "meta/files/resync_blob_id_allocator.h"
 
 namespace ridge {
 namespace {
@@ -9,7 +9,7 @@ constexpr size_t kSpareGrantCount = 2;
 
 }  // namespace
 
-std::optional<BlobId> BlobIdAllocator::take_blob_ids(uint32_t count) {
+std::optional<BlobId> ResyncBlobIdAllocator::take_blob_ids(uint32_t count) {
   for (; !grants_.empty(); grants_.pop_front()) {
     LeaderGrant& grant = grants_.front();
     if (grant.used_count == 0) grant.retirement_time = get_time() + kGrantUseTime;
@@ -21,7 +21,7 @@ std::optional<BlobId> BlobIdAllocator::take_blob_ids(uint32_t count) {
   return std::nullopt;
 }
 
-Task<BlobId> BlobIdAllocator::allocate_blob_ids(uint32_t count) {
+Task<BlobId> ResyncBlobIdAllocator::allocate_blob_ids(uint32_t count) {
   RIDGE_ASSERT(count <= kBlobsPerGrant);
   while (true) {
     const std::optional<BlobId> blob_id = take_blob_ids(count);
@@ -31,7 +31,7 @@ Task<BlobId> BlobIdAllocator::allocate_blob_ids(uint32_t count) {
   }
 }
 
-Task<> BlobIdAllocator::open_grants() {
+Task<> ResyncBlobIdAllocator::open_grants() {
   std::vector<LeaderGrant> grants;
   Transaction& transaction = leadership_.begin_transaction();
   while (grants.size() < 2 * kSpareGrantCount) {

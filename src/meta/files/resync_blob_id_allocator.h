@@ -8,9 +8,9 @@
 namespace ridge {
 
 // Supplies the ids of the blobs that resync workers write.
-class BlobIdAllocator {
+class ResyncBlobIdAllocator {
  public:
-  BlobIdAllocator(Leadership& leadership, GrantTable& grant_table)
+  ResyncBlobIdAllocator(Leadership& leadership, GrantTable& grant_table)
       : leadership_(leadership), grant_table_(grant_table) {}
 
   // Returns the first of `count` consecutive ids of a committed grant of kLeaderSession.
