@@ -75,6 +75,11 @@ of 400 Mbit/s. A bottleneck beyond the host, such as a rack's uplink, is not det
 Parity of up to 26% always stays with the writer. That is the share that the pacer gives resync on disks, and the servers
 would move 68% more bytes for it. The last row is the price, and `resync_buffer = 0` avoids it.
 
+On real capped disks a burst then took 27 s instead of 21.5. We suspected this design: the first megabytes pass the cap, a
+whole window of copies starts, and those that wait for 3 s lose their claims and are written twice. The guess was wrong. The
+burst was slow with `resync_buffer = 0` too, and the cause was the failover of slow puts. Both effects are possible, though, so
+the client now renews its claims, and its copies start with a window of 3 MiB. Neither was measured alone.
+
 ## A writer that lies
 
 | Check | Verdict |

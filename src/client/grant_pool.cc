@@ -77,7 +77,7 @@ Task<> GrantPool::close() {
   co_await renew_grants();
 }
 
-Task<Result<BlobId>> BlobIdAllocator::allocate_blob_id() {
+Task<Result<BlobId>> GrantedBlobIds::allocate_blob_id() {
   for (pool_.prefetch_grant(); pool_.usable_grants_.empty(); pool_.prefetch_grant()) {
     const auto acquisition = pool_.acquisition_;
     co_await acquisition->wait();
@@ -88,14 +88,14 @@ Task<Result<BlobId>> BlobIdAllocator::allocate_blob_id() {
   co_return make_blob_id(grant->id, grant->next_index++);
 }
 
-uint64_t BlobIdAllocator::get_write_capability(BlobId blob_id) const {
+uint64_t GrantedBlobIds::get_write_capability(BlobId blob_id) const {
   for (const auto& grant : grants_) {
     if (grant->id == get_grant_id(blob_id)) return grant->capability;
   }
   return 0;
 }
 
-void BlobIdAllocator::retire_grants() {
+void GrantedBlobIds::retire_grants() {
   for (const auto& grant : grants_) grant->retirement_time = TimePoint::min();
 }
 

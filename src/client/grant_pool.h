@@ -20,11 +20,11 @@ class GrantPool {
 
   // Starts acquiring a grant if few ids are left.
   void prefetch_grant();
-  // Releases all grants. No BlobIdAllocator may exist.
+  // Releases all grants. No GrantedBlobIds may exist.
   Task<> close();
 
  private:
-  friend class BlobIdAllocator;
+  friend class GrantedBlobIds;
 
   struct Grant {
     GrantId id{};
@@ -49,9 +49,9 @@ class GrantPool {
 };
 
 // Allocates the blob ids of one chunk, and keeps their grants open for as long as it exists.
-class BlobIdAllocator : public BlobIdSource {
+class GrantedBlobIds : public BlobIdSource {
  public:
-  explicit BlobIdAllocator(GrantPool& pool) : pool_(pool) {}
+  explicit GrantedBlobIds(GrantPool& pool) : pool_(pool) {}
 
   Task<Result<BlobId>> allocate_blob_id() override;
   uint64_t get_write_capability(BlobId blob_id) const override;

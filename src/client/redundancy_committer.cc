@@ -7,6 +7,9 @@ namespace {
 
 // For the stores in progress, and again for the release of the others' claims.
 constexpr Duration kCloseTimeout = 250ms;
+// A claim that expires while its blobs wait for a busy disk makes the servers write them a second time.
+constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kMaxClaimAge = 20s;
 // Keeps a request far below kMaxMessageSize.
 constexpr size_t kMaxRequestRangeCount = 65536;
 
@@ -17,12 +20,36 @@ void RedundancyCommitter::add_chunk(InodeId inode_id, std::unique_ptr<StoredChun
 }
 
 Task<> RedundancyCommitter::finish_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk) {
-  const auto position = running_uploads_.insert(running_uploads_.end(), &chunk->upload);
+  const auto position =
+      running_uploads_.insert(running_uploads_.end(), {inode_id, &chunk->upload, get_time()});
+  if (renewal_task_.size() == 0) renewal_task_.spawn(renew_claims());
   co_await chunk->upload.wait_for_redundancy();
   running_uploads_.erase(position);
   const auto [entry, is_first] = finished_chunks_.try_emplace(get_shard_id(inode_id));
   entry->second.push_back({inode_id, std::move(chunk)});
   if (is_first) tasks_.spawn(send_chunks(entry->first));
+}
+
+Task<> RedundancyCommitter::renew_claims() {
+  TaskGroup requests;
+  while (!running_uploads_.empty()) {
+    co_await sleep_for(kRenewalInterval);
+    requests.cancel_all();
+    absl::btree_map<ShardId, std::vector<InodeId>> inode_ids_by_shard;
+    for (const RunningUpload& running : running_uploads_) {
+      const Duration age = get_time() - running.commit_time;
+      if (age < kRenewalInterval / 2 || age > kMaxClaimAge) continue;
+      std::vector<InodeId>& inode_ids = inode_ids_by_shard[get_shard_id(running.inode_id)];
+      if (inode_ids.size() < kMaxRedundancyChunkCount) inode_ids.push_back(running.inode_id);
+    }
+    for (auto& [shard_id, inode_ids] : inode_ids_by_shard)
+      requests.spawn(send_renewal(shard_id, std::move(inode_ids)));
+  }
+}
+
+Task<> RedundancyCommitter::send_renewal(ShardId shard_id, std::vector<InodeId> renewed_inode_ids) {
+  std::ignore = co_await caller_.call_read(
+      shard_id, CommitRedundancyRequest{.renewed_inode_ids = std::move(renewed_inode_ids)});
 }
 
 Task<> RedundancyCommitter::send_chunks(ShardId shard_id) {
@@ -53,8 +80,9 @@ Task<bool> RedundancyCommitter::wait_until_idle() {
 }
 
 Task<> RedundancyCommitter::close() {
+  renewal_task_.cancel_all();
   if (co_await with_timeout(kCloseTimeout, wait_until_idle())) co_return;
-  for (ChunkUpload* upload : running_uploads_) upload->abandon_redundancy();
+  for (const RunningUpload& running : running_uploads_) running.upload->abandon_redundancy();
   co_await with_timeout(kCloseTimeout, wait_until_idle());
   tasks_.cancel_all();
   running_uploads_.clear();

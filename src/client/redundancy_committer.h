@@ -26,6 +26,14 @@ class RedundancyCommitter {
     std::unique_ptr<StoredChunk> chunk;
   };
 
+  struct RunningUpload {
+    InodeId inode_id{};
+    ChunkUpload* upload = nullptr;
+    TimePoint commit_time;
+  };
+
+  Task<> renew_claims();
+  Task<> send_renewal(ShardId shard_id, std::vector<InodeId> renewed_inode_ids);
   Task<> finish_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk);
   Task<> send_chunks(ShardId shard_id);
   // Returns true, because with_timeout() needs a value.
@@ -34,8 +42,9 @@ class RedundancyCommitter {
   ShardCaller& caller_;
   // Has an entry for each shard whose send_chunks() is running.
   absl::btree_map<ShardId, std::deque<FinishedChunk>> finished_chunks_;
-  std::list<ChunkUpload*> running_uploads_;
+  std::list<RunningUpload> running_uploads_;
   TaskGroup tasks_;
+  TaskGroup renewal_task_;
 };
 
 }  // namespace ridge

@@ -9,7 +9,7 @@ namespace ridge {
 struct StoredChunk {
   StoredChunk(GrantPool& grants, ChunkWriter& writer) : blob_ids(grants), upload(writer, blob_ids) {}
 
-  BlobIdAllocator blob_ids;
+  GrantedBlobIds blob_ids;
   ChunkUpload upload;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The request with which a writer ends the resync claims of its commits (docs/resync.md).
+// The request with which a writer renews and ends the resync claims of its commits (docs/resync.md).
 
 #include "protocol/file_messages.h"
 
@@ -26,6 +26,8 @@ struct CommitRedundancyRequest {
 
   RequestHeader header;
   std::vector<ChunkRedundancy> chunks;  // Of files of one shard.
+  std::vector<InodeId>
+      renewed_inode_ids;  // Their stores are still running. At most kMaxRedundancyChunkCount.
 };
 
 }  // namespace ridge

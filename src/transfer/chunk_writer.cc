@@ -131,12 +131,12 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   first_store.spawn(task_internal::store_result(
       writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options), reply));
   if (is_concurrent) {
-    auto charge = planner.charge_buffer(redundancy_bytes);
+    auto charge = planner.charge_buffer(data.size(), redundancy_bytes);
     background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
   }
   co_await first_store.join();
   RIDGE_CO_TRY(*reply);
-  planner.record_disk_time((*reply)->disk_time);
+  planner.record_disk_time((*reply)->disk_time, data.size());
 
   if ((*reply)->is_deferral_refused) {
     RIDGE_RECORD_BRANCH("deferral of redundancy refused");
@@ -149,7 +149,7 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
     co_return co_await store_all_copies(layout, data, {}, make_store_options(layout, data.size()));
   }
   if (timing == RedundancyTiming::kAfterFirstCopy && planner.can_store_now(redundancy_bytes)) {
-    auto charge = planner.charge_buffer(redundancy_bytes);
+    auto charge = planner.charge_buffer(data.size(), redundancy_bytes);
     background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
   } else if (background_task_.size() > 0) {
     // Its replies may have arrived together with those of the first copy.

@@ -9,8 +9,16 @@ namespace {
 constexpr Duration kSaturatedDiskTime = 25ms;
 constexpr int kDiskTimeSampleCount = 16;
 constexpr Duration kEstimateLifetime = 2s;
+// Idle disks are fast for the first megabytes of a burst, so the copies in progress start at this size. They
+// may grow by this fraction of what the disks have taken without saturating.
+constexpr uint64_t kInitialWindowBytes = 3 * kMiB;
+constexpr uint64_t kWindowGrowthDivisor = 4;
 // Redundancy up to this share of the data is stored even on saturated disks and links. It covers 8+2 parity.
 constexpr uint64_t kUnconditionalSharePercent = 26;
+
+bool is_unconditional(uint64_t byte_count, uint64_t redundancy_bytes) {
+  return 100 * redundancy_bytes <= kUnconditionalSharePercent * byte_count;
+}
 
 bool is_whole_chunk(const FileLayout& layout, const ChunkData& chunk_data) {
   const uint64_t old_length = intersect_range(get_chunk_range(chunk_data.index), {0, layout.size}).size();
@@ -36,8 +44,7 @@ RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout
   if (redundancy_bytes == 0 || !has_buffer_space(redundancy_bytes) ||
       connection_.get_settings().is_resync_paused)
     return RedundancyTiming::kByServers;
-  if (100 * redundancy_bytes <= kUnconditionalSharePercent * byte_count)
-    return RedundancyTiming::kWithFirstCopy;
+  if (is_unconditional(byte_count, redundancy_bytes)) return RedundancyTiming::kWithFirstCopy;
   // A patch cannot update a stale copy, and the servers merge the patches of a busy file before they encode
   // them.
   if (has_stale_mirror(layout) && !is_whole_chunk(layout, chunk_data)) return RedundancyTiming::kByServers;
@@ -45,13 +52,28 @@ RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout
   return can_store_now(redundancy_bytes) ? RedundancyTiming::kWithFirstCopy : RedundancyTiming::kByServers;
 }
 
-void WritePlanner::record_disk_time(Duration disk_time) {
+void WritePlanner::record_disk_time(Duration disk_time, uint64_t byte_count) {
   const bool is_expired = get_time() >= std::exchange(estimate_expiry_time_, get_time() + kEstimateLifetime);
   mean_disk_time_ += (disk_time - mean_disk_time_) / (is_expired ? 1 : kDiskTimeSampleCount);
+  unsaturated_bytes_ =
+      is_expired || mean_disk_time_ > kSaturatedDiskTime ? 0 : unsaturated_bytes_ + byte_count;
+}
+
+WritePlanner::BufferCharge WritePlanner::charge_buffer(uint64_t byte_count, uint64_t redundancy_bytes) {
+  const uint64_t window_bytes = is_unconditional(byte_count, redundancy_bytes) ? 0 : redundancy_bytes;
+  background_bytes_ += redundancy_bytes;
+  window_bytes_ += window_bytes;
+  return {this, {redundancy_bytes, window_bytes}};
+}
+
+void WritePlanner::ChargeReleaser::operator()(WritePlanner* planner) const {
+  planner->background_bytes_ -= redundancy_bytes;
+  planner->window_bytes_ -= window_bytes;
 }
 
 bool WritePlanner::can_store_now(uint64_t redundancy_bytes) const {
   return mean_disk_time_ <= kSaturatedDiskTime && !link_monitor_.is_saturated() &&
+         window_bytes_ < kInitialWindowBytes + unsaturated_bytes_ / kWindowGrowthDivisor &&
          has_buffer_space(redundancy_bytes);
 }
 

@@ -39,8 +39,8 @@ class WritePlanner {
       : connection_(connection), shape_(shape) {}
 
   WritePlan plan_write(const FileLayout& layout, const ChunkData& chunk_data) const;
-  // Takes PutBlobReply::disk_time of a first copy.
-  void record_disk_time(Duration disk_time);
+  // Takes PutBlobReply::disk_time of a first copy of `byte_count` bytes.
+  void record_disk_time(Duration disk_time, uint64_t byte_count);
   // Resolves kAfterFirstCopy, after record_disk_time().
   bool can_store_now(uint64_t redundancy_bytes) const;
   bool has_buffer_space(uint64_t byte_count) const {
@@ -49,15 +49,14 @@ class WritePlanner {
   LinkMonitor& get_link_monitor() { return link_monitor_; }
 
   struct ChargeReleaser {
-    void operator()(WritePlanner* planner) const { planner->background_bytes_ -= byte_count; }
-    uint64_t byte_count = 0;
+    void operator()(WritePlanner* planner) const;
+
+    uint64_t redundancy_bytes = 0;
+    uint64_t window_bytes = 0;
   };
-  // Counts against the resync buffer until it is destroyed.
+  // Counts the redundancy of a write of `byte_count` bytes as in progress, until it is destroyed.
   using BufferCharge = std::unique_ptr<WritePlanner, ChargeReleaser>;
-  BufferCharge charge_buffer(uint64_t byte_count) {
-    background_bytes_ += byte_count;
-    return {this, {byte_count}};
-  }
+  BufferCharge charge_buffer(uint64_t byte_count, uint64_t redundancy_bytes);
 
  private:
   RedundancyTiming choose_background_timing(const FileLayout& layout, const ChunkData& chunk_data) const;
@@ -65,8 +64,10 @@ class WritePlanner {
   ClusterConnection& connection_;
   WriteShapeOptions shape_;
   uint64_t background_bytes_ = 0;
+  uint64_t window_bytes_ = 0;  // Those of `background_bytes_` that can_store_now() admitted.
   Duration mean_disk_time_{};
   TimePoint estimate_expiry_time_ = TimePoint::min();  // Of `mean_disk_time_`.
+  uint64_t unsaturated_bytes_ = 0;  // The first copies since the disks were last saturated or unused.
   LinkMonitor link_monitor_;
 };
 

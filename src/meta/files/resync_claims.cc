@@ -23,6 +23,14 @@ void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index) {
   expiries_.emplace_back(claims.expiry_time, inode_id);
 }
 
+void ResyncClaims::renew_claims(InodeId inode_id) {
+  const auto entry = files_.find(inode_id);
+  if (entry == files_.end() || expiries_.size() >= kMaxFileCount) return;
+  RIDGE_RECORD_BRANCH("resync claim renewed");
+  entry->second.expiry_time = get_time() + timeout_;
+  expiries_.emplace_back(entry->second.expiry_time, inode_id);
+}
+
 void ResyncClaims::release_claim(InodeId inode_id, ChunkIndex index, bool is_file_queued) {
   const auto entry = files_.find(inode_id);
   if (entry == files_.end()) return;

@@ -14,13 +14,14 @@ namespace ridge {
 // resync yet. A claim only avoids duplicate work, so it is not stored, and a new leader starts without any.
 class ResyncClaims {
  public:
-  // The claims of a file end `timeout` after the first. `file_released` is notified when pop_file() or
-  // get_next_expiry_time() may have a new result.
+  // The claims of a file end `timeout` after the first, or after the last renewal. `file_released` is
+  // notified when pop_file() or get_next_expiry_time() may have a new result.
   ResyncClaims(Duration timeout, Condition& file_released)
       : timeout_(timeout), file_released_(file_released) {}
 
   // Has no effect if the table is full.
   void add_claim(InodeId inode_id, ChunkIndex index);
+  void renew_claims(InodeId inode_id);
   // `is_file_queued` says whether the file still needs work.
   void release_claim(InodeId inode_id, ChunkIndex index, bool is_file_queued);
   bool is_claimed(InodeId inode_id, ChunkIndex index) const;

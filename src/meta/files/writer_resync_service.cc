@@ -45,9 +45,10 @@ void WriterResyncService::attach_redundancy(RequestContext& context, Inode& inod
 
 Task<Result<EmptyReply>> WriterResyncService::commit_redundancy(const Identity& identity,
                                                                 CommitRedundancyRequest request) {
-  if (request.chunks.size() > kMaxRedundancyChunkCount) {
+  const size_t chunk_count = std::max(request.chunks.size(), request.renewed_inode_ids.size());
+  if (chunk_count > kMaxRedundancyChunkCount) {
     co_return make_error(ErrorCode::kTooLarge, "a request has the redundancy of {} chunks; the limit is {}",
-                         request.chunks.size(), kMaxRedundancyChunkCount);
+                         chunk_count, kMaxRedundancyChunkCount);
   }
   for (const ChunkRedundancy& chunk : request.chunks) {
     if (chunk.write.has_redundancy()) RIDGE_CO_TRY(validate_layer(chunk.write.layer));
@@ -55,6 +56,7 @@ Task<Result<EmptyReply>> WriterResyncService::commit_redundancy(const Identity& 
   co_await state_.leadership.wait_for_capacity();
   co_return co_await state_.shard.run_read<EmptyReply>(
       identity, request.header, {}, [&](RequestContext& context) {
+        for (const InodeId inode_id : request.renewed_inode_ids) state_.claims.renew_claims(inode_id);
         for (auto& [inode_id, write] : request.chunks) {
           const ChunkIndex index = write.index;
           std::optional<Inode> inode = state_.find_file(context.transaction, inode_id);

@@ -58,7 +58,7 @@ class WriterResync : public ClientFixture {
 };
 
 SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
-  CO_ASSERT_OK(co_await start(kParity));
+  CO_ASSERT_OK(co_await start(kNarrowParity));
   std::vector<InodeId> inode_ids;
   for (int round = 0; round < 5; ++round) {
     for (const Policy& policy : {kTwoMirrors, kParity, Policy{.data_mirror_count = 2, .geometry = {2, 1}}})
@@ -96,6 +96,24 @@ SIMULATION_TEST_F(WriterResync, ShardTakesOverFromADeadWriter) {
   co_await sleep_for(FileOptions().claim_timeout + 1s);
   co_await check_mirrors(inode_id);
   EXPECT_EQ(co_await count_server_tasks(), 1U);
+}
+
+SIMULATION_TEST_F(WriterResync, KeepsItsClaimWhileItsCopyWaitsForADisk) {
+  CO_ASSERT_OK(co_await start());
+  set_disk_latency(3ms);
+  // The copy starts after the first one is durable, and arrives 100 ms later.
+  simulator.get_network().set_latency({100ms, 100ms});
+  co_await put_data("opens the connections", kTwoMirrors);
+  co_await sleep_for(5s);
+  TaskGroup tasks;
+  std::optional<InodeId> inode_id;
+  tasks.spawn(task_internal::store_result(put_data("a", kTwoMirrors), inode_id));
+  co_await sleep_for(250ms);
+  set_disk_latency(2s);
+  co_await sleep_for(20s);
+  set_disk_latency(3ms);
+  co_await check_mirrors(*inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
 }
 
 SIMULATION_TEST_F(WriterResync, CommitsNothingWhileResyncIsPaused) {
@@ -137,6 +155,14 @@ SIMULATION_TEST_F(WriterResync, LeavesCopiesToTheServersOnASaturatedLink) {
   CO_ASSERT_OK(co_await client->put_file(root_user, "/a", to_chain(make_random_data(kMiB))));
   CO_ASSERT_OK(co_await wait_until_protected());
   EXPECT_EQ(co_await count_server_tasks(), 1U);
+}
+
+SIMULATION_TEST_F(WriterResync, StartsOnlyAFewCopiesOfASuddenBurst) {
+  CO_ASSERT_OK(co_await start());
+  set_disk_latency(1ms);
+  CO_ASSERT_OK(co_await client->put_file(root_user, "/a", to_chain(make_random_data(4 * kChunkSize))));
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_THAT(co_await count_server_tasks(), testing::AllOf(testing::Gt(0U), testing::Lt(4U)));
 }
 
 SIMULATION_TEST_F(WriterResync, LeavesEverythingToTheServersWithoutMemoryOrTrust) {
