@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
+#include "transfer/target_load.h"
 
 namespace ridge {
 namespace {
@@ -19,6 +20,8 @@ constexpr size_t kMaxExtraFailureCount = 16;
 constexpr Duration kMinOverdueAge = 250ms;
 // unless more targets have overdue puts, which means that the cluster or the writer is busy.
 constexpr size_t kMaxSlowTargetCount = 2;
+// The slow target must also be marked as unhealthy, or have far more work than this many others.
+constexpr size_t kMaxComparedTargetCount = 12;
 constexpr Duration kOverdueCheckInterval = 125ms;
 constexpr Duration kSpaceQueryTimeout = 5s;
 
@@ -78,6 +81,22 @@ Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions option
   finished.notify_all();
 }
 
+Task<> BlobWriter::diagnose_target(TargetId target_id) {
+  const bool is_sick = co_await is_load_outlier(connection_, monitor_, target_id,
+                                                write_set_.list_members(kMaxComparedTargetCount));
+  diagnoses_[target_id].sick_until = get_time() + (is_sick ? 2 * kMinOverdueAge : 0s);
+}
+
+bool BlobWriter::is_target_sick(TargetId target_id) {
+  const TargetInfo& target = *connection_.get_map()->find_target(target_id);
+  if (target.state != TargetState::kUp || target.health != TargetHealth::kHealthy) return true;
+  if (get_time() >= diagnoses_[target_id].next_query_time) {
+    diagnoses_[target_id].next_query_time = get_time() + kMinOverdueAge;
+    diagnosis_tasks_.spawn(diagnose_target(target_id));
+  }
+  return get_time() < diagnoses_[target_id].sick_until;
+}
+
 Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
                                  absl::FunctionRef<bool()> can_move) {
   const TimePoint start_time = get_time();
@@ -98,9 +117,11 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
         if (!put.reply && age >= overdue_age)
           ++overdue_put_counts_[overdue_target_ids.emplace_back(put.choice.target_id)];
       }
-      if (was_overdue && age >= 2 * overdue_age && overdue_put_counts_.size() <= kMaxSlowTargetCount &&
-          can_move())
+      if (!overdue_target_ids.empty() && overdue_put_counts_.size() <= kMaxSlowTargetCount &&
+          std::ranges::all_of(overdue_target_ids, std::bind_front(&BlobWriter::is_target_sick, this)) &&
+          was_overdue && age >= 2 * overdue_age && can_move()) {
         co_return;
+      }
     }
     co_await finished.wait_for(kOverdueCheckInterval);
   }

@@ -70,6 +70,11 @@ class BlobWriter {
     bool has_left_slow_target = false;
   };
 
+  struct Diagnosis {
+    TimePoint next_query_time = TimePoint::min();
+    TimePoint sick_until = TimePoint::min();
+  };
+
   // The put of one unit.
   struct Put {
     Choice choice;
@@ -80,7 +85,10 @@ class BlobWriter {
                                              std::span<const TargetId> failed_target_ids,
                                              bool allows_weak_placement);
   Task<> put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished);
-  // Returns once each put has a reply, or the rest are on a few targets that are far slower than all others
+  // Returns the latest verdict, and starts to renew one that is not recent.
+  bool is_target_sick(TargetId target_id);
+  Task<> diagnose_target(TargetId target_id);
+  // Returns once each put has a reply, or the rest are on a few sick targets
   // and `can_move` accepts these.
   Task<> wait_for_puts(std::span<const Put> puts, Condition& finished, absl::FunctionRef<bool()> can_move);
   // True if healthy targets can take the units of `stripe` whose `puts` have no reply.
@@ -95,6 +103,8 @@ class BlobWriter {
   TargetMonitor monitor_;
   WriteSet write_set_{connection_, monitor_};
   absl::flat_hash_map<TargetId, size_t> overdue_put_counts_;
+  absl::flat_hash_map<TargetId, Diagnosis> diagnoses_;
+  TaskGroup diagnosis_tasks_;
 };
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "layout/chunk.h"
 #include "protocol/storage_messages.h"
 #include "runtime/task_group.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 // A paused target must not hold up a writer that has other choices.
 constexpr CallOptions kCallOptions{.timeout = 150ms};
+constexpr uint64_t kOutlierFactor = 8;
 
 struct TargetLoad {
   TargetId target_id{};
@@ -39,6 +41,22 @@ Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, 
   std::ranges::stable_sort(loads, {}, &TargetLoad::pending_cost);
   std::ranges::transform(loads, target_ids.begin(), &TargetLoad::target_id);
   co_return target_ids;
+}
+
+Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id,
+                           std::vector<TargetId> peer_ids) {
+  std::erase(peer_ids, target_id);
+  if (peer_ids.empty()) co_return false;
+  std::vector<Task<TargetLoad>> queries;
+  queries.reserve(peer_ids.size() + 1);
+  for (const TargetId peer_id : peer_ids) queries.push_back(query_load(connection, monitor, peer_id));
+  queries.push_back(query_load(connection, monitor, target_id));
+  std::vector<uint64_t> costs;
+  // A query without an answer may be waiting behind a large put.
+  for (const TargetLoad& load : co_await when_all(std::move(queries)))
+    costs.push_back(load.pending_cost == UINT64_MAX ? kChunkSize : load.pending_cost);
+  std::sort(costs.begin(), costs.end() - 1);
+  co_return costs.back() > kOutlierFactor* costs[peer_ids.size() * 3 / 4];
 }
 
 }  // namespace ridge

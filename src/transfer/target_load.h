@@ -15,4 +15,9 @@ inline constexpr uint64_t kLargeUnitSize = 192 * kKiB;
 Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, TargetMonitor& monitor,
                                                  std::vector<TargetId> target_ids);
 
+// True if the disk of `target_id` has many times the work of three quarters of `peer_ids`. That tells a sick
+// disk from a cluster in which all disks have queues.
+Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id,
+                           std::vector<TargetId> peer_ids);
+
 }  // namespace ridge

@@ -146,6 +146,13 @@ std::vector<const TargetInfo*> WriteSet::list_candidates(
   return candidates;
 }
 
+std::vector<TargetId> WriteSet::list_members(size_t max_count) const {
+  std::vector<TargetId> target_ids;
+  for (const Member& member : std::span(members_).first(std::min(max_count, members_.size())))
+    target_ids.push_back(member.target_id);
+  return target_ids;
+}
+
 void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   if (std::ranges::count(members_, target_id, &Member::target_id) == 0) {
     if (members_.size() >= width_) return;

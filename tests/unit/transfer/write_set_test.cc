@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/checksum.h"
 #include "support/simulated_cluster.h"
 #include "transfer/blob_writer.h"
 
@@ -97,6 +98,26 @@ SIMULATION_TEST_F(WriteSets, NoPutIsRepeatedIfAllDisksAreSlow) {
     cluster->get_host(name).get_disk().set_conditions({.latency = {300ms, 400ms}});
   for (int index = 0; index < 4; ++index) co_await store_concurrently(4, kMiB);
   EXPECT_EQ(count_puts(), 64);
+}
+
+SIMULATION_TEST_F(WriteSets, ALonePutStaysInTheQueueOfOtherWriters) {
+  co_await start(8);
+  for (int index = 0; index < 20; ++index) co_await store_stripe(4 * kKiB);
+  for (const std::string& name : cluster->get_storage_names())
+    cluster->get_host(name).get_disk().set_conditions({.bytes_per_second = 256 * kKiB});
+  const Bytes data = Bytes::take_string(std::string(kMiB, 'x'));
+  const PutBlobRequest request{.blob_id = make_blob_id(make_grant_id(ShardId{1}, 999), 0),
+                               .checksum = compute_checksum(data),
+                               .data = data};
+  std::optional<Result<PutBlobReply>> reply;
+  TaskGroup other_puts;
+  for (const TargetInfo& target : cluster->get_connection().get_map()->targets)
+    other_puts.spawn(
+        task_internal::store_result(cluster->get_connection().call_target(target.id, request), reply));
+  co_await sleep_for(10ms);
+  co_await store_stripe(4 * kKiB);
+  EXPECT_GT(max_latency, 2s);
+  EXPECT_EQ(count_puts(), 21);
 }
 
 }  // namespace
