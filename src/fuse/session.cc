@@ -141,6 +141,10 @@ Task<> FuseSession::read_requests() {
       buffer = dispatch_request(buffer, length);
       continue;
     }
+    if (error_number == EAGAIN && spinner_.spin_once()) {
+      --count;
+      continue;
+    }
     // ENOENT: the request was interrupted before it was read.
     if (error_number == EAGAIN || error_number == EINTR || error_number == ENOENT) break;
     exit_status_ =
@@ -151,6 +155,7 @@ Task<> FuseSession::read_requests() {
 
 Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
+  spinner_.record_request(header.opcode);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
   request_node_id_ = header.nodeid;
   if (is_initializing_) offered_flags_ = parse_offered_flags({buffer.data(), length});

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "fuse/mount.h"
+#include "fuse/request_spinner.h"
 #include "fuse/stream_detector.h"
 
 namespace ridge {
@@ -50,6 +51,7 @@ class FuseSession {
   Buffer request_buffer_;
   std::vector<Buffer> free_buffers_;
   StreamDetector write_streams_;
+  RequestSpinner spinner_;
   bool is_initializing_ = true;
   uint64_t offered_flags_ = 0;
   fuse_ino_t request_node_id_ = 0;
