@@ -40,7 +40,8 @@ reads waited for the disk. In a storm the same timeout did harm: it abandoned a 
 | --- | --- |
 | Hedge every read after 400 ms | When all servers are slow, this multiplies the load by k |
 | Do so only while the mean latency is low | The mean is stale at the start of a storm |
-| Do so for at most two failure domains, and avoid those for 5 s | Chosen. The first attempt is never abandoned |
+| Do so for at most two failure domains, and avoid those for 5 s (4c0aac5) | Wrong. On 12 capped disks, two of twelve times k is a lot: reading back `large` took 52 s instead of 18 s |
+| Do so only if at most two domains have recently had a fifth of this latency | Chosen. Pending reads count too, so the start of a storm is no outlier. The first attempt is never abandoned |
 
 A read also waits four times its `unavailable_timeout` while the map says that its sources are up. The storm of S5 lasted up to 32 s, against
 a timeout of 30 s. Both are tested in virtual time (`read_path_test.cc`). The storm of 400 mounts was not repeated.

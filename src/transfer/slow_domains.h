@@ -1,41 +1,31 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
+#include <absl/container/btree_map.h>
 
 #include "base/ids.h"
-#include "runtime/runtime.h"
+#include "base/units.h"
 
 namespace ridge {
 
-// The failure domains that a client's reads avoid because one of them was overdue. There are at most two, so
-// a cluster in which all servers are slow does not get the additional reads of rebuilding every unit.
+// The failure domains that a client's reads avoid, because they answer far more slowly than the others. If
+// many domains are slow, the cluster is only busy, and reading around one would add to its load.
 class SlowDomains {
  public:
-  bool contains(DomainId domain_id) const {
-    return std::ranges::any_of(slots_, [&](const Slot& slot) {
-      return slot.domain_id == domain_id && get_time() < slot.expiry_time;
-    });
-  }
+  bool contains(DomainId domain_id) const;
 
-  // Returns false if the set is full.
-  bool try_insert(DomainId domain_id) {
-    if (contains(domain_id)) return true;
-    Slot& slot = *std::ranges::min_element(slots_, {}, &Slot::expiry_time);
-    if (get_time() < slot.expiry_time) return false;
-    slot = {domain_id, get_time() + kAvoidancePeriod};
-    return true;
-  }
+  // Notes how long a read took, or has taken so far.
+  void record_latency(DomainId domain_id, Duration latency);
+  // Inserts the domain if `latency`, that of a pending read, is an outlier. Returns true if it is in the set.
+  bool try_insert(DomainId domain_id, Duration latency);
 
  private:
-  static constexpr Duration kAvoidancePeriod = 5s;
-
-  struct Slot {
-    DomainId domain_id{};
-    TimePoint expiry_time = TimePoint::min();
+  struct History {
+    Duration peak_latency{};
+    TimePoint peak_expiry_time = TimePoint::min();
+    TimePoint avoidance_end_time = TimePoint::min();
   };
 
-  std::array<Slot, 2> slots_;
+  absl::btree_map<DomainId, History> histories_;
 };
 
 }  // namespace ridge

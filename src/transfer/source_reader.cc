@@ -14,8 +14,9 @@ namespace {
 
 // Background reads wait longer for a busy disk, because a second read would only add to its load.
 constexpr Duration kMaxBackgroundHedgeDelay = 10s;
-// A client's read is overdue after this time, and then needs no hedge budget.
-constexpr Duration kOverdueTime = 400ms;
+// How often a client's pending read asks whether its server is an outlier.
+constexpr Duration kOutlierCheckInterval = 100ms;
+constexpr Duration kMinBackgroundHedgeDelay = 400ms;
 
 enum class Method : uint8_t { kDirect, kOtherCopy, kParity };
 
@@ -140,19 +141,22 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
     return read_from_copies(copies.subspan(1), list_extent_ranges(extents));
   };
   const uint64_t byte_count = hull.size();
-  const TimePoint overdue_time = get_time() + kOverdueTime;
+  const TargetInfo* target = connection_.get_map()->find_target(blob.target_id);
+  SlowDomains* slow_domains =
+      target != nullptr && methods.front() == Method::kDirect ? slow_domains_ : nullptr;
+  const DomainId domain_id = target != nullptr ? target->domain_id : DomainId{};
+  const TimePoint start_time = get_time();
+  Duration check_interval = get_hedge_delay(byte_count);
+  if (slow_domains != nullptr) check_interval = std::min(check_interval, kOutlierCheckInterval);
   const auto may_hedge = [&] {
-    if (io_class_ == IoClass::kClient && get_time() >= overdue_time) {
-      const TargetInfo* target = connection_.get_map()->find_target(blob.target_id);
-      if (slow_domains_ == nullptr || methods.front() != Method::kDirect ||
-          (target != nullptr && slow_domains_->try_insert(target->domain_id)))
-        return true;
-    }
-    return monitor_.take_hedge_budget(copies.size() > 1 ? byte_count : count_bytes(layer.ranges));
+    const Duration latency = get_time() - start_time;
+    if (slow_domains != nullptr && slow_domains->try_insert(domain_id, latency)) return true;
+    return latency >= get_hedge_delay(byte_count) &&
+           monitor_.take_hedge_budget(copies.size() > 1 ? byte_count : count_bytes(layer.ranges));
   };
-  RIDGE_CO_ASSIGN(auto results,
-                  co_await race_attempts<Fragments>(1, methods.size(), get_hedge_delay(byte_count), may_hedge,
-                                                    start_attempt));
+  RIDGE_CO_ASSIGN(auto results, co_await race_attempts<Fragments>(1, methods.size(), check_interval,
+                                                                  may_hedge, start_attempt));
+  if (slow_domains != nullptr) slow_domains->record_latency(domain_id, get_time() - start_time);
   co_return std::move(**std::ranges::find_if(results, &std::optional<Fragments>::has_value));
 }
 
@@ -300,8 +304,9 @@ bool SourceReader::is_healthy(const BlobRef& blob) const {
 
 Duration SourceReader::get_hedge_delay(uint64_t byte_count) const {
   const Duration delay = monitor_.get_hedge_delay(byte_count);
-  return io_class_ == IoClass::kClient ? std::min(delay, kOverdueTime / 2)
-                                       : std::clamp(2 * delay, kOverdueTime, kMaxBackgroundHedgeDelay);
+  return io_class_ == IoClass::kClient
+             ? delay
+             : std::clamp(2 * delay, kMinBackgroundHedgeDelay, kMaxBackgroundHedgeDelay);
 }
 
 }  // namespace ridge

@@ -70,6 +70,25 @@ SIMULATION_TEST_F(ReadPath, AvoidsASlowDiskWhoseServerAnswersPings) {
   EXPECT_LT(co_await read_all_files(), 1s);
 }
 
+SIMULATION_TEST_F(ReadPath, DoesNotReadAroundDisksThatAreAllBusy) {
+  co_await put_protected_files(kParity);
+  std::map<TargetId, uint64_t> data_bytes;
+  uint64_t max_data_bytes = 0;
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    CO_ASSERT_ASSIGN(const OpenFile file,
+                     co_await client->open_file(root_user, in_root(std::to_string(index)), O_RDONLY));
+    CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_layout(file.get_inode_id()));
+    const Layer& layer = layout.chunks.at(0).copies.at(0).layers.at(0);
+    for (const BlobRef& blob : layer.units)
+      max_data_bytes = std::max(max_data_bytes, data_bytes[blob.target_id] += layer.unit_size);
+  }
+  restart_servers();
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({.bytes_per_second = kMiB});
+  EXPECT_LT(to_seconds(co_await read_all_files()), 1.3 * static_cast<double>(max_data_bytes) / kMiB);
+}
+
 SIMULATION_TEST_F(ReadPath, AvoidsAPausedServer) {
   co_await put_protected_files(kParity);
   co_await read_all_files();
