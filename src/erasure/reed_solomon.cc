@@ -55,7 +55,7 @@ std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::vec
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (remainders[index].empty())
         remainders[index] = inputs[index].get_slices()[slice_counts[index]++].view();
-      input_pointers[index] = to_isal_pointer(remainders[index].data());
+      input_pointers[index] = to_isal_pointer(&remainders[index].front());
       step_size = std::min(step_size, remainders[index].size());
     }
     ec_encode_data(static_cast<int>(step_size), input_count, output_count, tables.data(),
