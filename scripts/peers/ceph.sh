@@ -19,6 +19,10 @@ start_osd() {
 
 start_cluster() {
   local index mds_count=${MDS_COUNT:-8} fsid monitor='[v2:127.0.0.1:3300]'
+  if is_listening 127.0.0.1 3300 2>/dev/null; then
+    echo "port 3300 is in use; stop the other Ceph monitor first" >&2
+    return 1
+  fi
   fsid=$(</proc/sys/kernel/random/uuid)
   export CEPH_CONF=$directory/ceph.conf
   mkdir -p mon run

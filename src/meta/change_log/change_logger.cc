@@ -30,6 +30,13 @@ bool has_pages_to_evacuate(const ChangeQueue& queue, const ClusterMap& map) {
 }
 
 ChangeLogger::ChangeLogger(FileState& state) : state_(state), queue_(state.changes) {
+  // Format version 1 stored the end of the retention after a restore as a wall-clock time.
+  if (const WallTime expiry_time = state_.totals.get().restored_blob_expiry_time; expiry_time != WallTime()) {
+    const BackgroundTransaction transaction(state_.leadership);
+    queue_.modify_state(state_.leadership).newer_blob_retention =
+        std::max(expiry_time - get_runtime().get_wall_time(), Duration{});
+    state_.totals.modify().restored_blob_expiry_time = {};
+  }
   if (queue_.is_enabled()) start_logging();
 }
 

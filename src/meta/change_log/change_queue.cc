@@ -7,7 +7,7 @@ namespace ridge {
 namespace {
 
 // A page ends with the batch that reaches this size. A batch has at most 1.2 MiB, so a page fits a blob.
-constexpr size_t kPageBytes = RIDGE_STEP_SIZE(128) * 2 * kKiB;
+constexpr size_t kPageBytes = 2 * kKiB * RIDGE_STEP_SIZE(128);
 constexpr size_t kMaxBatchChangeCount = 4096;
 constexpr size_t kFragmentBytes = RIDGE_STEP_SIZE(4096) * size_t{256};
 
