@@ -23,6 +23,9 @@ constexpr size_t kMaxSlowTargetCount = 2;
 // The slow target must also be marked as unhealthy, or have far more work than this many others.
 constexpr size_t kMaxComparedTargetCount = 12;
 constexpr Duration kOverdueCheckInterval = 125ms;
+// Taking turns does not balance busy disks if a blob is this large, so it goes to the least busy of a few.
+constexpr uint64_t kMinRankedUnitSize = kMiB;
+constexpr size_t kRankedTargetCount = 4;
 constexpr Duration kSpaceQueryTimeout = 5s;
 
 // True if the failure belongs to the target, so that another one may succeed.
@@ -70,6 +73,25 @@ Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
 Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement) {
   RIDGE_TRY(choose_targets(slots, placement, {}, false));
   return {};
+}
+
+Task<std::optional<BlobWriter::Choice>> BlobWriter::choose_target_by_load(
+    const ChunkPlacement& placement, std::span<const TargetId> failed_target_ids) {
+  std::vector<TargetId> target_ids;
+  for (const TargetInfo* target :
+       write_set_.list_candidates(kRankedTargetCount, placement, failed_target_ids)) {
+    if (write_set_.is_healthy(*target) && !placement.uses_domain(target->domain_id))
+      target_ids.push_back(target->id);
+  }
+  if (target_ids.size() < 2) co_return std::nullopt;
+  for (const TargetId target_id :
+       co_await sort_targets_by_load(connection_, monitor_, std::move(target_ids))) {
+    // The chunk's other units may have been placed meanwhile.
+    const TargetInfo& target = *connection_.get_map()->find_target(target_id);
+    if (write_set_.is_healthy(target) && !placement.uses_domain(target.domain_id))
+      co_return Choice{target_id, target.domain_id};
+  }
+  co_return std::nullopt;
 }
 
 Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished) {
@@ -162,7 +184,12 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       slots.push_back(unit.slot);
     }
     co_await write_set_.prepare_members(slots.size(), placement);
-    const auto choices = choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
+    std::optional<Choice> ranked_choice;
+    if (units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize && write_set_.are_disks_busy())
+      ranked_choice = co_await choose_target_by_load(placement, failed_target_ids);
+    const Result<std::vector<Choice>> choices =
+        ranked_choice ? std::vector{*ranked_choice}
+                      : choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
     if (!choices) co_return target_error.value_or(choices.error());
 
     std::vector<Put> puts(units.size());

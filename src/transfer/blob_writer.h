@@ -84,6 +84,9 @@ class BlobWriter {
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                              std::span<const TargetId> failed_target_ids,
                                              bool allows_weak_placement);
+  // Returns the least busy of the next few members, or nullopt if `placement` uses all of their domains.
+  Task<std::optional<Choice>> choose_target_by_load(const ChunkPlacement& placement,
+                                                    std::span<const TargetId> failed_target_ids);
   Task<> put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished);
   // Returns the latest verdict, and starts to renew one that is not recent.
   bool is_target_sick(TargetId target_id);

@@ -97,7 +97,7 @@ Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placem
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
-  const size_t spare_count = disk_time_ > kBusyDiskTime ? kBusySpareMemberCount : kSpareMemberCount;
+  const size_t spare_count = are_disks_busy() ? kBusySpareMemberCount : kSpareMemberCount;
   const size_t width =
       std::max<size_t>(required_count + spare_count, pending_bytes_ / kPendingBytesPerMember);
   needed_width_ = std::clamp<size_t>(width, needed_width_, kMaxWriteSetWidth);

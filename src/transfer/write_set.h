@@ -33,6 +33,7 @@ class WriteSet {
   std::vector<const TargetInfo*> list_candidates(size_t unit_count, const ChunkPlacement& placement,
                                                  std::span<const TargetId> excluded_target_ids) const;
   std::vector<TargetId> list_members(size_t max_count) const;
+  bool are_disks_busy() const { return disk_time_ > kBusyDiskTime; }
   bool is_healthy(const TargetInfo& target) const;
   void record_placement(TargetId target_id, uint64_t byte_count);
   void record_latency(TargetId target_id, Duration latency, Duration disk_time);
