@@ -22,6 +22,7 @@ struct Options {
   uint64_t link_mib_per_second = 0;
   uint64_t resync_buffer_mib = WriteShapeOptions().resync_buffer_bytes / kMiB;
   bool has_small_files = false;
+  bool is_mirrored = false;
   uint64_t seed = 1;
 };
 
@@ -66,19 +67,19 @@ class PlacementRun {
   }
 
   Task<> write_files(Writer& writer, std::string directory_name) {
-    const bool is_small = options_.has_small_files;
-    CO_ASSERT_ASSIGN(const auto directory,
-                     co_await writer.client->get_namespace().create(
-                         {.directory_id = kRootInode,
-                          .name = directory_name,
-                          .type = FileType::kDirectory,
-                          .mode = 0777,
-                          .policy = is_small ? Policy{.data_mirror_count = 2} : Policy{.geometry = {8, 2}}}));
+    CO_ASSERT_ASSIGN(
+        const auto directory,
+        co_await writer.client->get_namespace().create(
+            {.directory_id = kRootInode,
+             .name = directory_name,
+             .type = FileType::kDirectory,
+             .mode = 0777,
+             .policy = options_.is_mirrored ? Policy{.data_mirror_count = 2} : Policy{.geometry = {8, 2}}}));
     const uint64_t stored_bytes = options_.stored_mib * kMiB * options_.server_count / options_.client_count;
-    const uint64_t mean_size = is_small ? 32 * kKiB : 3'750'000;
+    const uint64_t mean_size = options_.has_small_files ? 32 * kKiB : 3'750'000;
     Semaphore window(options_.window_mib * kMiB);
     TaskGroup puts;
-    for (uint64_t remaining_bytes = is_small ? stored_bytes / 2 : stored_bytes * 8 / 10;
+    for (uint64_t remaining_bytes = options_.is_mirrored ? stored_bytes / 2 : stored_bytes * 8 / 10;
          remaining_bytes > 0;) {
       const uint64_t size =
           std::min(remaining_bytes, mean_size / 2 + get_runtime().get_random()() % mean_size);
@@ -108,7 +109,7 @@ class PlacementRun {
 
   // Adds the sets of servers whose loss makes a file on `names` unreadable.
   void add_fatal_sets(const std::vector<std::string>& names) {
-    if (options_.has_small_files) fatal_sets_.insert(names.front() + names.back());
+    if (options_.is_mirrored) fatal_sets_.insert(names.front() + names.back());
     for (size_t first = 0; first < names.size(); ++first) {
       for (size_t second = 0; second < first; ++second) {
         for (size_t third = 0; third < second; ++third)
@@ -133,7 +134,7 @@ class PlacementRun {
       pair_count += writer_servers.size();
     }
     const double count = options_.server_count;
-    const double set_count = count * (count - 1) / 2 * (options_.has_small_files ? 1 : (count - 2) / 3);
+    const double set_count = count * (count - 1) / 2 * (options_.is_mirrored ? 1 : (count - 2) / 3);
     fmt::print(", {} servers for a client, {:.0f}% fatal sets", pair_count / writers_.size(),
                100 * static_cast<double>(fatal_sets_.size()) / set_count);
     co_return {};
@@ -178,8 +179,10 @@ int main(int argc, char** argv) {
   command.add_option("--resync-buffer", options.resync_buffer_mib, "MiB for each writer's copies and parity");
   command.add_flag("--small", options.has_small_files,
                    "Files of 32 KiB with 2 mirrors, instead of 3.75 MB with 8+2");
+  command.add_flag("--mirrored", options.is_mirrored, "2 mirrors for large files too");
   command.add_option("--seed", options.seed);
   CLI11_PARSE(command, argc, argv);
+  options.is_mirrored |= options.has_small_files;
   ridge::run_simulation(std::bind_front(ridge::run_placement, std::cref(options)), options.seed);
   return testing::Test::HasFailure() ? 1 : 0;
 }
