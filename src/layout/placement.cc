@@ -112,6 +112,14 @@ std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
     std::span<const UnitSlot> slots, std::vector<const TargetInfo*> candidates) const {
   std::ranges::stable_partition(candidates,
                                 [&](const TargetInfo* target) { return !uses_domain(target->domain_id); });
+  // The layers of a chunk may use every domain. Two stripes of the same bytes must still avoid each other, or
+  // two losses can break both.
+  std::ranges::stable_partition(candidates, [&](const TargetInfo* target) {
+    return std::ranges::none_of(units_, [&](const PlacedUnit& unit) {
+      return unit.domain_id == target->domain_id && !slots.empty() &&
+             unit.slot.generation == slots.front().generation;
+    });
+  });
   return Matcher(*this, slots, candidates).match_all();
 }
 
