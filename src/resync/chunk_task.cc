@@ -12,9 +12,9 @@ ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, Blob
                      const ResyncChunkRequest& request)
     : request_(request),
       chunk_(request.chunk),
+      map_(connection.get_map()),
       reader_(connection, monitor, IoClass::kResync),
       blob_writer_(blob_writer),
-      placement_(request.chunk, request.plan, *connection.get_map()),
       reply_{.result = {.chunk_index = chunk_.index,
                         .chunk_generation = chunk_.generation,
                         .patch = request.plan.patch}} {}
@@ -49,12 +49,25 @@ void ChunkTask::abandon_copy(const CopyResult& result) {
   }
 }
 
+// A new unit prefers a domain that its placement does not use, which adds up the tolerances of the mirrors.
+// Only layers of one generation depend on each other, and all layers together may use every domain.
+ChunkPlacement& ChunkTask::get_placement(Generation generation) {
+  const auto [entry, is_new] = placements_.try_emplace(generation);
+  if (!is_new) return entry->second;
+  Chunk chunk = chunk_;
+  for (auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+    for (ChunkCopy& copy : *copies)
+      std::erase_if(copy.layers, [&](const Layer& layer) { return layer.generation != generation; });
+  }
+  return entry->second = ChunkPlacement(chunk, request_.plan, *map_);
+}
+
 Status ChunkTask::check_placement(const CopyResult& result) {
   std::vector<UnitSlot> slots;
   for (size_t index = get_first_new_unit(result); index < get_stripe_width(*result.layer); ++index) {
     slots.push_back(make_unit_slot(result.mirror_id, *result.layer, index));
   }
-  return blob_writer_.check_placement(slots, placement_);
+  return blob_writer_.check_placement(slots, get_placement(result.layer->generation));
 }
 
 std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_copy) {
@@ -139,7 +152,7 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
   }
   units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
   const Status status =
-      co_await blob_writer_.store_units(std::move(units), placement_, *this,
+      co_await blob_writer_.store_units(std::move(units), get_placement(result.layer->generation), *this,
                                         {.io_class = IoClass::kResync,
                                          .allows_weak_placement = job.allows_weak_placement,
                                          .excluded_target_ids = request_.excluded_target_ids});
@@ -177,14 +190,14 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   PendingUnit unit{.slot = make_unit_slot(mirror_id, *layer, unit_index),
                    .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
                    .blob = &new_blob};
-  RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, placement_));
+  RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, get_placement(layer->generation)));
   Result<ByteChain> data = Error{};
   for (const UnitLocation& location : locations) {
     if (!data) data = co_await rebuild_unit(*location.layer, location.unit_index);
   }
   RIDGE_CO_ASSIGN(unit.data, std::move(data));
   RIDGE_CO_TRY(co_await blob_writer_.store_units(
-      {std::move(unit)}, placement_, *this,
+      {std::move(unit)}, get_placement(layer->generation), *this,
       {.io_class = IoClass::kResync, .excluded_target_ids = request_.excluded_target_ids}));
   reply_.result.replacements.push_back({blob_id, new_blob});
   co_return {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/resync_messages.h"
 #include "transfer/blob_writer.h"
 #include "transfer/source_reader.h"
@@ -24,6 +26,7 @@ class ChunkTask : private BlobIdSource {
   Task<Result<BlobId>> allocate_blob_id() override;
 
   std::optional<CopyJob> prepare_copy(CopyResult planned_copy);
+  ChunkPlacement& get_placement(Generation generation);
   Status check_placement(const CopyResult& result);
   bool is_optional_fold(const CopyResult& result) const;
   Task<> write_copies();
@@ -37,9 +40,10 @@ class ChunkTask : private BlobIdSource {
 
   const ResyncChunkRequest& request_;
   const Chunk& chunk_;
+  const std::shared_ptr<const ClusterMap> map_;
   SourceReader reader_;
   BlobWriter& blob_writer_;
-  ChunkPlacement placement_;
+  std::map<Generation, ChunkPlacement> placements_;
   uint32_t used_blob_id_count_ = 0;
   ResyncChunkReply reply_;
 };

@@ -123,5 +123,19 @@ SIMULATION_TEST_F(LayeredCopy, AllocationFollowsTheWrittenBlocks) {
   EXPECT_EQ(get_allocated_bytes((co_await describe_layout(file)).layout), 2 * kAllocationBlockSize);
 }
 
+SIMULATION_TEST_F(LayeredCopy, MirrorsOfEachLayerUseSeparateDomains) {
+  write_shape.resync_buffer_bytes = 0;
+  co_await start_cluster({.storage_count = 8});
+  TestFile file = co_await put_protected_file("file", 20'000, kTwoMirrorsWithParity);
+  for (int index = 0; index < 12; ++index) {
+    co_await write_range(file, file.contents.size(), 20'000);
+    CO_ASSERT_OK(co_await admin->resync_mirrors(file.id, {}));
+  }
+  EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 3);
+  co_await destroy_server(co_await get_server(file, 1));
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 3);
+}
+
 }  // namespace
 }  // namespace ridge
