@@ -9,7 +9,6 @@ namespace {
 
 // The memory of a buffer's bookkeeping and of its requests in flight.
 constexpr uint64_t kBufferOverheadBytes = 8 * kKiB;
-constexpr uint64_t kMinEarlyRecordBytes = 512 * kKiB;
 // Reached only by overwriting buffered bytes.
 constexpr uint64_t kMaxBufferMemoryBytes = 2 * kChunkSize;
 // A buffer that grows by this much between two write-back checks belongs to a streaming writer.
@@ -65,16 +64,6 @@ Task<> FileWriter::wait_for_buffer_space() {
   co_await context_.write_budget.wait_for_space();
 }
 
-// A rank of a parallel job writes one large record and skips the records of the other ranks. Storing it now
-// overlaps the transfer with the next writes.
-void FileWriter::end_record(ChunkIndex next_index) {
-  const auto record = record_index_ ? open_chunks_.find(*record_index_) : open_chunks_.end();
-  record_index_ = open_chunks_.contains(next_index) ? std::nullopt : std::optional(next_index);
-  if (record == open_chunks_.end() || !record_index_ || next_index <= record->first + 1) return;
-  const ExtentBuffer& buffer = record->second->buffer;
-  if (buffer.get_byte_count() >= kMinEarlyRecordBytes) seal_buffer(*record->second);
-}
-
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
@@ -85,7 +74,6 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     const ChunkIndex index = (offset + position) / kChunkSize;
     const uint64_t chunk_offset = (offset + position) % kChunkSize;
     const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
-    if (index != record_index_) end_record(index);
     std::unique_ptr<Change>& slot = open_chunks_[index];
     if (!slot) slot = create_buffer(caller.credentials, index);
     add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length));

@@ -97,7 +97,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> wait_for_buffer_space();
   void seal_idle_buffers();
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data);
-  void end_record(ChunkIndex next_index);
   void seal_buffer(Change& change);
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
   Task<Result<Attributes>> run_in_order(Operation operation);
@@ -140,7 +139,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // At most one of these two is not empty.
   absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
   std::unique_ptr<Change> open_append_;
-  std::optional<ChunkIndex> record_index_;  // Its buffer has had every write since it was created.
   TimePoint write_back_deadline_ = TimePoint::max();
   std::deque<std::unique_ptr<Change>> queue_;
 
