@@ -19,7 +19,7 @@ constexpr Duration kMaxViewAge = 1s;
 constexpr Duration kFirstWriteHoldTime = 2s;
 constexpr int kConsecutiveHoldCount = 6;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
-constexpr uint64_t kMaxConcurrentChangeCount = 256;
+constexpr uint64_t kMaxConcurrentChangeCount = 1024;
 
 // Accumulates the health of a file over the pages of its chunks.
 class ReportBuilder {
