@@ -23,3 +23,15 @@ On the loaded machine, with 16,000 files, three runs each:
 
 The bound trades the split's time for the writers' rate. 256 is an estimate: 25,000 changes a second at the idle
 machine's 10 ms for a write. It has not been measured on an idle machine.
+
+## Later: 1,024 in flight
+
+With 40,000 files, at a load of about 90, one run each:
+
+| Changes in flight | Split, s | Writers' rate, as a share of that before |
+| --- | --- | --- |
+| 256 | 7.5 | 74% |
+| 512 | 3.7 | 77% |
+| 1,024 | 3.0 | 92% |
+
+The bound is now 1,024. A split costs the metadata nodes about 150 µs. Their profile is flat: 18% is the kernel's scheduler, and 8% the write buffer's tree.

@@ -52,6 +52,15 @@ G5: seconds to protected, in memory with TLS, on 90 servers and 60 clients, with
 
 At half that size, one run of each gave 0.99 and 1.00.
 
+Commit 1f34181 stores a record once its writer skips to a later chunk, instead of at the close. Three later pairs, at a load of about 40, took 0.85, 1.10 and 0.82 s
+without it and 0.80, 1.03 and 0.86 s with it, so afe6ef8 removes it. `large` took 0.73, 0.74 and 0.58 s beside them: ratios of 1.16 to 1.49. `shared` has four
+times the blobs, and its clients hold 3.3 GiB instead of 1.1.
+
+## What went wrong: placement
+
+Workers prefer domains that the chunk does not use, and only that makes `-N 2 --ec 2+1` tolerate more than one loss. A chunk of many layers uses every
+domain, and the black-box test found such a file with a tolerance of one. The preference now considers the layers of one generation.
+
 ## What went wrong: space
 
 A small chunk may hide as many bytes as it shows, so that one partial rewrite never causes a fold. A test then got `ENOSPC` with 70% of
