@@ -14,8 +14,8 @@ struct MountOptions {
   std::string source_name;
   ClientOptions client;
   // Gives a caller a new kernel inode of a directory whose lock is taken, so that renames and unlinks in it
-  // overlap. Ranks that rename in one directory gain about 2x. It is off because the kernel then detaches the
-  // old inode, with its inotify watches and mount points. Turn it on for compute nodes that use neither
+  // overlap. Ranks that rename in one directory gain about 1.6x. It is off because the kernel then detaches
+  // the old inode, with its inotify watches and mount points. Turn it on for compute nodes that use neither
   // (journal/261-parallel-creates.md).
   bool uses_directory_aliases = false;
   // Passed to libfuse, such as "ro" and "allow_other".

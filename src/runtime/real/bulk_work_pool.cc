@@ -10,6 +10,8 @@ namespace {
 
 constexpr unsigned kMaxThreadCount = 8;
 constexpr Duration kWindowDuration = 50ms;
+// About the time between the jobs of a busy loop (journal/263-mount-on-several-cores.md).
+constexpr Duration kPollTime = 100us;
 constexpr Duration kBusyCpuTime = 15ms;
 
 Duration get_thread_cpu_time() {
@@ -32,7 +34,7 @@ struct Cancellation {
 }  // namespace
 
 BulkWorkPool::BulkWorkPool()
-    : threads_(std::clamp(std::thread::hardware_concurrency() - 1, 1U, kMaxThreadCount)) {}
+    : threads_(std::clamp(std::thread::hardware_concurrency() - 1, 1U, kMaxThreadCount), kPollTime) {}
 
 Task<> BulkWorkPool::run(absl::FunctionRef<void()> function) {
   if (!should_offload()) {

@@ -24,13 +24,16 @@ void ThreadPool::raise_max_thread_count(size_t max_thread_count) {
 
 void ThreadPool::submit(absl::AnyInvocable<void()> function, std::shared_ptr<Event> finished) {
   size_t job_count = 0;
+  bool should_wake = false;
   {
     const std::lock_guard lock(mutex_);
     RealRuntime* const runtime = finished ? &get_real_runtime() : nullptr;
     jobs_.push_back({std::move(function), std::move(finished), runtime});
     job_count = jobs_.size() + running_job_count_;
+    should_wake = jobs_.size() > polling_thread_count_;
   }
-  job_added_.notify_one();
+  ++submitted_job_count_;
+  if (should_wake) job_added_.notify_one();
   if (threads_.size() >= std::min(job_count, max_thread_count_)) return;
 
   // A new thread inherits the signal mask of its creator.
@@ -42,9 +45,23 @@ void ThreadPool::submit(absl::AnyInvocable<void()> function, std::shared_ptr<Eve
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
+void ThreadPool::poll_for_job(std::unique_lock<std::mutex>& lock) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + poll_time_;
+  ++polling_thread_count_;
+  while (jobs_.empty() && std::chrono::steady_clock::now() < deadline) {
+    const uint64_t job_count = submitted_job_count_;
+    lock.unlock();
+    while (submitted_job_count_ == job_count && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::yield();
+    lock.lock();
+  }
+  --polling_thread_count_;
+}
+
 void ThreadPool::run_jobs() {
   std::unique_lock lock(mutex_);
   while (true) {
+    poll_for_job(lock);
     job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (is_stopping_) return;
     Job job = std::move(jobs_.front());

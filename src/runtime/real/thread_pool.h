@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -21,7 +22,9 @@ class RealRuntime;
 // blocked. The destructor drops the queued functions and waits for the running ones.
 class ThreadPool {
  public:
-  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // A thread that runs out of jobs polls for `poll_time` before it sleeps, which saves the loop its wake-up.
+  explicit ThreadPool(size_t max_thread_count, Duration poll_time = {})
+      : max_thread_count_(max_thread_count), poll_time_(poll_time) {}
   ~ThreadPool();
 
   // Calls `function` on a helper thread and returns its result. After cancellation the function still runs,
@@ -58,14 +61,18 @@ class ThreadPool {
 
   void submit(absl::AnyInvocable<void()> function, std::shared_ptr<Event> finished);
   void run_jobs();
+  void poll_for_job(std::unique_lock<std::mutex>& lock);
 
   size_t max_thread_count_;
+  const Duration poll_time_;
   std::vector<std::thread> threads_;
 
   std::mutex mutex_;
   std::condition_variable job_added_;
   std::deque<Job> jobs_;
   size_t running_job_count_ = 0;
+  size_t polling_thread_count_ = 0;
+  std::atomic<uint64_t> submitted_job_count_ = 0;
   bool is_stopping_ = false;
 };
 
