@@ -28,6 +28,9 @@ The constraint: `open` may return only when the create is durable, and only one 
   call. That second attempt waits under the lock, with the caller's true flags.
 - MKNOD looks the same for `open` and for `mknod(2)`, after which no OPEN comes. So the mount reads `/proc/TID/syscall` for each
   create. That is at most 2.5% of the mount's profile. A caller that cannot be inspected waits under the lock.
+- For such a caller the mount cannot know `O_EXCL`, so an existing name gives ESTALE and the kernel decides after its lookup. The first
+  version gave EEXIST if the thread had ever had ESTALE before, which the race test caught on a later run. The kernel retries only once,
+  so a second race in the same call still gives ESTALE.
 - ENOSYS cannot be undone, and costs one more request for each file. So a mount changes over only after four creates that
   overlapped in one directory.
 

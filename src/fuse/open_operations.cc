@@ -145,7 +145,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   Result<OpenFile> file =
       co_await create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode);
   // The repeated lookup finds the file, and the kernel knows whether that is an error.
-  if (!flags && !may_be_retry && file.has_error_code(ErrorCode::kAlreadyExists))
+  if (!flags && file.has_error_code(ErrorCode::kAlreadyExists))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
   RIDGE_CO_TRY(file);
   const Attributes attributes = file->get_cached_attributes();
