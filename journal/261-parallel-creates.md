@@ -49,4 +49,7 @@ back. Other work disturbed every run: the host held back the virtual CPUs for up
 In the pair that shows no gain, the parallel variant's run with private directories was as slow (2,166). Relative to private
 directories in the same run, one directory rose from 43 to 94% to 42 to 207%, with medians of 52% and 99%.
 
+Later, on an idle machine, three alternating runs: 4,205 to 5,031 creates against 2,688 to 2,872 for 22a004f, and 5,032 to 5,215 with private
+directories. `parallel_renames` took create and rename from 1,259-1,424 to 1,845-2,296.
+
 With 8 ranks in a directory, `strace` counts 8.0 FUSE requests, 1.9 `epoll_wait` and 1.5 sends for a file.

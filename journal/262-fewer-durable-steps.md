@@ -53,5 +53,7 @@ neither durable creates nor lock files, and would deserve a switch once its leas
 With 64 ranks on 24 shards nearly every mutation is a Raft round of its own: four messages, three log writes and their wake-ups. The
 metadata nodes then use 1.1 ms of CPU for a file with data on tmpfs, the mounts 0.75 ms and the storage servers 0.53 ms, and the median
 `open` still takes 4.7 ms. The metadata profile is flat: `sendto` 17%, `epoll_wait` with its task switch 10%, and no function of ours above
-4%. So the disk is not the limit, and neither is the number of steps. Fewer, fuller rounds are: for example, placing the directories that one mount
-makes on a few shards. That was not tried.
+4%. That machine was busy, but the cost of a round seems to matter more than the disk. The next attempt should make fewer, fuller rounds,
+for example by placing the directories that one mount
+makes on a few shards. That was not tried. G20 is missed: on an idle machine, with TLS against 22a004f without, rename and overwrite reach
+0.9x, and new files in one directory 1.6 to 1.8x (docs/interface-performance.md).
