@@ -53,3 +53,13 @@ Later, on an idle machine, three alternating runs: 4,205 to 5,031 creates agains
 directories. `parallel_renames` took create and rename from 1,259-1,424 to 1,845-2,296.
 
 With 8 ranks in a directory, `strace` counts 8.0 FUSE requests, 1.9 `epoll_wait` and 1.5 sends for a file.
+
+`bench checkpoint --workload small --tls --interface mount --scale 0.06 --clients 100 --storage 40` on tmpfs, at b8ae971, in two alternating
+rounds on a busy machine. The last two rows are the prototypes of journal 262.
+
+| Variant | Protected, s | CPU for a file in µs: metadata | Mount | Storage |
+| --- | --- | --- | --- | --- |
+| Serial creates | 3.80; 9.89 | 425; 710 | 832; 1,125 | 479; 724 |
+| Parallel creates | 1.91; 3.84 | 200; 293 | 522; 617 | 277; 333 |
+| `create-in-commit` | 1.41; 2.05 | 119; 156 | 379; 426 | 255; 328 |
+| `commit-with-blobs` | 2.60; 2.01 | 319; 234 | 766; 565 | 440; 334 |
