@@ -24,8 +24,9 @@ Three nodes, with `strace -e inject=pread64:delay_enter=...:when=1` on one, one 
 | Standby | 3 s | 0 | 2.4 s |
 | Standby | 8 s | 3 of 3 | 3.1 to 3.4 s |
 
-So this is a trade-off: a request that needs the blocked shard now waits for the read, where an election used to rescue it. All twelve
-writes waited, probably because they shared a parent directory; that was not checked. A read that hangs costs about 4 s, which is above G9. `read_timeout` (2.5 s) sets
+So this is a trade-off: a request that needs the blocked shard now waits for the read, where an election used to rescue it. In these runs all twelve
+writes had one parent directory. In two more with twelve top-level directories, two writes waited 2.4 s and the other ten at most 0.11 s.
+A read that hangs costs about 4 s, which is above G9. `read_timeout` (2.5 s) sets
 both figures, and cannot meet G9 while a read of 3 s causes no election.
 
 `BlockedRead.StopsOnlyItsOwnGroup` ran ten times with the runtime and the replica code under TSan. Its one report is between an iterator and
