@@ -34,3 +34,17 @@ passes through about eleven frames, which is the next thing to shorten. A fifth 
 
 It is unchanged. An idle lookup takes the same four network hops as a create, in 0.25 ms, so the log write accounts for about 0.4 of the 0.63 ms. Sending to only a
 quorum would save two of five syncs, but would wait for the slower of two followers instead of the second of four. It was not built.
+
+## A large store (G15)
+
+All runs had a load average of up to 225 on 32 cores, so only CPU times mean anything, and the client's is the gauge of the noise. Each is a single run.
+
+| Files stored before the burst | Compaction starts at | Metadata CPU for a file, µs | Client CPU, µs |
+| --- | --- | --- | --- |
+| None | 4 level-0 files | 23.6, 25.5 | 21.3, 22.5 |
+| 10 million | 4 | 43.8 | 24.5 |
+| 6 million | 4 | 64.6 | 25.8 |
+| 6 million | 12 in a burst, otherwise 4 | 41.4 | 27.7 |
+
+The deferred compaction is kept, on weak evidence: one pair, in which the wait for the preload's compaction ended after 1 s for the old setting and after 7 s for
+the new. G15 is missed either way, at about 1.7 times the metadata CPU of an empty store. 50 million files were not run, and the rest of the excess was not profiled.

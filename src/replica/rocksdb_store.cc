@@ -9,6 +9,7 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -30,6 +31,12 @@ namespace {
 constexpr size_t kMaxFullBufferCount = 3;
 // Ingestion waits for compaction beyond this, which stalls the writes once the buffers are full.
 constexpr int kMaxLevelZeroFileCount = 24;
+// During a burst, compaction starts at more files than otherwise. It then takes the burst's CPU time later,
+// and rewrites the next level less often.
+constexpr int kIdleCompactionFileCount = 4;
+constexpr int kBurstCompactionFileCount = 12;
+constexpr Duration kRateSampleInterval = 500ms;
+constexpr uint64_t kMinBurstBytesPerSample = kMiB;
 // A seek that takes longer has probably passed many tombstones.
 constexpr Duration kSlowSeekDuration = 20us;
 
@@ -202,7 +209,9 @@ class RocksDbStore final : public KeyValueStore {
     if (full_buffers_.size() >= kMaxFullBufferCount) return false;
     // Another group is blocked in a scan, whose cursor needs the buffer unchanged.
     if (buffer_->has_cursors()) start_ingestion();
+    const uint64_t old_size_bytes = buffer_->get_size_bytes();
     buffer_->write(batch);
+    unsampled_bytes_ += buffer_->get_size_bytes() - old_size_bytes;
     for (const StoreWrite& write : batch) {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
     }
@@ -304,6 +313,23 @@ class RocksDbStore final : public KeyValueStore {
     return convert_status(writer.Finish());
   }
 
+  // Runs on a thread of its own.
+  void defer_compaction_in_bursts(const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any timer;
+    int file_count = kIdleCompactionFileCount;
+    while (
+        !timer.wait_for(lock, stop_token, kRateSampleInterval, [&] { return stop_token.stop_requested(); })) {
+      const bool is_burst = unsampled_bytes_.exchange(0) >= kMinBurstBytesPerSample;
+      const int next_file_count = is_burst ? kBurstCompactionFileCount : kIdleCompactionFileCount;
+      if (next_file_count == file_count) continue;
+      if (database_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(next_file_count)}})
+              .ok())
+        file_count = next_file_count;
+    }
+  }
+
   int count_level_zero_files() {
     std::string count;
     RIDGE_ASSERT(database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count));
@@ -321,6 +347,8 @@ class RocksDbStore final : public KeyValueStore {
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   ThreadPool snapshot_threads_{2};
+  std::atomic<uint64_t> unsampled_bytes_ = 0;
+  std::jthread burst_detector_{std::bind_front(&RocksDbStore::defer_compaction_in_bursts, this)};
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& limits) {
@@ -353,6 +381,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   options.advise_random_on_open = false;  // The kernel reads ahead for scans.
   options.bytes_per_sync = kMiB;
 
+  options.level0_file_num_compaction_trigger = kIdleCompactionFileCount;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(limits)));
