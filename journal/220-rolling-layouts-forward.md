@@ -56,3 +56,17 @@ Two windows remain, and docs/backup.md states them: an outage of all targets, an
 The random simulation now restores a backup in a quarter of its runs. In 500 seeds it replayed 7,038 layout changes, read 487
 unchanged files back, and got a complete `backup diff` in 118 of 122 restores, each of which named a deletion acknowledged at
 the instant of the loss. Its first version failed in 5 of 300 seeds, because an earlier check had left several failure domains dead.
+
+## Findings of 12,000 seeds at 9482175
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 8788, an unchanged file lost | With two writable domains, pages had two copies, on targets newer than the backup. Nothing added a third when the other domains returned | A rise in the writable domains, up to three, starts a page check |
+| | The replay's 8 s wait for all targets skipped failed ones, and the failure delay (1 s) had failed the two before they registered | That wait includes failed targets, unless they were evacuated |
+| | The replay passed a gap in the sequence numbers, because fewer than three domains were unread | A gap makes it wait for every target that is not failed |
+| 192 and 1310, `backup diff` omits a deletion | All live targets were full, so the page's backoff had grown to 5 s. Other targets returned, but a held reply timed out after 0.8 s without one attempt | A map change or a held reply ends the backoff |
+
+Found by reading: a sealed page that was stored after replies had timed out left the log sealed for up to a second. The next page now follows at once.
+
+Always waiting for every server was rejected, because one dead server would delay each restore by the failure delay. So a restore can still
+miss the *last* pages if they have fewer than three copies and their servers start more than 8 s late. docs/backup.md states that.

@@ -18,6 +18,8 @@ constexpr uint32_t kMaxIdleReplyCount = 4;
 constexpr Duration kSealDelay = 500ms;
 // An outage of the targets must not stop the namespace.
 constexpr Duration kMaxReplyDelay = 800ms;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kSealTimeout = 3s;
 constexpr int kRetentionPeriodCount = 30;
 constexpr Duration kMaxRetentionStep = 10min;
@@ -108,6 +110,7 @@ Task<> ChangeLogger::wait_before_acknowledgement() {
   if (log_.first_sequence < end_sequence) ++held_reply_count_;
   while (should_hold_replies_ && log_.first_sequence < end_sequence) {
     queue_.get_work_condition().notify_all();
+    retry_needed_.notify_all();
     if (co_await page_stored_.wait_until(deadline)) continue;
     spdlog::warn("shard {} acknowledges changes although its change log cannot be written",
                  state_.shard.get_id());
@@ -166,18 +169,28 @@ Task<> ChangeLogger::write_page() {
   const ByteChain data = Bytes::take_string(encode(page));
   StoredPage stored_page{{get_page_blob_id(state_.shard.get_id(), page_number),
                           static_cast<uint32_t>(data.size()), compute_checksum(data)}};
-  for (Backoff backoff(200ms, 5s);; co_await backoff.wait()) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const uint64_t epoch = state_.shard.get_map().epoch;
     // A restore looks for a page on the targets that the earlier pages have announced.
     const Status status =
         co_await store_page_copies(state_.connection, stored_page, data, log_.announced_target_count);
     if (status) break;
     spdlog::warn("shard {} cannot write its change log: {}", state_.shard.get_id(), status.error().message);
-    if (stored_page.target_ids.empty()) continue;
-    is_page_check_due_ = true;
-    repair_needed_.notify_all();
-    break;
+    if (!stored_page.target_ids.empty()) {
+      is_page_check_due_ = true;
+      repair_needed_.notify_all();
+      break;
+    }
+    // A held reply must not reach kMaxReplyDelay during the backoff, because a target may take the page now.
+    const TimePoint retry_time = get_time() + get_random_duration(delay / 2, delay);
+    co_await sleep_for(kMinRetryDelay);
+    while (get_time() < retry_time && epoch == state_.shard.get_map().epoch &&
+           (!should_hold_replies_ || last_mutation_time_ + kMaxReplyDelay < get_time()))
+      co_await retry_needed_.wait_until(retry_time);
   }
   queue_.erase_page(state_.leadership, *BackgroundTransaction(state_.leadership), page);
+  // Replies that timed out during this write may follow a sealed page, so the next page is due at once.
+  is_seal_requested_ |= !page.is_unsealed && !should_hold_replies_;
   if (page.is_unsealed) should_hold_replies_ = false;
   is_sealed_ = should_hold_replies_;
   if (is_sealed_) sealed_end_sequence_ = end_sequence;
@@ -186,8 +199,12 @@ Task<> ChangeLogger::write_page() {
 
 Task<> ChangeLogger::follow_map() {
   while (true) {
+    const uint32_t old_copy_count = count_missing_copies(state_.shard.get_map(), {});
     co_await state_.connection.wait_for_map_change(state_.shard.get_map().epoch);
+    // The pages that were written with fewer writable failure domains lack copies.
+    is_page_check_due_ |= count_missing_copies(state_.shard.get_map(), {}) > old_copy_count;
     queue_.get_work_condition().notify_all();
+    retry_needed_.notify_all();
     repair_needed_.notify_all();
     const auto is_usable = [&](TargetId target_id) {
       const TargetInfo* target = state_.shard.get_map().find_target(target_id);

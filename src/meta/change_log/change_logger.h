@@ -48,6 +48,7 @@ class ChangeLogger {
   TimePoint last_mutation_time_ = get_time();
   TimePoint rate_limit_time_ = TimePoint::min();
   Condition page_stored_;
+  Condition retry_needed_;  // Ends the backoff after a failed write of a page.
   Semaphore page_mutex_{1};
 
   bool is_page_check_due_ = false;

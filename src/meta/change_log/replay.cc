@@ -109,15 +109,16 @@ class Replay {
     co_return co_await connection_.require_map_epoch(reply.epoch);
   }
 
+  // With `should_require_all`, failed targets count too: they may not have been probed or registered yet.
   Status check_unread_targets(const PageLister& lister, bool should_require_all) {
     const ClusterMap& map = state_.shard.get_map();
     absl::btree_set<TargetId> unread_ids = lister.get_unread_target_ids();
     for (const TargetId target_id : last_page_.evacuated_target_ids) unread_ids.erase(target_id);
     may_lack_pages_ = can_hold_all_copies(map, unread_ids);
-    if (!may_lack_pages_ && !should_require_all) return {};
+    if (!may_lack_pages_ && !has_gap_ && !should_require_all) return {};
     absl::btree_set<std::string> names;
     for (const TargetId target_id : unread_ids) {
-      if (map.find_target(target_id)->state != TargetState::kFailed)
+      if (should_require_all || map.find_target(target_id)->state != TargetState::kFailed)
         names.insert(get_server_name(map, target_id));
     }
     if (names.empty()) return {};
@@ -128,6 +129,7 @@ class Replay {
 
   Task<Status> find_last_page(bool should_require_all_targets) {
     const size_t target_count = state_.shard.get_map().targets.size();
+    has_gap_ = false;
     PageLister lister(connection_, last_blob_id_);
     std::optional<StoredPage> last_page;
     for (auto pages = co_await lister.list_next_pages(); !pages.empty();
@@ -157,9 +159,12 @@ class Replay {
     if (!page) page_status_ = page.error();
     if (blob_id > last_blob_id_) page_status_ = make_error(ErrorCode::kBusy, "a later page has appeared");
     if (!page_status_) co_return;
+    has_gap_ |= (page->follows_restore ? page->restored_end_sequence : page->first_sequence) > next_sequence_;
+    // A page without batches also ends a restore's skip of sequence numbers.
+    if (page->first_sequence > next_sequence_) fragments_.reset();
+    next_sequence_ = std::max(next_sequence_, page->first_sequence);
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
-      if (sequence > next_sequence_) fragments_.reset();
       // A new leader writes the batches again that its predecessor had not erased.
       if (sequence++ < next_sequence_) continue;
       next_sequence_ = sequence;
@@ -212,6 +217,7 @@ class Replay {
   BlobId last_blob_id_ = first_blob_id_;
   ChangeLogPage last_page_{.evacuated_target_ids = state_.changes.get_state().evacuated_target_ids};
   bool may_lack_pages_ = false;
+  bool has_gap_ = false;  // Batches before the last page are on none of the targets that this attempt read.
 
   Status page_status_;
   uint64_t next_sequence_ = 0;

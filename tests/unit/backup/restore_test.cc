@@ -115,6 +115,17 @@ class RestoreTest {
     co_await expect_consistency();
   }
 
+  Task<std::vector<BlobId>> list_blob_ids() {
+    std::vector<BlobId> blob_ids;
+    for (const InodeId inode_id : inode_ids) {
+      const auto page = co_await LayoutFetcher(client->get_shard_caller(), {}).fetch_page(inode_id, 0, 1);
+      EXPECT_OK(page);
+      if (!page) break;
+      for (const SizedBlob& blob : list_blobs(page->chunks.at(0))) blob_ids.push_back(blob.blob.blob_id);
+    }
+    co_return blob_ids;
+  }
+
   // Moves every blob to four new servers, and destroys the old ones.
   Task<> replace_all_servers() {
     const std::vector<std::string> old_names = cluster.get_storage_names();
@@ -220,6 +231,69 @@ SIMULATION_TEST_F(RestoreTest, WaitsForServersThatAreNewerThanTheBackup) {
   co_await expect_intact_files();
   for (const ServerInfo& server : cluster.get_connection().get_map()->servers)
     EXPECT_THAT(server.name, testing::StartsWith("storage-"));
+}
+
+SIMULATION_TEST_F(RestoreTest, PagesOfAnOutageGetTheirMissingCopies) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/deleted", ""));
+  co_await back_up("/backups/1");
+  const std::vector<std::string> names{"storage-1", "storage-2", "storage-3"};
+  for (const std::string& name : names) cluster.get_host(name).kill();
+  co_await sleep_for(5s);
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+  for (const std::string& name : names) cluster.start_node(name);
+  co_await sleep_for(10s);
+  cluster.wipe_node("storage-0");
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("deleted /deleted"));
+}
+
+// Only storage-0 and storage-1 have the pages of a repair. They start `start_delay` after the restore.
+Task<> restore_with_late_servers(Duration failure_delay, Duration start_delay) {
+  SimulatedClusterOptions options;
+  options.meta.root.failure_delay = failure_delay;
+  RestoreTest test(options);
+  SimulatedCluster& cluster = test.cluster;
+  co_await test.back_up_new_files();
+  co_await sleep_for(30s);
+  for (const char* name : {"storage-2", "storage-3"}) {
+    cluster.get_host(name).kill();
+    co_await sleep_for(failure_delay + 30s);
+  }
+  const std::vector<BlobId> expected_blob_ids = co_await test.list_blob_ids();
+  for (const char* name : {"storage-0", "storage-1"}) cluster.get_host(name).kill();
+  for (const char* name : {"storage-2", "storage-3"}) cluster.start_node(name);
+  co_await sleep_for(500ms);
+  CO_ASSERT_OK(co_await test.put_file("/created", ""));
+
+  test.client.reset();
+  co_await restore_metadata(cluster, {"/backups/1"});
+  co_await sleep_for(start_delay);
+  for (const char* name : {"storage-0", "storage-1"}) cluster.start_node(name);
+  co_await test.wait_for_restore();
+  co_await test.expect_intact_files();
+  EXPECT_EQ(co_await test.list_blob_ids(), expected_blob_ids);
+}
+
+SIMULATION_TEST(Restore, WaitsForServersThatMayFillAGapInTheChangeLog) {
+  co_await restore_with_late_servers(30s, 20s);
+}
+
+SIMULATION_TEST(Restore, ShortFailureDelayDoesNotEndTheWaitForAllTargets) {
+  co_await restore_with_late_servers(1s, 6s);
+}
+
+SIMULATION_TEST_F(RestoreTest, DiffNamesAChangeThatFollowsAnOutageOfAllTargets) {
+  co_await back_up_new_files();
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  // A new leader has a page to write, for which no reply waits.
+  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).kill();
+  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+  co_await sleep_for(30s);
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "0"));
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("deleted /0"));
 }
 
 SIMULATION_TEST_F(RestoreTest, ReplacedBlobsStayUntilTheirSuccessorsAreLogged) {
