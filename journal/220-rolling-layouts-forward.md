@@ -57,6 +57,9 @@ The random simulation now restores a backup in a quarter of its runs. In 500 see
 unchanged files back, and got a complete `backup diff` in 118 of 122 restores, each of which named a deletion acknowledged at
 the instant of the loss. Its first version failed in 5 of 300 seeds, because an earlier check had left several failure domains dead.
 
+500 seeds were too few. Later sweeps found a restore that lost a file (seed 8788) and a `backup diff` that omitted a deletion (192, 1310). 86aa45c adds the missing
+copies of a page, makes the replay wait at a gap, and ends the backoff of a page write when a reply is held.
+
 ## Findings of 12,000 seeds at 9482175
 
 | Seed | Cause | Fix |
