@@ -37,16 +37,20 @@ bool attach_parity(ChunkCopy* copy, Layer source) {
 
 // Adds `layer`, the new layer of `result`, above the layers of `copy` up to its generation and below the
 // newer ones. A layer states what its ranges held at its generation, so that is right whatever the other
-// layers are.
-bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Layer> layer) {
+// layers are. `is_parity_in_scope` is true if the resync also updates the parity mirror of `copy`.
+bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Layer> layer,
+                  bool is_parity_in_scope) {
   const Generation generation = result.chunk_generation;
   const auto first_newer = std::ranges::upper_bound(copy.layers, generation, {}, &Layer::generation);
   if (copy.generation >= generation) {
     if (first_newer == copy.layers.begin()) return false;
     // A late result must not remove the parity that an earlier one added.
     const Layer& replaced_layer = *std::prev(first_newer);
+    // plan_copies() drops incomplete parity that is out of scope, so a new plan would have the same result.
+    const bool may_drop_incomplete_parity = !is_parity_in_scope && copy.generation == generation;
     const bool has_parity =
-        has_complete_parity(copy) || (replaced_layer.generation == generation && replaced_layer.parity);
+        has_complete_parity(copy) ||
+        (replaced_layer.generation == generation && replaced_layer.parity && !may_drop_incomplete_parity);
     if (layer && !layer->parity && has_parity && !is_merge_urgent(copy)) return false;
     if (result.patch) RIDGE_RECORD_BRANCH("patches merged");
   } else if (result.patch) {
@@ -67,17 +71,20 @@ bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Lay
   return true;
 }
 
-bool apply_copy_result(Chunk& chunk, const ResyncResult& result, CopyResult copy) {
+bool apply_copy_result(Chunk& chunk, const ResyncResult& result, CopyResult copy, bool is_parity_in_scope) {
   if (!copy.has_new_data)
     return copy.layer && attach_parity(find_copy(chunk, copy.mirror_id), std::move(*copy.layer));
   if (result.patch && find_copy(chunk, copy.mirror_id) == nullptr) return false;
-  return insert_layer(get_or_add_copy(chunk, copy.mirror_id), result, std::move(copy.layer));
+  return insert_layer(get_or_add_copy(chunk, copy.mirror_id), result, std::move(copy.layer),
+                      is_parity_in_scope);
 }
 
-bool apply_to_candidate(Chunk& chunk, const ResyncResult& result, const CopyResult& copy) {
+bool apply_to_candidate(Chunk& chunk, const ResyncResult& result, const CopyResult& copy,
+                        bool is_parity_in_scope) {
   if (chunk.candidate_copies.empty()) return false;
   Chunk candidate = get_candidate_version(chunk);
-  if (result.chunk_generation > candidate.generation || !apply_copy_result(candidate, result, copy))
+  if (result.chunk_generation > candidate.generation ||
+      !apply_copy_result(candidate, result, copy, is_parity_in_scope))
     return false;
   chunk.candidate_copies = std::move(candidate.copies);
   return true;
@@ -136,13 +143,15 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
     const ChunkCopy* held_copy = find_copy(chunk, copy.mirror_id);
     const bool changes_contents = held_copy == nullptr || held_copy->generation < result.chunk_generation;
     if (changes_contents && !is_mirror_in_scope(layout_, *mirror, scope)) continue;
+    const Mirror* parity_mirror = find_parity_mirror(layout_, copy.mirror_id);
     if (copy.layer && copy.layer->parity) {
-      const Mirror* parity_mirror = find_parity_mirror(layout_, copy.mirror_id);
       if (parity_mirror == nullptr || parity_mirror->id != copy.layer->parity->mirror_id)
         copy.layer->parity.reset();
     }
-    is_accepted |= apply_to_candidate(chunk, result, copy);
-    if (!apply_copy_result(chunk, result, std::move(copy))) continue;
+    const bool is_parity_in_scope =
+        parity_mirror != nullptr && is_mirror_in_scope(layout_, *parity_mirror, scope);
+    is_accepted |= apply_to_candidate(chunk, result, copy, is_parity_in_scope);
+    if (!apply_copy_result(chunk, result, std::move(copy), is_parity_in_scope)) continue;
     is_accepted = true;
     if (!changes_contents) continue;
     if (RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes"))

@@ -131,6 +131,20 @@ TEST_F(Editor, ShiftsAnAppendUnlessItCrossesAChunkBoundary) {
   EXPECT_EQ(get_current_copy(file.store.chunks.at(1)).data_ranges, (RangeList{{5, 5 + 2 * kCellSize}}));
 }
 
+TEST_F(Editor, AcceptsAFoldThatDropsIncompleteParityOfANosyncMirror) {
+  FakeFile file(disks, {.geometry = {2, 1}});
+  ASSERT_TRUE(file.write({{0, 1}, {1, 1}, {2, 1}, {3, 1}}));
+  // Only this layer has parity, and it hides enough bytes to require a fold.
+  ASSERT_TRUE(file.write({{0, 2}, {1, 2}, {2, 2}}, false, true));
+  ASSERT_TRUE(get_top_layer(file, 1).parity);
+  ASSERT_TRUE(file.edit().set_mirror_flags(MirrorId{2}, {.is_nosync = true}));
+  ASSERT_FALSE(plan_resync(file.layout, file.get_normalized_chunks().front(), disks.map, {}).empty());
+  file.resync();
+  EXPECT_FALSE(get_queue_class(file.layout));
+  EXPECT_TRUE(is_copy_folded(get_current_copy(file.store.chunks.at(0))));
+  EXPECT_EQ(file.read_mirror(MirrorId{1}), (Cells{{0, 2}, {1, 2}, {2, 2}, {3, 1}}));
+}
+
 TEST_F(Editor, RefusesMalformedWrites) {
   FakeFile file(disks, {});
   const std::vector<void (*)(ChunkWrite&)> defects = {
