@@ -35,6 +35,8 @@ class GrantTable {
   Result<GrantId> open_grant(Transaction& transaction, SessionId session_id);
   // Returns false if the session has no such open grant.
   bool renew_grant(SessionId session_id, GrantId grant_id);
+  // Replaces the expiry time of an open grant, until its next renewal.
+  void set_expiry_time(GrantId grant_id, TimePoint time) { open_grants_.at(grant_id).expiry_time = time; }
   // Keeps an open grant from expiring until a matching call of unpin_grant().
   void pin_grant(GrantId grant_id) { ++open_grants_.at(grant_id).pin_count; }
   void unpin_grant(GrantId grant_id) { --open_grants_.at(grant_id).pin_count; }

@@ -15,6 +15,8 @@ std::optional<BlobId> ResyncBlobIdAllocator::take_blob_ids(uint32_t count) {
     if (grant.used_count == 0) grant.retirement_time = get_time() + kGrantUseTime;
     if (grant.used_count + count <= kBlobsPerGrant && get_time() < grant.retirement_time &&
         grant_table_.renew_grant(kLeaderSession, grant.id)) {
+      // Running tasks pin the grant, so it can close as soon as it issues no more ids.
+      grant_table_.set_expiry_time(grant.id, grant.retirement_time);
       return make_blob_id(grant.id, std::exchange(grant.used_count, grant.used_count + count));
     }
   }
