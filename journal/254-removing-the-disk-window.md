@@ -37,4 +37,10 @@ The pacer stays. It shortens the time to durable of `small` by 23%, and lengthen
 | without aligned flushes | 3.8 to 5.9 | 4.8 | 28 to 43 |
 | without the window | 3.9 to 5.6 | 4.7 | 29 to 41 |
 
-I expected to reproduce the slowdown, and found the opposite: 22a004f was faster in every pair, and the window cost 5% at most.
+I expected to reproduce the slowdown, and found the opposite: 22a004f was faster in every pair, and the window cost about 6% in the median.
+These runs store 4.7 GB and are limited by CPU time. So the slowdown is not in the software's cost, and little of it is the window.
+
+What remains is the disk's state. A full run stores 19 GB right after a probe of 19 GB. That disk falls from 5 to about 0.6 GB/s after 12 GB
+([053](053-huge-page-buffers.md)), and recovers later. The probe of 22a004f writes from huge pages, and 22a004f runs a second probe, so the
+two programs probably start their bursts in different phases. The probes above show the same drift: on each machine the first was the fastest or tied.
+This explanation is inferred. No full-size run without the probes was made.

@@ -8,12 +8,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
+from harness import COMMAND_TIMEOUT_S, Cluster, JsonObject, wait_until
 
 CONTENTS = os.urandom(300_000)
 
 
-def get_target(cluster: Cluster, name: str) -> dict:
+def get_target(cluster: Cluster, name: str) -> JsonObject:
     return cluster.run_json("server", "list", "--targets", name)[-1]
 
 
@@ -29,7 +29,8 @@ def test_replace_disk_and_retire_server(start_cluster: Callable[..., Cluster]) -
     pid = cluster.list_nodes()["storage-0"]["pid"]
     directory = get_target(cluster, "storage-0")["directory"]
     cluster.run("disk", "detach", "storage-0", directory)
-    wait_until(lambda: not any(path.startswith(directory) for path in list_open_paths(pid)), "the files are closed")
+    wait_until(lambda: not any(path.startswith(directory) for path in list_open_paths(pid)),
+               "the files are closed")
     shutil.rmtree(directory)
     cluster.run("disk", "attach", "storage-0", directory + "/")
     assert get_target(cluster, "storage-0")["state"] == "up"
@@ -60,7 +61,8 @@ def test_target_takes_writes_after_a_lack_of_descriptors(start_cluster: Callable
     writer = cluster.spawn("cp", "-", "ridge:/first", stdin=subprocess.PIPE)
     writer.stdin.write(b"first")
     writer.stdin.close()
-    wait_until(lambda: any(path.endswith(".segment") for path in list_open_paths(pid)), "a segment is created")
+    wait_until(lambda: any(path.endswith(".segment") for path in list_open_paths(pid)),
+               "a segment is created")
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     assert get_target(cluster, "storage-0")["write_failure"] is None
     assert writer.wait(COMMAND_TIMEOUT_S) == 0
