@@ -144,7 +144,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: Path) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
-    def _convert_entries(self, directory: str, entries: list[tuple[bytes, _binding.Attributes]]) -> list[Info]:
+    def _convert_entries(self, directory: str,
+                         entries: list[tuple[bytes, _binding.Attributes]]) -> list[Info]:
         """A symbolic link gets the attributes of its target, if that exists."""
         prefix = directory.rstrip("/") + "/"
         infos = [_make_info(prefix + decode_name(name), attributes) for name, attributes in entries]
