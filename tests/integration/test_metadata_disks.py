@@ -56,7 +56,8 @@ def test_only_copy_is_kept(start_cluster: Callable[..., Cluster]) -> None:
     thread_directory = cluster.directory / "meta-0/thread-0"
     table_path = max(thread_directory.glob("store/*.sst"))
     flip_bit(table_path, 10)
-    assert b"restore a backup" in cluster.run("local", "start", cluster.directory, "meta-0", exit_code=1).stderr
+    result = cluster.run("local", "start", cluster.directory, "meta-0", exit_code=1)
+    assert b"restore a backup" in result.stderr
     flip_bit(table_path, 10)
     (thread_directory / "damaged").unlink()
     cluster.run_local("start", "meta-0")
@@ -94,6 +95,7 @@ def test_full_disk_warns_refuses_files_and_allows_deletion(
         assert cluster.read_file("/contents") == b"saved contents"
 
         (disk / "second-filler").unlink()
-        wait_until(lambda: cluster.run("mkdir", "ridge:/again", exit_code=None).returncode == 0, "space is free")
+        wait_until(lambda: cluster.run("mkdir", "ridge:/again", exit_code=None).returncode == 0,
+                   "space is free")
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)

@@ -59,7 +59,8 @@ def test_resync_wait_reports_files_without_redundancy(start_cluster: Callable[..
     cluster.wait_for_resync()
     cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", "ridge:/nosync")
     results = cluster.run_json("resync", "wait", "ridge:/", exit_code=3)
-    assert {result["path"] for result in results if "redundancy" in result["reason"]} == {"/single", "/nosync"}
+    paths = {result["path"] for result in results if "redundancy" in result["reason"]}
+    assert paths == {"/single", "/nosync"}
     assert cluster.run_json("resync", "wait")[0]["nonredundant_file_count"] == 2
     assert b"2 files have no redundancy" in cluster.run("resync", "wait").stdout
 

@@ -61,8 +61,8 @@ SIMULATION_TEST_F(BusyFile, ConversionEndsAlthoughEachResyncTakesSeconds) {
   co_await start_cluster({.storage_count = 6});
   const TestFile file = co_await put_file("file", 0, kParityPolicy);
   TaskGroup writers;
-  std::vector<std::unique_ptr<Client>> clients;
-  for (int index = 0; index < 4; ++index) clients.push_back(co_await connect_client());
+  std::vector<std::unique_ptr<Client>> clients(4);
+  for (auto& writer : clients) writer = co_await connect_client();
   for (const auto& writer : clients) writers.spawn(save_continuously(*writer, file.name));
   co_await sleep_for(100ms);
   for (const std::string& name : cluster->get_storage_names())
