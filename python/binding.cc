@@ -51,7 +51,8 @@ class ReleasedViews {
 PyTypeObject* attributes_type = nullptr;
 
 Object make_os_error(int error_number, std::string_view message) {
-  const Object text(PyUnicode_DecodeUTF8(message.data(), static_cast<Py_ssize_t>(message.size()), "backslashreplace"));
+  const Object text(
+      PyUnicode_DecodeUTF8(message.data(), static_cast<Py_ssize_t>(message.size()), "backslashreplace"));
   return Object(PyObject_CallFunction(PyExc_OSError, "iO", error_number, text.get()));
 }
 

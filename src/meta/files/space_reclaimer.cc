@@ -177,11 +177,10 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   std::vector<BlobId> deleted_blob_ids;
   absl::btree_map<TargetId, std::vector<DroppedBlob>> parked_blobs;
   for (const DroppedBlob& blob : page.blobs) {
-    if (backed_up_blob_ids.contains(blob.blob_id)) {
-      state_.deletions.push(blob);
-    } else if (!failed_target_ids.contains(blob.target_id)) {
+    const bool is_backed_up = backed_up_blob_ids.contains(blob.blob_id);
+    if (!is_backed_up && !failed_target_ids.contains(blob.target_id)) {
       deleted_blob_ids.push_back(blob.blob_id);
-    } else if (is_target_down(blob.target_id)) {
+    } else if (!is_backed_up && is_target_down(blob.target_id)) {
       parked_blobs[blob.target_id].push_back(blob);
     } else {
       state_.deletions.push(blob);

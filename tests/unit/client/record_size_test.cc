@@ -85,7 +85,7 @@ SIMULATION_TEST_F(RecordSizes, HolesDoNotGrowAChunkWithoutBound) {
   for (const std::string& name : cluster.get_meta_names())
     cluster.get_meta_options(name).files.max_range_count = kMaxRangeCount;
   CO_ASSERT_OK(co_await start());
-  std::string expected(20 * kMaxRangeCount, 'x');
+  std::string expected(size_t{20} * kMaxRangeCount, 'x');
   CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain(expected)));
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
   for (uint64_t offset = 0; offset < expected.size(); offset += 2) {

@@ -5,6 +5,7 @@
 #include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
+#include "protocol/space_messages.h"
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"

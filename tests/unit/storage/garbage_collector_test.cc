@@ -95,6 +95,7 @@ SIMULATION_TEST_F(Collection, EachAuditIsBoundedAndTogetherTheyCoverAllGrants) {
   constexpr Duration kAuditInterval = 8min;
   collector.emplace(*store, std::bind_front(&Collection::answer_query, this), kAuditInterval);
   std::vector<TestBlob> blobs;
+  blobs.reserve(10'001);
   for (uint64_t index = 0; index < 10'000; ++index) blobs.push_back({index * kBlobsPerGrant, 10});
   blobs.push_back({to_integer(get_first_change_log_blob_id(ShardId{1})) - to_integer(first_grant_id), 10});
   for (const TestBlob& blob : blobs) closed_grants[get_grant_id(blob.get_id())] = "\x01";
