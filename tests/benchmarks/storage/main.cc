@@ -107,8 +107,11 @@ class Worker {
     const uint32_t checksum = compute_checksum(contents.view());
     const bool is_fresh = options_.should_resync && number % 2 == 0;
     const IoClass io_class = options_.should_resync && !is_fresh ? IoClass::kResync : IoClass::kClient;
-    RIDGE_CO_TRY(co_await store_->put_blob(
-        {get_blob_id(number), checksum, 0, io_class, is_fresh ? contents.size() : 0, contents}));
+    RIDGE_CO_TRY(co_await store_->put_blob({.blob_id = get_blob_id(number),
+                                            .checksum = checksum,
+                                            .io_class = io_class,
+                                            .data = contents,
+                                            .should_cache = is_fresh}));
     if (is_fresh) {
       RIDGE_CO_TRY(co_await store_->read_blob(
           {get_blob_id(number), checksum, 0, IoClass::kResync, 0, options_.blob_size}));
