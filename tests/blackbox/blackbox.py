@@ -17,6 +17,7 @@ from pathlib import Path
 
 from audit import Audit, prepare_files
 from checker import check_history, summarize_history
+from client_network import enter_cluster_namespace
 from client_pool import ClientPool, PoolOptions
 from deployment import Deployment
 from history import Recorder, load_history
@@ -51,6 +52,7 @@ def run_clients(arguments: argparse.Namespace, duration_s: float | None) -> None
         requests_per_second=arguments.rate,
         fault_interval_s=arguments.client_fault_interval,
         seed=arguments.seed,
+        cuts_off_clients=arguments.cut_off_clients,
     )
     ClientPool(make_deployment(arguments), options).run(stop_event)
 
@@ -81,21 +83,24 @@ def check_output(directory: Path, clock_skew_s: float) -> int:
 
 
 def run_local_test(arguments: argparse.Namespace) -> int:
+    if arguments.cut_off_clients:
+        enter_cluster_namespace()
     arguments.output.mkdir(parents=True)
     deployment = make_deployment(arguments)
     directory = deployment.config_path.parent
-    size_options = (
+    up_options = (
         "--storage",
         arguments.storage,
         "--meta",
         arguments.meta,
         "--capacity",
         arguments.capacity,
+        *(["--tls"] if arguments.tls else []),
     )
     # The library's thread does not survive a fork, so only children of a new interpreter load it.
     pool = multiprocessing.get_context("spawn").Process(target=_run_forking_clients, args=(arguments,))
     try:
-        deployment.run_checked("local", "up", directory, *size_options, "--meta-threads", 2, "--shards", 8)
+        deployment.run_checked("local", "up", directory, *up_options, "--meta-threads", 2, "--shards", 8)
         prepare_files(deployment)
         injector = LocalFaultInjector(deployment, arguments.hold, arguments.seed)
         pool.start()
@@ -161,6 +166,8 @@ def parse_arguments() -> argparse.Namespace:
     add_option("run", "--storage", "storage servers; at least 10", type=int, default=12)
     add_option("run", "--meta", "metadata nodes; at least 3", type=int, default=3)
     add_option("run", "--capacity", "capacity of each storage server", default="1G")
+    add_option("run", "--tls", "use TLS between all processes", action="store_true")
+    add_option("run", "--cut-off-clients", "also drop clients' packets; needs root", action="store_true")
     add_option("check", "--clock-skew", "most seconds between two hosts' clocks", type=float, default=0)
     add_option("record-fault", "--fault", "name of the fault", required=True)
     add_option("record-fault", "--start", "Unix time", type=float, required=True)
@@ -172,6 +179,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("record-fault", "--destructive", "the servers' disks were damaged", action="store_true")
     add_option("record-fault", "--outage", "the metadata had no quorum", action="store_true")
     parsers["run"].set_defaults(config=None)
+    parsers["work"].set_defaults(cut_off_clients=False)
     return parser.parse_args()
 
 

@@ -1,4 +1,4 @@
-"""Runs the client processes of one host, and kills, pauses and restarts them."""
+"""Runs the client processes of one host, and kills, pauses, cuts off and restarts them."""
 
 import multiprocessing
 import os
@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from administrator import MirrorAdministrator, list_lost_files, wait_for_work
+from client_network import ClientNetwork
 from deployment import Deployment
 from history import Recorder
 from library_client import LibraryClient
@@ -37,6 +38,7 @@ class PoolOptions:
     # The mean time between two faults of clients.
     fault_interval_s: float
     seed: int
+    cuts_off_clients: bool
 
 
 class ClientPool:
@@ -49,8 +51,9 @@ class ClientPool:
         self._is_stopping = multiprocessing.RawValue("b", False)
         self._processes: dict[str, multiprocessing.Process] = {}
         self._generator = random.Random(f"{options.seed} {options.name}")
-        # For each paused client: when to resume it, and the request id of its fault.
+        # For each paused or cut-off client: when to resume it, and the request id of its fault.
         self._pauses: dict[str, tuple[float, int]] = {}
+        self._networks: dict[str, ClientNetwork] = {}
 
     def run(self, stop_event: threading.Event) -> None:
         """Runs the clients until `stop_event` is set."""
@@ -58,6 +61,8 @@ class ClientPool:
         counts = {"library": options.library_count, "mount": options.mount_count}
         workers = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
         administrators = [f"administrator-{index}" for index in range(options.administrator_count)]
+        if options.cuts_off_clients:
+            self._networks = {client: ClientNetwork(index) for index, client in enumerate(workers)}
         try:
             for client in workers + administrators + (["monitor-0"] if administrators else []):
                 self._start_client(client)
@@ -73,20 +78,27 @@ class ClientPool:
         client = self._generator.choice(workers)
         if client in self._pauses:
             return
-        fault = self._generator.choice(["kill client", "pause client"])
+        faults = ["kill client", "pause client"] + (["cut off client"] if self._networks else [])
+        fault = self._generator.choice(faults)
         request_id = self._recorder.record_request("fault", fault=fault, clients=[self._get_name(client)])
-        if fault == "pause client":
-            self._signal_client(client, signal.SIGSTOP)
-            pause_s = self._generator.choice([0.05, 0.3, 1]) * max_pause_s
-            self._pauses[client] = (time.monotonic() + pause_s, request_id)
-        else:
+        if fault == "kill client":
             self._kill_client(client)
             self._recorder.record_reply(request_id)
             self._start_client(client)
+            return
+        if fault == "pause client":
+            self._signal_client(client, signal.SIGSTOP)
+        else:
+            directions = self._generator.choice([(True, True), (True, False), (False, True)])
+            self._networks[client].set_packet_loss(*directions)
+        pause_s = self._generator.choice([0.05, 0.3, 1]) * max_pause_s
+        self._pauses[client] = (time.monotonic() + pause_s, request_id)
 
     def _resume_clients(self, now: float) -> None:
         for client in [client for client, (resume_time, _) in self._pauses.items() if resume_time <= now]:
             self._signal_client(client, signal.SIGCONT)
+            if client in self._networks:
+                self._networks[client].set_packet_loss(drops_sent=False, drops_received=False)
             self._recorder.record_reply(self._pauses.pop(client)[1])
 
     def _stop_clients(self) -> None:
@@ -133,6 +145,8 @@ class ClientPool:
 
     def _run_client(self, client: str, seed: int) -> None:
         os.setpgid(0, 0)
+        if client in self._networks:
+            self._networks[client].enter_namespace()
         name = self._get_name(client)
         recorder = Recorder(self._deployment.output_directory, name)
         log_path = self._deployment.output_directory / f"{name}.log"
