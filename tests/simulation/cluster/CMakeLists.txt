@@ -25,7 +25,7 @@ set_target_properties(cluster_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 
 set(simulate ${PROJECT_SOURCE_DIR}/scripts/simulate --program $<TARGET_FILE:cluster_simulation>)
 add_test(NAME simulation_replay COMMAND ${simulate} --jobs 1 --seed-count 20 --replay)
-foreach(first_seed RANGE 1 300 50)
+foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation_seeds_${first_seed} COMMAND ${simulate} --jobs 1 --first-seed ${first_seed} --seed-count 50)
 endforeach()
 

@@ -80,7 +80,7 @@ SIMULATION_TEST_F(LayeredCopy, WeaklyPlacedLayersAreMoved) {
 
 SIMULATION_TEST_F(LayeredCopy, SmallRecordsAreFolded) {
   co_await start_cluster({.storage_count = 8});
-  co_await write_records(kChunkSize / 64);
+  co_await write_records(kChunkSize / 33);
   EXPECT_EQ(co_await finish_resync(), kChunkSize * 3 / 2);
 }
 

@@ -275,16 +275,19 @@ class Rebalancing : public FileCluster {
                             .target = {.capacity_bytes = 64 * kMiB}});
     files_ = co_await put_files(200, 64 * kKiB, {.geometry = {8, 2}});
     EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    co_await sleep_for(10s);
+    CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
+    for (const TargetReport& target : view.targets)
+      excess_bytes_ += (std::max<uint64_t>(target.status.blob_count, 125) - 125) * 8 * kKiB;
     for (int index = 12; index < 16; ++index) cluster->start_node(fmt::format("storage-{}", index));
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
-    excess_bytes_ = (co_await rebalance_targets(get_connection(), {.is_dry_run = true})).value().excess_bytes;
   }
 
   Task<> expect_even_targets() {
     co_await sleep_for(1min);
     CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
     for (const TargetReport& target : view.targets) EXPECT_NEAR(target.status.blob_count, 125, 6);
-    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, excess_bytes_ * 5 / 4);
+    EXPECT_LE((co_await get_status()).statistics.repaired_bytes, excess_bytes_ * 11 / 10);
     co_await expect_contents(files_);
     co_await expect_clean_check();
   }

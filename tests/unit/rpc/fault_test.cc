@@ -108,10 +108,14 @@ SIMULATION_TEST(RpcBackpressure, RefusesServersAtTheirLimit) {
 SIMULATION_TEST(RpcPool, ClosesOnlyIdleConnections) {
   co_await start_server(simulator);
   RpcClient client(make_test_key());
-  co_await expect_success(client, {.delay = 10min});
-  co_await sleep_for(65min);
+  // This call outlasts the idle timeout of 100 minutes.
+  EXPECT_OK(co_await call_server(client, {.delay = 110min + 30s}, {.timeout = 2h, .silence_timeout = 500ms}));
+  co_await sleep_for(1s);
   EXPECT_EQ(client.get_connection_count(), 1U);
-  co_await sleep_for(30min);
+  co_await expect_success(client, {});
+  co_await sleep_for(99min);
+  EXPECT_EQ(client.get_connection_count(), 1U);
+  co_await sleep_for(121s);
   EXPECT_EQ(client.get_connection_count(), 0U);
   co_await expect_success(client, {});
 }
