@@ -112,6 +112,11 @@ SIMULATION_TEST(RpcPool, ClosesOnlyIdleConnections) {
   EXPECT_OK(co_await call_server(client, {.delay = 110min + 30s}, {.timeout = 2h, .silence_timeout = 500ms}));
   co_await sleep_for(1s);
   EXPECT_EQ(client.get_connection_count(), 1U);
+}
+
+SIMULATION_TEST(RpcPool, ClosesAConnectionAtItsIdleTimeout) {
+  co_await start_server(simulator);
+  RpcClient client(make_test_key());
   co_await expect_success(client, {});
   co_await sleep_for(99min);
   EXPECT_EQ(client.get_connection_count(), 1U);
