@@ -6,6 +6,7 @@
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
+#include "protocol/write_set_messages.h"
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"
@@ -217,6 +218,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                WaitForInvalidationRequest::kMethod,
                                                RelayRequest::kMethod,
                                                GetTargetLoadRequest::kMethod,
+                                               AssignWriteSetRequest::kMethod,
                                                GetSpaceActivityRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
