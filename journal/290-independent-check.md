@@ -31,6 +31,7 @@ Every run had each kind of storage and metadata fault. No run was repeated or di
 | 1 | d085fab | 24 + 3 | 6, 8 | 39,175 | 48 | 24, 29, 0 | 10 | 0 |
 | 2 | d085fab | 40 + 3 | 8, 6 | 47,177 | 51 | 28, 21, 33 | 30 | 0 |
 | 3 | 21f6b4e | 60 + 5 | 8, 16 | 100,258 | 37 | 17, 35, 35 | 7 | 0 |
+| 4 | f564721 | 32 + 3 | 8, 10 | 39,771 | 65 | 26, 23, 32 | 17 | 0 |
 
 The checker attributed every failed read and listed loss to a fault. It is lenient about that for hot files, and accepts any error
 from a paused or cut-off client. It never accepts wrong bytes.
