@@ -90,3 +90,4 @@ Neither returned wrong bytes or lost data. Both remain in the product; I correct
 | `disk_window_test`, `resync_backlog_test`, `target_selector_test` deleted | `FullCluster.*`, `NewBlobs.*` and `WriteSets.*` succeed the last two, by their names. I saw no successor of the first | |
 | `Transfer.*` and one `Resync.*` test turn writer resync off | Yes: they test the servers' path as before | |
 | Stored-format archive regenerated; backup diff without a wait; audits without a cache; splice must succeed | Stricter | |
+| Later, fbf72ba: `KeepsItsClaimWhileItsCopyWaitsForADisk` opens every connection first | Yes, by reading: its delays and assertions are unchanged | |
