@@ -54,9 +54,3 @@ Wrong guess: that a leader can always commit a digest point before a snapshot. 5
 
 Found by reading: after a failed sync the last log batch is readable but never durable, and a reopened log counted it. Replay now
 writes that batch again.
-
-## Seed 57301 at d847dc1
-
-A digest comparison marked one of three nodes as damaged just after the fault injector had seen a healthy cluster. `crash-all` then restarted
-the other two, which waited for the first to prove that their disks were not old. That is the documented wait which needs an override, and the
-injector already excluded it for empty disks. It now also restarts no other metadata node while a thread waits for its rebuild. The product is unchanged.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/meta_directory.h"
 #include "simulation/cluster/hooks.h"
 
 namespace ridge {
@@ -114,19 +113,7 @@ Task<std::string> FaultInjector::wait_for_trigger(HostKind kind) {
 
 // With three replicas, an empty disk and a restart of another node leave a group unavailable by design.
 bool FaultInjector::may_restart(const std::string& host_name) const {
-  // A digest comparison can mark a thread as damaged after its read errors have ended.
-  const auto is_waiting_for_rebuild = [&](const std::string& name) {
-    const MetaNodeOptions& options = cluster_.get_meta_options(name);
-    for (uint32_t index = 0; name != host_name && index < scenario_.cluster.thread_count; ++index) {
-      const auto file_names =
-          cluster_.get_host(name).get_disk().list_directory(get_thread_directory(options, index));
-      if (file_names && std::ranges::count(*file_names, "damaged") > 0) return true;
-    }
-    return false;
-  };
-  return !host_name.starts_with("meta") ||
-         (!is_replacing_meta_node_ &&
-          std::ranges::none_of(cluster_.get_meta_names(), is_waiting_for_rebuild));
+  return !host_name.starts_with("meta") || !is_replacing_meta_node_;
 }
 
 void FaultInjector::restart_host(const std::string& host_name) {
