@@ -54,3 +54,10 @@ Wrong guess: that a leader can always commit a digest point before a snapshot. 5
 
 Found by reading: after a failed sync the last log batch is readable but never durable, and a reopened log counted it. Replay now
 writes that batch again.
+
+## Damage and a full restart
+
+In one of 60,000 seeds, a digest comparison marked one of three nodes as damaged, and `crash-all` then restarted the other two. They waited for the first to
+prove that their disks were not old, and it waited for a leader. An override ends that, as for an empty disk. f564721 kept the fault injector from that
+schedule; an independent review called that looser, and it was reverted. A fix would let a replica whose log is intact answer the restart handshake
+without its store. That is a change to the model-checked restart rule, and is not built.

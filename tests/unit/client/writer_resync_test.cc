@@ -101,11 +101,11 @@ SIMULATION_TEST_F(WriterResync, ShardTakesOverFromADeadWriter) {
 SIMULATION_TEST_F(WriterResync, KeepsItsClaimWhileItsCopyWaitsForADisk) {
   CO_ASSERT_OK(co_await start());
   set_disk_latency(3ms);
+  for (const TargetInfo& target : std::vector(client->get_connection().get_map()->targets))
+    CO_ASSERT_OK(co_await client->get_connection().call_target(target.id, GetTargetLoadRequest{}));
   // The copy starts after the first one is durable, and arrives 100 ms later.
   simulator.get_network().set_latency({100ms, 100ms});
   co_await put_data("opens the connections", kTwoMirrors);
-  for (const TargetInfo& target : std::vector(client->get_connection().get_map()->targets))
-    CO_ASSERT_OK(co_await client->get_connection().call_target(target.id, GetTargetLoadRequest{}));
   co_await sleep_for(5s);
   TaskGroup tasks;
   std::optional<InodeId> inode_id;
