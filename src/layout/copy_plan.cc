@@ -48,11 +48,13 @@ size_t count_shared_layers(const ChunkCopy& source, const ChunkCopy* stale_copy,
 }
 
 // Returns how many of the oldest layers of `source` can stay in the participant's copy.
-size_t count_reusable_layers(const ChunkCopy& source, const Participant& participant, const ClusterMap& map) {
+size_t count_reusable_layers(const ChunkCopy& source, const Participant& participant, const ClusterMap& map,
+                             bool may_fold_for_space) {
   if (!participant.is_current) return count_shared_layers(source, participant.copy, map);
   const ChunkCopy& copy = *participant.copy;
   if (!std::ranges::equal(copy.layers, source.layers, {}, &Layer::generation, &Layer::generation)) return 0;
-  const size_t stable_count = count_stable_layers(copy, map);
+  const size_t stable_count =
+      may_fold_for_space ? count_stable_layers(copy, map) : count_stable_layers(copy, {});
   if (participant.parity_mirror == nullptr) return stable_count;
   return std::min(stable_count, count_encodable_layers(copy, participant.parity_mirror->geometry));
 }
@@ -103,8 +105,13 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   const ChunkCopy& source =
       first_current != participants.end() ? *first_current->copy : get_current_copy(chunk);
   size_t kept_count = should_fold ? 0 : source.layers.size();
+  // The placement rule does not separate a folded layer from the older layers of a copy with nosync. So a
+  // fold could lower the fault tolerance of a file that nobody changed.
+  const bool may_fold_for_space = std::ranges::none_of(layout.mirrors, [&](const Mirror& mirror) {
+    return mirror.is_nosync && find_copy(chunk, mirror.id) != nullptr;
+  });
   for (const Participant& participant : participants)
-    kept_count = std::min(kept_count, count_reusable_layers(source, participant, map));
+    kept_count = std::min(kept_count, count_reusable_layers(source, participant, map, may_fold_for_space));
   if (kept_count > 0) plan.patch = make_patch(source, kept_count);
   if (!plan.patch) kept_count = 0;
 

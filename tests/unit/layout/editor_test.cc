@@ -145,6 +145,22 @@ TEST_F(Editor, AcceptsAFoldThatDropsIncompleteParityOfANosyncMirror) {
   EXPECT_EQ(file.read_mirror(MirrorId{1}), (Cells{{0, 2}, {1, 2}, {2, 2}, {3, 1}}));
 }
 
+TEST_F(Editor, DoesNotFoldForSpaceBesideANosyncCopy) {
+  for (const bool is_nosync : {false, true}) {
+    FakeFile file = make_file({.data_mirror_count = 2});
+    ASSERT_TRUE(file.write({{0, 2}}));
+    file.resync();
+    ASSERT_TRUE(file.edit().set_mirror_flags(MirrorId{2}, {.is_nosync = is_nosync}));
+    ClusterMap full_map = disks.map;
+    for (TargetInfo& target : full_map.targets) {
+      target.capacity_bytes = 1000 * kChunkSize;
+      target.available_bytes = 10 * kChunkSize;
+    }
+    EXPECT_EQ(plan_resync(file.layout, file.get_normalized_chunks().front(), full_map, {}).empty(),
+              is_nosync);
+  }
+}
+
 TEST_F(Editor, RefusesMalformedWrites) {
   FakeFile file(disks, {});
   const std::vector<void (*)(ChunkWrite&)> defects = {
