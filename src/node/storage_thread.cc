@@ -155,12 +155,13 @@ class StorageThread {
     return idle_time;
   }
 
-  Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest /*request*/) {
-    // The root group takes a failed target back only after a registration.
-    const bool has_failed_target = std::ranges::any_of(get_targets(), [&](const Target* target) {
-      return connection_->get_map()->find_target(target->get_id())->state == TargetState::kFailed;
+  Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest request) {
+    // The root group needs a registration for a failed target, and for one that a restored backup lacks.
+    const bool needs_registration = std::ranges::any_of(get_targets(), [&](const Target* target) {
+      return std::ranges::count(request.target_ids, target->get_id()) == 0 ||
+             connection_->get_map()->find_target(target->get_id())->state == TargetState::kFailed;
     });
-    if (!has_failed_target && next_registration_time_ != TimePoint::min())
+    if (!needs_registration && next_registration_time_ != TimePoint::min())
       next_registration_time_ = get_time() + kProbeTimeout;
     ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};
     for (Target* target : get_targets()) {

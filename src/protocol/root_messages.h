@@ -224,6 +224,8 @@ struct ProbeTargetsRequest {
   static constexpr MethodId kMethod = 220;
   static constexpr Role kMinimumRole = Role::kServer;
   using Reply = ProbeTargetsReply;
+
+  std::vector<TargetId> target_ids;  // Those that the root group expects at this address.
 };
 
 struct FindLeaderReply {

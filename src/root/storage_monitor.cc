@@ -105,8 +105,8 @@ Task<> StorageMonitor::probe_endpoint(Address address) {
     ++endpoint.started_probe_count;
     const TimePoint start_time = get_time();
     const std::set<TargetId> probed_ids = endpoint.target_ids;
-    const Result<ProbeTargetsReply> reply =
-        co_await client_.call(address, kNodeRoute, ProbeTargetsRequest{}, kProbeCallOptions);
+    const Result<ProbeTargetsReply> reply = co_await client_.call(
+        address, kNodeRoute, ProbeTargetsRequest{{probed_ids.begin(), probed_ids.end()}}, kProbeCallOptions);
     // A registration during the probe may be newer than its answer.
     const bool is_requested_again = endpoint.requested_probe_count > endpoint.started_probe_count;
     for (const TargetId id : probed_ids) {

@@ -215,6 +215,20 @@ SIMULATION_TEST_F(RestoreTest, UnchangedFilesSurviveConversionsAndRepeatedRestor
   }
 }
 
+SIMULATION_TEST_F(RestoreTest, AdoptsDisksThatRunningServersGotAfterTheBackup) {
+  co_await back_up_new_files();
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  for (const std::string& name : cluster.get_storage_names()) {
+    CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(), ChangeServerRequest{name}));
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    cluster.wipe_node(name);
+    cluster.start_node(name);
+    co_await sleep_for(5s);
+  }
+  co_await restore({"/backups/1"});
+  co_await expect_intact_files();
+}
+
 SIMULATION_TEST_F(RestoreTest, WaitsForServersThatAreNewerThanTheBackup) {
   co_await back_up_new_files();
   co_await convert_files({.geometry = {2, 1}});
