@@ -40,20 +40,14 @@ def draw_scaling(rows: list[Row]) -> Figure:
     return figure
 
 
-def draw_goals(rows: list[Row]) -> Figure:
-    """Draws `minimum` to `maximum` relative to `goal`, whose `bound` is "at least" or "at most"."""
-    figure = Figure(figsize=(9, 1 + 0.25 * len(rows)), layout="constrained")
-    axes = figure.add_subplot()
-    for index, row in enumerate(rows):
-        exponent = {"at least": 1, "at most": -1}[row["bound"]]
-        ratios = [(float(row[column]) / float(row["goal"])) ** exponent for column in ("minimum", "maximum")]
-        axes.plot(ratios, [index, index], "o-", markersize=4, color="C0" if min(ratios) >= 1 else "C3")
-    axes.axvline(1, color="black")
-    axes.set_yticks(range(len(rows)), [row["measure"] for row in rows])
-    axes.set(ylim=(len(rows), -1), xlabel="Measured / goal, inverted for upper bounds: 1 or more is met")
-    axes.set_xscale("log", base=2)
-    axes.xaxis.set_major_formatter("{x:g}")
-    axes.grid(alpha=0.3)
+def draw_bursts(rows: list[Row]) -> Figure:
+    """Draws one panel for each column after `Burst`. A row is one burst."""
+    columns = list(rows[0])[1:]
+    figure = Figure(figsize=(3.6 * len(columns), 3.2), layout="constrained")
+    for index, column in enumerate(columns):
+        axes = figure.add_subplot(1, len(columns), index + 1)
+        axes.bar([int(row["Burst"]) for row in rows], [float(row[column]) for row in rows])
+        axes.set(title=column, xlabel="Burst", yscale="log" if "p99" in column else "linear")
     return figure
 
 
@@ -62,7 +56,7 @@ def main() -> None:
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "ridge"})
     for path in (DOCS_DIRECTORY / "data").glob("*.csv"):
         rows = list(csv.DictReader(path.read_text().splitlines()))
-        figure = draw_goals(rows) if "goal" in rows[0] else draw_scaling(rows)
+        figure = draw_bursts(rows) if "Burst" in rows[0] else draw_scaling(rows)
         figure.savefig(DOCS_DIRECTORY / "images" / f"{path.stem}.svg", metadata={"Date": None})
 
 
