@@ -11,7 +11,9 @@ constexpr uint64_t kMaxBatchSize = 4 * kMiB;
 // they never lengthen the queue of a slow disk (journal/252-server-data-path.md).
 constexpr size_t kMaxParallelStreamCount = 4;
 constexpr uint64_t kMinParallelBatchSize = 2 * kMiB;
-constexpr Duration kMaxParallelBatchDuration = 15ms;
+constexpr Duration kMaxFastBatchDuration = 15ms;
+// A slow disk also finishes small batches quickly, and the first large ones after an idle period.
+constexpr uint64_t kMinFastBatchBytes = 12 * kMiB;
 // Unused preallocated space is returned after this time without a write.
 constexpr Duration kIdleTimeout = 5s;
 
@@ -55,7 +57,7 @@ void SegmentWriter::request_seal(SegmentId segment_id) {
 bool SegmentWriter::has_batch(const Stream& stream) {
   const Queue& queue = stream.queue;
   if (stream.is_primary) return !queue.appends.empty();
-  return queue.queued_bytes >= kMinParallelBatchSize && queue.last_batch_duration < kMaxParallelBatchDuration;
+  return queue.queued_bytes >= kMinParallelBatchSize && queue.fast_batch_bytes >= kMinFastBatchBytes;
 }
 
 void SegmentWriter::wake_streams() {
@@ -110,7 +112,10 @@ Task<> SegmentWriter::write_next_batch(Stream& stream) {
     status = co_await stream.appender.create_segment(SegmentId{++last_segment_number_});
   const TimePoint start_time = get_time();
   if (status) status = co_await stream.appender.write_batch(records);
-  queue.last_batch_duration = get_time() - start_time;
+  if (get_time() - start_time >= kMaxFastBatchDuration)
+    queue.fast_batch_bytes = 0;
+  else if (byte_count >= kMinParallelBatchSize)
+    queue.fast_batch_bytes += byte_count;
   if (status) queue.written_bytes += byte_count;
   for (const std::shared_ptr<Append>& append : appends) {
     append->status = !status && failure ? Status(*failure) : status;

@@ -43,7 +43,7 @@ class SegmentWriter {
     std::deque<std::shared_ptr<Append>> appends;
     uint64_t queued_bytes = 0;
     uint64_t written_bytes = 0;
-    Duration last_batch_duration = Duration::max();
+    uint64_t fast_batch_bytes = 0;  // Of the large batches since the last slow one.
   };
   // A sequence of segments, with one batch in progress.
   struct Stream {

@@ -139,8 +139,12 @@ SIMULATION_TEST_F(Requests, BlobIsMissingOnlyWhileItsReadsFail) {
 
 SIMULATION_TEST_F(Requests, AlignedBlobsInParallelBatchesSurviveAPowerLoss) {
   CO_ASSERT_OK(co_await open_store());
-  std::vector<TestBlob> blobs = {{0, 100}};
-  CO_ASSERT_OK(co_await put_blobs(blobs));
+  std::vector<TestBlob> blobs;
+  for (int count = 0; count < 4; ++count) {
+    blobs.emplace_back(blobs.size(), 3 * kMiB);
+    CO_ASSERT_OK(co_await store->put_blob(blobs.back().make_put()));
+  }
+  const size_t segment_count = store->get_index().get_segments().size();
   std::vector<Task<Status>> puts;
   for (int round = 0; round < 5; ++round) {
     for (const uint32_t size : {262144, 262144, 7, 300001, 1048575, 5000}) {
@@ -152,7 +156,7 @@ SIMULATION_TEST_F(Requests, AlignedBlobsInParallelBatchesSurviveAPowerLoss) {
     }
   }
   for (const Status& status : co_await when_all(std::move(puts))) CO_ASSERT_OK(status);
-  EXPECT_GT(store->get_index().get_segments().size(), 1);
+  EXPECT_GT(store->get_index().get_segments().size(), segment_count);
   EXPECT_OK(co_await verify_blobs(blobs));
   CO_ASSERT_OK(co_await reopen_after_power_loss());
   EXPECT_OK(co_await verify_blobs(blobs));
