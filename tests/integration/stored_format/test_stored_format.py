@@ -14,7 +14,7 @@ from harness import Cluster, parse_json_lines, run_ridge, wait_until
 from stored_files import describe_tree
 
 
-@pytest.fixture(params=["0.1.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0"])
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     directory = tmp_path / "cluster"
     directory.mkdir()
