@@ -97,6 +97,18 @@ inline drop_detached_parity() {
   fi
 }
 
+/* Nothing reads a blob whose commit was refused, so the states that differ only in its contents are merged. */
+inline clear_uncommitted_blob() {
+  if
+  :: !(REFERENCED_BLOBS & BIT(blob)) ->
+     contents[blob] = 0;
+     checksum[blob] = 0;
+     layer_generation[blob] = 0;
+     stored_blobs = stored_blobs & ~BIT(blob)
+  :: else
+  fi
+}
+
 #ifdef BUG_COMMIT_CLOSED_GRANT
 #define CAN_COMMIT(id) true
 #else
@@ -176,6 +188,7 @@ inline resync_copy(m, base) {
     fi;
     source = 0;
     snapshot_generation = 0;
+    clear_uncommitted_blob();
     check_invariants()
   }
 }
@@ -206,6 +219,7 @@ inline resync_parity() {
        }
     :: else
     fi;
+    clear_uncommitted_blob();
     check_invariants()
   }
 }
@@ -232,6 +246,7 @@ inline repair_blob(m) {
     :: else
     fi;
     old_blob = 0;
+    clear_uncommitted_blob();
     check_invariants()
   }
 }
@@ -252,10 +267,18 @@ proctype worker(byte blob) {
   fi
 }
 
+/* A refused split is repeated. */
 proctype splitter(byte m) {
   byte unconfirmed_blobs;
   bool was_other_current;
-  d_step { unconfirmed_blobs = mirror[1 - m].layers & ~stored_blobs; was_other_current = IS_CURRENT(1 - m) };
+retry:
+  atomic {
+    mirror[m].exists ->
+#ifdef BUG_SPLIT_FROM_CACHE
+    was_other_current = IS_CURRENT(1 - m);
+#endif
+    unconfirmed_blobs = mirror[1 - m].layers & ~stored_blobs
+  };
   d_step {
     if
 #if defined(BUG_SPLIT_FROM_CACHE)
@@ -276,27 +299,31 @@ proctype splitter(byte m) {
     unconfirmed_blobs = 0;
     was_other_current = false;
     check_invariants()
-  }
+  };
+  goto retry
 }
 
 /* A target asks for the state of a grant, and deletes the blob at any later time. */
 proctype collector() {
   byte blob;
-  atomic { select (blob : 0 .. BLOB_COUNT - 2 + HAS_SECOND_COPY) };
+  atomic {
+    select (blob : 0 .. BLOB_COUNT - 2 + HAS_SECOND_COPY);
 #ifndef BUG_COLLECT_OPEN_GRANT
-  closed_grants = closed_grants | BIT(blob);
+    closed_grants = closed_grants | BIT(blob)
 #endif
+  };
   !(REFERENCED_BLOBS & BIT(blob));
   d_step { stored_blobs = stored_blobs & ~BIT(blob); blob = 0; check_invariants() }
 }
 
 proctype failing_disk() {
   byte blob;
+retry:
   atomic {
     select (blob : 0 .. BLOB_COUNT - 2 + HAS_SECOND_COPY);
     if
     :: REFERENCED_BLOBS & BIT(blob) -> stored_blobs = stored_blobs & ~BIT(blob); lost_blobs = BIT(blob)
-    :: else
+    :: else -> blob = 0; goto retry
     fi;
     blob = 0
   }

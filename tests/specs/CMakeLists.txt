@@ -29,7 +29,8 @@ foreach(bug ACKNOWLEDGE_BEFORE_DROP FILL_WITHOUT_LEASE KEEP_PAGES_AFTER_EXPIRY N
 endforeach()
 
 add_model_test(two_writers layout holds WORKER_COUNT=1)
-add_model_test(two_workers layout holds WRITER_COUNT=1 HAS_SECOND_COPY=0)
+add_model_test(two_workers layout holds WRITER_COUNT=1)
+add_model_test(two_writers_and_two_workers layout holds HAS_SECOND_COPY=0)
 foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DROPS_PATCHES
             PARITY_OUTLIVES_LAYER PATCH_ON_STALE_COPY PATCH_WITHOUT_BASE
             RESYNC_LABELS_CURRENT SPLIT_FROM_CACHE SPLIT_UNCONFIRMED)
