@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from file_trees import MIB
+from harness import wait_until
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, KERNEL_VERSION,
                            Directories, allocate_range, expect_error, open_descriptor, run_program)
 
@@ -49,6 +50,13 @@ def test_synchronous_write_is_saved_when_it_returns(directories: Directories, op
     with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | open_flags) as writer:
         os.pwritev(writer, [b"saved"], 0, write_flags)
         assert (directories[1] / "file").read_bytes() == b"saved"
+
+
+def test_write_is_saved_without_fsync_or_close(directories: Directories) -> None:
+    with open_descriptor(directories[0] / "log", os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"line\n")
+        wait_until(lambda: (directories[1] / "log").read_bytes() == b"line\n", "the line is saved",
+                   timeout_s=20)
 
 
 def test_exactly_one_exclusive_create_succeeds(directories: Directories) -> None:

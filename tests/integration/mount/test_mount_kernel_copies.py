@@ -208,6 +208,19 @@ def test_kernel_size_follows_every_kind_of_save(shared_cluster: Cluster, directo
         assert get_kernel_size(reader) == os.path.getsize(__file__)
 
 
+def test_mapping_follows_a_put_through_a_name_on_another_shard(shared_cluster: Cluster,
+                                                               directories: Directories) -> None:
+    (directories[0] / "file").write_bytes(b"x")
+    with (open_descriptor(directories[1] / "file", os.O_RDONLY) as reader,
+          mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping):
+        # New directories are spread over the shards.
+        for index in range(8):
+            (directories[0] / str(index)).mkdir()
+            os.link(directories[0] / "file", directories[0] / f"{index}/link")
+            shared_cluster.write_file(f"/{directories[0].name}/{index}/link", bytes([index]))
+            assert mapping[0] == index
+
+
 def test_open_without_a_lookup_refreshes_the_kernel_size(directories: Directories) -> None:
     (directories[0] / "file").touch()
     with open_descriptor(directories[1] / "file", os.O_PATH) as reference:
