@@ -42,13 +42,10 @@ bool has_same_shape(const FileLayout& left, const FileLayout& right) {
 }
 
 uint64_t get_max_commit_size(const FileLayout& layout) {
-  // An upper bound for one chunk: delayed sync stores only the data units of one mirror.
+  // An upper bound for one chunk. With delayed sync too, a commit may carry all copies and parity.
   uint64_t blob_count = 0;
-  for (const Mirror& mirror : layout.mirrors) {
-    const uint64_t unit_count = 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
-    blob_count =
-        layout.sync_mode == SyncMode::kImmediate ? blob_count + unit_count : std::max(blob_count, unit_count);
-  }
+  for (const Mirror& mirror : layout.mirrors)
+    blob_count += 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
   return std::min<uint64_t>(kMaxCommitChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
 }
 

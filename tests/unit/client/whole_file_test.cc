@@ -15,6 +15,11 @@ Task<Result<ByteChain>> read_sparse_source(uint64_t file_size, ByteRange range) 
   co_return data;
 }
 
+// Enough data for four units at the start of each chunk.
+Task<Result<ByteChain>> read_striped_source(ByteRange /*range*/) {
+  co_return to_chain(std::string(32 * kKiB, 's'));
+}
+
 Task<Result<ByteChain>> read_failing_source(ByteRange range) {
   if (range.begin > 0) co_return Error{ErrorCode::kIo, "the source failed"};
   co_return to_chain(make_random_data(range.size()));
@@ -169,6 +174,16 @@ SIMULATION_TEST_F(WholeFile, StreamsSourceThatIsTooLargeForOneCommit) {
   EXPECT_EQ(attributes.modification_time, time);
   EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root("a"), {kSize - 5, kSize}), "final"));
   EXPECT_ERROR(co_await client->get_file(root_user, in_root("a")), ErrorCode::kTooLarge);
+}
+
+SIMULATION_TEST_F(WholeFile, CountsOptionalRedundancyAgainstTheBlobLimitOfACommit) {
+  // Each chunk has up to 24 blobs.
+  CO_ASSERT_OK(co_await start({.data_mirror_count = 4, .geometry = {4, 2}}));
+  constexpr uint64_t kLastOffset = (kMaxCommitChunkCount - 1) * kChunkSize;
+  const FileSource source{kLastOffset + kChunkSize, read_striped_source};
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), source));
+  EXPECT_TRUE(has_bytes(
+      co_await other_client->get_file(root_user, in_root("a"), {kLastOffset, kLastOffset + 3}), "sss"));
 }
 
 SIMULATION_TEST_F(WholeFile, UnnamedFileAppearsOnlyWhenPublished) {
