@@ -32,12 +32,12 @@ def manage_cluster(directory: Path) -> Iterator[Cluster]:
         yield cluster
     finally:
         cluster.close()
-        log_tails = cluster.read_log_tails()
-        print(log_tails)  # pytest shows it only for a failed test.
+        print(cluster.read_log_tails())  # pytest shows it only for a failed test.
         for pattern in ("meta-*", "storage-*"):
             for data_directory in directory.glob(pattern):
                 shutil.rmtree(data_directory, ignore_errors=True)
-    assert not CRASH_PATTERN.search(log_tails), f"a node crashed; see {directory}/logs"
+    for log_path in directory.glob("logs/*.log"):
+        assert not CRASH_PATTERN.search(log_path.read_text(errors="replace")), f"a node crashed; see {log_path}"
 
 
 def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:
