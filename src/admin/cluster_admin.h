@@ -14,16 +14,9 @@
 
 namespace ridge {
 
-enum class StatusDetail : uint8_t {
-  kCounters,  // One cheap request for each shard. Targets that are only down are not reflected.
-  // Also reflects the servers that do not answer now: `counts` includes the degraded and unprotected files of
-  // `outage_counts`.
-  kHealth,
-};
-
-// Returns the sum over all shards. `oldest_queue_age` and `unchecked_target_count` are their maxima.
-Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection,
-                                          StatusDetail detail = StatusDetail::kHealth);
+// Returns the sum of the stored counters of all shards, which do not reflect targets that are only down.
+// `oldest_queue_age` and `unchecked_target_count` are maxima.
+Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection);
 
 struct PartialFileStatus {
   ShardStatus total;  // Of the other shards.
@@ -37,7 +30,7 @@ struct PartialFileStatus {
 };
 
 // As get_file_status(), but it leaves out the shards that do not answer within a few seconds. With a `view`,
-// the detail is kHealth.
+// `counts` includes the files that its unreachable targets leave degraded or unprotected.
 Task<Result<PartialFileStatus>> get_partial_file_status(ClusterConnection& connection,
                                                         const ClusterView* view);
 

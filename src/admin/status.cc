@@ -119,14 +119,9 @@ class LostFileLister {
 
 }  // namespace
 
-Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection, StatusDetail detail) {
-  GetShardStatusRequest request{.should_count_outages = detail == StatusDetail::kHealth};
-  if (request.should_count_outages) {
-    RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(connection));
-    request.map_epoch = view.map.epoch;
-    request.unreachable_target_ids = std::move(view.unreachable_target_ids);
-  }
-  RIDGE_CO_ASSIGN(const std::vector<ShardStatus> shards, co_await call_all_shards(connection, request));
+Task<Result<ShardStatus>> get_file_status(ClusterConnection& connection) {
+  RIDGE_CO_ASSIGN(const std::vector<ShardStatus> shards,
+                  co_await call_all_shards(connection, GetShardStatusRequest{}));
   ShardStatus total;
   for (const ShardStatus& shard : shards) add_shard_status(total, shard);
   co_return total;

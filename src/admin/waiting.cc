@@ -123,8 +123,7 @@ class ClusterWait {
       exposed_file_count_ = 0;
       verdict_.emplace(get_progress()).outcome = outcome;
       if (outcome != WaitOutcome::kUnplaceable || get_time() >= grace_end) co_return {};
-      RIDGE_CO_ASSIGN(const ShardStatus status,
-                      co_await get_file_status(connection_, StatusDetail::kCounters));
+      RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection_));
       const bool may_free_space =
           status.counts.pending_deletion_count + status.counts.reclaiming_file_count > 0;
       if (connection_.get_map()->epoch == map_epoch && !may_free_space) co_return {};

@@ -126,7 +126,7 @@ Status CheckpointRun::wait_until_protected() {
 }
 
 Result<ShardStatus> CheckpointRun::get_status() {
-  return runtime_.run(get_file_status(client_->get_connection(), StatusDetail::kCounters));
+  return runtime_.run(get_file_status(client_->get_connection()));
 }
 
 Result<std::vector<pid_t>> CheckpointRun::list_node_pids(NodeRole role) const {

@@ -101,7 +101,7 @@ Result<ExitCode> run_status(const GlobalOptions& global) {
 Task<Result<ExitCode>> run_df(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
-  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection, StatusDetail::kCounters));
+  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
   Json object = describe_space(cluster, status.counts);
   object["file_count"] = status.counts.file_count;
   context.output.write(format_rows({object}, context.is_json));
@@ -110,7 +110,7 @@ Task<Result<ExitCode>> run_df(ClusterContext context) {
 
 Task<Result<ExitCode>> run_resync_status(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
-  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection, StatusDetail::kCounters));
+  RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
   Json object = {{"paused", connection.get_settings().is_resync_paused},
                  {"stale_file_count", status.counts.stale_file_count}};
   RIDGE_CO_TRY(co_await describe_resync(connection, {status}, object));

@@ -212,8 +212,7 @@ class FinalChecker {
       CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
     }
     for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
-      CO_ASSERT_ASSIGN(const ShardStatus status,
-                       co_await get_file_status(connection_, StatusDetail::kCounters));
+      CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(connection_));
       CO_ASSERT_ASSIGN(const std::vector<TargetReport> targets, co_await list_working_targets());
       uint64_t blob_count = 0;
       for (const TargetReport& target : targets) blob_count += target.status.blob_count;

@@ -172,8 +172,16 @@ Task<WaitOutcome> FileCluster::wait_for_repair(Duration timeout) {
       .outcome;
 }
 
-Task<ShardStatus> FileCluster::get_status(StatusDetail detail) {
-  co_return (co_await get_file_status(get_connection(), detail)).value();
+Task<ShardStatus> FileCluster::get_status() {
+  while (true) {
+    const ClusterView view = (co_await fetch_cluster_view(get_connection())).value();
+    const PartialFileStatus status = (co_await get_partial_file_status(get_connection(), &view)).value();
+    if (status.unavailable_shard_ids.empty()) co_return status.total;
+  }
+}
+
+Task<ShardStatus> FileCluster::get_counters() {
+  co_return (co_await get_file_status(get_connection())).value();
 }
 
 Task<std::vector<LostFile>> FileCluster::list_lost_files() {

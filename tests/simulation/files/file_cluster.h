@@ -67,7 +67,9 @@ class FileCluster {
   Task<> set_paused(bool is_paused);
   Task<WaitOutcome> wait_for_resync(Duration timeout = 5min);
   Task<WaitOutcome> wait_for_repair(Duration timeout = 5min);
-  Task<ShardStatus> get_status(StatusDetail detail = StatusDetail::kHealth);
+  Task<ShardStatus> get_status();
+  // Unlike get_status(), it does not reflect targets that are only down.
+  Task<ShardStatus> get_counters();
   Task<std::vector<LostFile>> list_lost_files();
   Task<> change_server(std::string name, ServerAction action);
   // Wipes the server and declares it failed.

@@ -60,7 +60,7 @@ SIMULATION_TEST_F(Resync, NothingCommitsAfterAPauseReturns) {
   }
   const std::vector<TestFile> files = co_await put_files(50, 1000, kTwoMirrors);
   co_await set_paused(true);
-  const uint64_t stale_count = (co_await get_status(StatusDetail::kCounters)).counts.stale_file_count;
+  const uint64_t stale_count = (co_await get_counters()).counts.stale_file_count;
   CO_ASSERT_GT(stale_count, 0U);
   co_await sleep_for(30s);
   EXPECT_EQ((co_await get_status()).counts.stale_file_count, stale_count);
@@ -246,13 +246,13 @@ SIMULATION_TEST_F(Resync, WritersGoFirstOnSlowDisksUntilTheQueueIsOld) {
   int round = 0;
   for (; get_time() < start_time + 8s; ++round)
     co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
-  ShardStatus status = co_await get_status(StatusDetail::kCounters);
+  ShardStatus status = co_await get_counters();
   EXPECT_GT(status.counts.stale_file_count, status.counts.file_count / 2);
   EXPECT_LT(status.counts.stale_file_count, status.counts.file_count * 3 / 4);
 
   for (; get_time() < start_time + 40s; ++round)
     co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
-  status = co_await get_status(StatusDetail::kCounters);
+  status = co_await get_counters();
   EXPECT_LT(status.oldest_queue_age, 12s);
   co_await sleep_for(3s);
   EXPECT_EQ((co_await get_status()).counts.stale_file_count, 0);

@@ -27,8 +27,7 @@ SIMULATION_TEST_F(ClusterStatus, NamesTheShardsThatDoNotAnswer) {
 class WorkOfOneServer : public FileCluster {
  protected:
   Task<uint64_t> count_scanned_records() {
-    const uint64_t total_count =
-        (co_await get_status(StatusDetail::kCounters)).statistics.scanned_record_count;
+    const uint64_t total_count = (co_await get_counters()).statistics.scanned_record_count;
     co_return total_count - std::exchange(previous_count_, total_count);
   }
 

@@ -48,8 +48,7 @@ class WriterResync : public ClientFixture {
   }
 
   Task<uint64_t> count_server_tasks() {
-    const Result<ShardStatus> status =
-        co_await get_file_status(cluster.get_connection(), StatusDetail::kCounters);
+    const Result<ShardStatus> status = co_await get_file_status(cluster.get_connection());
     EXPECT_OK(status);
     co_return status ? status->statistics.completed_task_count : 0;
   }
@@ -75,8 +74,7 @@ SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
   EXPECT_EQ(co_await count_server_tasks(), 0U);
   EXPECT_OK(co_await check_consistency());
   // The exposure statistics include the files that were never stale.
-  CO_ASSERT_ASSIGN(const ShardStatus status,
-                   co_await get_file_status(cluster.get_connection(), StatusDetail::kCounters));
+  CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(cluster.get_connection()));
   const auto& counts = status.statistics.exposure.counts;
   EXPECT_GE(std::reduce(counts.begin(), counts.end()), inode_ids.size());
 }
