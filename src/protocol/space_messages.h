@@ -29,6 +29,19 @@ struct ReportSpaceRequest {
   ShardSpace space;
 };
 
+struct ReserveSpaceReply {
+  uint64_t map_epoch = 0;  // Of a map whose ClusterSettings::reserved_bytes covers the report.
+};
+
+// A report that the root group applies before it replies.
+struct ReserveSpaceRequest {
+  static constexpr MethodId kMethod = 273;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = ReserveSpaceReply;
+
+  ReportSpaceRequest report;
+};
+
 // Makes the root group probe a target now, because its free space differs much from the map's.
 struct RefreshTargetRequest {
   static constexpr MethodId kMethod = 272;

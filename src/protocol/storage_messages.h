@@ -75,6 +75,7 @@ struct DeleteBlobsRequest {
   using Reply = EmptyReply;
 
   std::vector<BlobId> blob_ids;
+  uint64_t map_epoch = 0;  // The target first applies the reserved space of this map.
 };
 
 struct CheckBlobsReply {

@@ -65,6 +65,7 @@ class RootService final : public LeaderService {
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);
     service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
     service_.add_handler(&space_reserver_, &SpaceReserver::report_space);
+    service_.add_handler(&space_reserver_, &SpaceReserver::reserve_space);
     service_.add_handler(&space_reserver_, &SpaceReserver::refresh_target);
     service_.add_handler(&space_reserver_, &SpaceReserver::get_activity);
     service_.add_handler(this, &RootService::assign_write_set);

@@ -65,6 +65,13 @@ Task<Result<EmptyReply>> SpaceReserver::report_space(const Identity& /*caller*/,
   co_return EmptyReply{};
 }
 
+Task<Result<ReserveSpaceReply>> SpaceReserver::reserve_space(const Identity& caller,
+                                                             ReserveSpaceRequest request) {
+  RIDGE_CO_TRY(co_await report_space(caller, request.report));
+  update_reserved_bytes();
+  co_return ReserveSpaceReply{co_await state_.commit()};
+}
+
 Task<Result<EmptyReply>> SpaceReserver::refresh_target(const Identity& /*caller*/,
                                                        RefreshTargetRequest request) {
   if (to_integer(request.target_id) - 1 >= state_.get_records<TargetRecord>().size())

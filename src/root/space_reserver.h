@@ -24,6 +24,7 @@ class SpaceReserver {
   SpaceReserver(RootState& state, StorageMonitor& monitor);
 
   Task<Result<EmptyReply>> report_space(const Identity& caller, ReportSpaceRequest request);
+  Task<Result<ReserveSpaceReply>> reserve_space(const Identity& caller, ReserveSpaceRequest request);
   Task<Result<EmptyReply>> refresh_target(const Identity& caller, RefreshTargetRequest request);
   Task<Result<GetSpaceActivityReply>> get_activity(const Identity& caller, GetSpaceActivityRequest request);
 

@@ -119,6 +119,7 @@ class TargetService {
   }
 
   Task<Result<EmptyReply>> delete_blobs(const Identity& /*caller*/, DeleteBlobsRequest request) {
+    RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
     size_t deleted_count = 0;
     for (const BlobId blob_id : request.blob_ids) {
       store_.delete_blob(blob_id);

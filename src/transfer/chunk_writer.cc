@@ -141,7 +141,8 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   if ((*reply)->is_deferral_refused) {
     RIDGE_RECORD_BRANCH("deferral of redundancy refused");
     co_await wait_for_redundancy();
-    write_.redundancy_mode = RedundancyMode::kRequired;
+    // During a pause the blobs only occupy their space until the shard has reserved it.
+    write_.redundancy_mode = RedundancyMode::kOptional;
     if (is_redundancy_stored_) co_return {};
     // This forgets the blobs of a background store that failed.
     const Chunk chunk{.copies = {{.mirror_id = primary_id_, .layers = {get_write().layer}}}};

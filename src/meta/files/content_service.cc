@@ -138,6 +138,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   absl::InlinedVector<ChunkIndex, 1> claimed_indexes;
   for (ChunkWrite& chunk : write.chunks) {
     if (chunk.redundancy_mode != RedundancyMode::kRequired && state_.is_resync_paused()) {
+      if (chunk.has_redundancy()) space_reporter_.record_discarded_redundancy();
       chunk.remove_redundancy();
     } else if (chunk.redundancy_mode == RedundancyMode::kClaimed) {
       claimed_indexes.push_back(chunk.index);

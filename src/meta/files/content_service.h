@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/files/resync_scheduler.h"
+#include "meta/files/space_reporter.h"
 #include "protocol/file_messages.h"
 #include "rpc/server.h"
 
@@ -9,8 +10,9 @@ namespace ridge {
 // Changes and reads the contents of files: the requests of file_messages.h and collection_messages.h.
 class ContentService {
  public:
-  ContentService(FileState& state, PassRunner& pass_runner, ResyncScheduler& scheduler)
-      : state_(state), pass_runner_(pass_runner), scheduler_(scheduler) {}
+  ContentService(FileState& state, PassRunner& pass_runner, ResyncScheduler& scheduler,
+                 SpaceReporter& space_reporter)
+      : state_(state), pass_runner_(pass_runner), scheduler_(scheduler), space_reporter_(space_reporter) {}
 
   void add_handlers(RpcService& service);
 
@@ -50,6 +52,7 @@ class ContentService {
   FileState& state_;
   PassRunner& pass_runner_;
   ResyncScheduler& scheduler_;
+  SpaceReporter& space_reporter_;
   TaskGroup map_refresh_;
 };
 

@@ -28,10 +28,10 @@ class FileStore::Implementation {
   PassRunner pass_runner{*state, resyncer};
   ResyncScheduler scheduler{*state, pass_runner};
   HealthScanner health_scanner{*state};
-  SpaceReclaimer space_reclaimer{*state};
   FoldScanner fold_scanner{*state};
   SpaceReporter space_reporter{state->shard.get_id(), state->totals, fold_scanner, state->connection};
-  ContentService content_service{*state, pass_runner, scheduler};
+  SpaceReclaimer space_reclaimer{*state, space_reporter};
+  ContentService content_service{*state, pass_runner, scheduler, space_reporter};
   WriterResyncService writer_resync_service{*state};
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};

@@ -4,7 +4,6 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
-#include "protocol/storage_messages.h"
 
 namespace ridge {
 namespace {
@@ -16,7 +15,8 @@ constexpr Duration kMinGracePeriod = 50ms;
 
 }  // namespace
 
-SpaceReclaimer::SpaceReclaimer(FileState& state) : state_(state) {
+SpaceReclaimer::SpaceReclaimer(FileState& state, SpaceReporter& space_reporter)
+    : state_(state), space_reporter_(space_reporter) {
   tasks_.spawn(close_expired_grants());
   tasks_.spawn(reclaim_deleted_files());
   tasks_.spawn(release_truncated_files());
@@ -114,13 +114,13 @@ Task<> SpaceReclaimer::release_truncated_files() {
   }
 }
 
-Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, std::vector<BlobId> blob_ids,
+Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, DeleteBlobsRequest request,
                                            TargetSet& failed_target_ids) {
   const TargetInfo* target = state_.shard.get_map().find_target(target_id);
   // A failed target that returns compares all of its blobs with their grants.
   if (target != nullptr && target->state == TargetState::kFailed) co_return;
   if (target != nullptr && target->state == TargetState::kUp && !silent_target_ids_.contains(target_id)) {
-    if (co_await state_.connection.call_target(target_id, DeleteBlobsRequest{std::move(blob_ids)})) co_return;
+    if (co_await state_.connection.call_target(target_id, request)) co_return;
     silent_target_ids_.insert(target_id);
   }
   failed_target_ids.insert(target_id);
@@ -148,7 +148,7 @@ Task<> SpaceReclaimer::unpark_deletions() {
   }
 }
 
-Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
+Task<> SpaceReclaimer::delete_page(uint64_t end_sequence, uint64_t map_epoch) {
   const DeletionQueue::Page page = DeletionQueue::read_page(
       state_.leadership.begin_transaction(), state_.deletions.get_first_sequence(), end_sequence);
   // The transactions that dropped the blobs must be committed first.
@@ -166,7 +166,7 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence) {
   TargetSet failed_target_ids;
   TaskGroup requests;
   for (auto& [target_id, blob_ids] : blob_ids_by_target) {
-    requests.spawn(delete_target_blobs(target_id, std::move(blob_ids), failed_target_ids));
+    requests.spawn(delete_target_blobs(target_id, {std::move(blob_ids), map_epoch}, failed_target_ids));
   }
   co_await requests.join();
 
@@ -221,6 +221,7 @@ Task<> SpaceReclaimer::delete_dropped_blobs() {
   DeletionQueue& queue = state_.deletions;
   // The batches before this one have waited for the grace period.
   uint64_t ready_sequence = queue.get_first_sequence();
+  uint64_t map_epoch = 0;
   while (true) {
     while (queue.get_first_sequence() == queue.get_end_sequence()) {
       previous_pending_count_ = 0;
@@ -229,7 +230,9 @@ Task<> SpaceReclaimer::delete_dropped_blobs() {
     const uint64_t observed_sequence = queue.get_end_sequence();
     const TimePoint observation_time = get_time();
     silent_target_ids_.clear();
-    while (queue.get_first_sequence() < ready_sequence) co_await delete_page(ready_sequence);
+    // It covers the observed batches, which the next round deletes.
+    map_epoch = std::max(map_epoch, co_await space_reporter_.reserve_discarded_space());
+    while (queue.get_first_sequence() < ready_sequence) co_await delete_page(ready_sequence, map_epoch);
     if (std::exchange(ready_sequence, observed_sequence) != observed_sequence)
       co_await wait_for_grace_period(observation_time);
   }

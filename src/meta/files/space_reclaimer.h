@@ -1,6 +1,8 @@
 #pragma once
 
 #include "meta/files/file_state.h"
+#include "meta/files/space_reporter.h"
+#include "protocol/storage_messages.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -9,7 +11,7 @@ namespace ridge {
 // files, releases the snapshots that ended sessions retained, and deletes dropped blobs on their targets.
 class SpaceReclaimer {
  public:
-  explicit SpaceReclaimer(FileState& state);
+  SpaceReclaimer(FileState& state, SpaceReporter& space_reporter);
 
   // Takes over the chunks that a deleted file still has under their own keys.
   void add_deleted_file(Transaction& transaction, InodeId inode_id);
@@ -31,10 +33,11 @@ class SpaceReclaimer {
   Task<> delete_dropped_blobs();
   Task<> unpark_deletions();
   bool is_target_down(TargetId target_id) const;
-  Task<> delete_page(uint64_t end_sequence);
-  Task<> delete_target_blobs(TargetId target_id, std::vector<BlobId> blob_ids, TargetSet& failed_target_ids);
+  Task<> delete_page(uint64_t end_sequence, uint64_t map_epoch);
+  Task<> delete_target_blobs(TargetId target_id, DeleteBlobsRequest request, TargetSet& failed_target_ids);
 
   FileState& state_;
+  SpaceReporter& space_reporter_;
   Condition file_deleted_;
   bool has_ended_session_ = true;
   Condition session_ended_;

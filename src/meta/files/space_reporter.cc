@@ -32,6 +32,15 @@ ShardSpace SpaceReporter::measure_space() {
                           fold_scanner_.may_free_space()};
 }
 
+Task<uint64_t> SpaceReporter::reserve_discarded_space() {
+  if (!std::exchange(has_discarded_redundancy_, false)) co_return 0;
+  for (;; co_await sleep_for(ReportSpaceRequest::kMinInterval)) {
+    const auto reply =
+        co_await connection_.call_shard(kRootShard, ReserveSpaceRequest{{shard_id_, measure_space()}});
+    if (reply) co_return reply->map_epoch;
+  }
+}
+
 Task<> SpaceReporter::send_reports() {
   while (true) {
     const ReportSpaceRequest request{shard_id_, measure_space()};

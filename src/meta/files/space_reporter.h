@@ -18,6 +18,12 @@ class SpaceReporter {
   void record_change() { changed_.notify_all(); }
   // Call it when a file with data loses its last name.
   void record_unlink();
+  // Call it when a pause discards copies or parity that a writer has stored.
+  void record_discarded_redundancy() { has_discarded_redundancy_ = true; }
+  // Discarded blobs occupy the space that resync will need, so they may be deleted only after the root group
+  // has reserved it. Returns the map epoch with that reservation, or 0 if nothing was discarded since the
+  // previous call.
+  Task<uint64_t> reserve_discarded_space();
 
  private:
   Task<> send_reports();
@@ -30,6 +36,8 @@ class SpaceReporter {
   uint64_t pending_deletion_count_ = 0;
   TimePoint deletion_progress_time_;               // Of the last change of `pending_deletion_count_`.
   TimePoint release_deadline_ = TimePoint::min();  // Of the unlinked files that their clients have closed.
+  bool has_discarded_redundancy_ =
+      connection_.get_settings().is_resync_paused;  // The previous leader may have.
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -185,7 +185,7 @@ Task<Status> check_immediate_sync(Client& client, SharedFile& file) {
                   co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name,
                                                          {.access = kReadAccess}));
   // The mark of a failed save has no bytes to copy.
-  if (!get_hooks().counters.contains("branch: failed save marked as lost"))
+  if (file.immediate_tolerance > 0 && !get_hooks().counters.contains("branch: failed save marked as lost"))
     EXPECT_FALSE(has_stale_mirror(reply.layout.value()))
         << "exposed immediate file: " << file.model.get_path();
   co_return {};
@@ -239,38 +239,53 @@ Task<Status> record_protection(Client& client, SharedFile& file) {
 FileWorkload::FileWorkload(const Scenario& scenario)
     : scenario_(scenario), write_mix_(std::size(kWriteOperations)) {}
 
+Task<Status> FileWorkload::create_file(Client& client, const std::string& directory_name,
+                                       InodeId directory_id, Policy policy, bool has_fixed_inode) {
+  const std::string name = fmt::format("file-{}", files_.size());
+  const uint64_t cell_size =
+      std::min<uint64_t>(draw_value({16, 100, 4099, 9000, 40'000, 1'100'000}), scenario_.max_cell_size);
+  const uint32_t cells_per_chunk =
+      cell_size > kMiB ? kCellCount : draw_value({kCellCount, kCellCount, 4U, 3U, 1U});
+  const Duration active_time =
+      files_.empty() ? 1h : get_random_duration(-scenario_.duration / 2, 2 * scenario_.duration);
+  SharedFile& file = files_.emplace_back(
+      FileModel(fmt::format("/{}/{}", directory_name, name), cell_size, cells_per_chunk),
+      Link{directory_id, name}, has_fixed_inode, get_simulator().get_scheduler().get_time() + active_time);
+  if (policy.sync_mode == SyncMode::kImmediate && has_fixed_inode)
+    file.immediate_tolerance = std::max(policy.data_mirror_count - 1, policy.geometry.parity_unit_count);
+  co_return co_await put_file(client, file);
+}
+
 Task<Status> FileWorkload::create_files(Client& client) {
   const uint32_t files_per_directory = draw_value({1, 2, 4});
+  std::optional<Policy> immediate_policy;
   for (uint32_t directory_index = 0; directory_index < 3; ++directory_index) {
     const std::string directory_name = fmt::format("files-{}", directory_index);
     const Policy policy = draw_policy(scenario_);
+    if (policy.sync_mode == SyncMode::kImmediate) immediate_policy = policy;
     RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, directory_name, policy));
-    for (uint32_t index = 0; index < files_per_directory; ++index) {
-      const std::string name = fmt::format("file-{}", files_.size());
-      const uint64_t cell_size =
-          std::min<uint64_t>(draw_value({16, 100, 4099, 9000, 40'000, 1'100'000}), scenario_.max_cell_size);
-      const uint32_t cells_per_chunk =
-          cell_size > kMiB ? kCellCount : draw_value({kCellCount, kCellCount, 4U, 3U, 1U});
-      const Duration active_time =
-          files_.empty() ? 1h : get_random_duration(-scenario_.duration / 2, 2 * scenario_.duration);
-      SharedFile& file = files_.emplace_back(
-          FileModel(fmt::format("/{}/{}", directory_name, name), cell_size, cells_per_chunk),
-          Link{directory_id, name}, draw_boolean(0.6),
-          get_simulator().get_scheduler().get_time() + active_time);
-      if (policy.sync_mode == SyncMode::kImmediate && file.has_fixed_inode && draw_boolean(0.7))
-        file.immediate_tolerance = std::max(policy.data_mirror_count - 1, policy.geometry.parity_unit_count);
-      RIDGE_CO_TRY(co_await put_file(client, file));
-    }
+    for (uint32_t index = 0; index < files_per_directory; ++index)
+      RIDGE_CO_TRY(co_await create_file(client, directory_name, directory_id, policy, draw_boolean(0.6)));
   }
-  co_return {};
+  changeable_file_count_ = files_.size();
+  if (!immediate_policy) co_return {};
+  RIDGE_CO_ASSIGN(const InodeId directory_id,
+                  co_await create_directory(client, "immediate", *immediate_policy));
+  co_return co_await create_file(client, "immediate", directory_id, *immediate_policy, true);
 }
 
 SharedFile& FileWorkload::draw_file() {
-  return files_[std::min(draw_integer(0, files_.size() - 1), draw_integer(0, files_.size() - 1))];
+  return files_[std::min(draw_integer(0, changeable_file_count_ - 1),
+                         draw_integer(0, changeable_file_count_ - 1))];
 }
 
 Task<> FileWorkload::run_operation(Client& client) {
-  SharedFile& file = draw_file();
+  co_await run_file_operation(client, draw_file());
+  if (files_.size() > changeable_file_count_ && draw_boolean(0.2))
+    co_await run_file_operation(client, files_.back());
+}
+
+Task<> FileWorkload::run_file_operation(Client& client, SharedFile& file) {
   if (!file.is_frozen() && !draw_boolean(read_probability_)) {
     const WriteOperation* operation = &kWriteOperations[write_mix_.draw_index()];
     if (operation->changes_inode && file.has_fixed_inode) operation = &kWriteOperations[draw_integer(0, 1)];

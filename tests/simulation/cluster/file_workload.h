@@ -26,8 +26,8 @@ struct SharedFile {
   uint64_t pending_mirror_change_count = 0;  // Includes those whose outcome is unknown.
   uint64_t started_mirror_change_count = 0;
   std::optional<ProtectionClaim> claim;  // Since the last mirror change.
-  // If not zero, the file has immediate sync and fixed mirrors, and survives the loss of this many domains at
-  // any time.
+  // If not zero, the file has immediate sync and has had no mirror change, and survives the loss of this many
+  // domains at any time.
   uint32_t immediate_tolerance = 0;
 
   bool is_frozen() const { return get_simulator().get_scheduler().get_time() >= freeze_time; }
@@ -44,14 +44,19 @@ class FileWorkload final : public Workload {
   Task<> run_background_task(Client& client) override;
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override;
 
+  // Returns a file whose mirrors may be changed.
   SharedFile& draw_file();
   std::deque<SharedFile>& get_files() { return files_; }
 
  private:
+  Task<Status> create_file(Client& client, const std::string& directory_name, InodeId directory_id,
+                           Policy policy, bool has_fixed_inode);
+  Task<> run_file_operation(Client& client, SharedFile& file);
   void request_reads(SharedFile& file);
 
   const Scenario& scenario_;
   std::deque<SharedFile> files_;
+  size_t changeable_file_count_ = 0;  // A file after these has immediate sync, and keeps its mirrors.
   RandomMix write_mix_;
   Condition read_requested_;
   SharedFile* requested_file_ = nullptr;

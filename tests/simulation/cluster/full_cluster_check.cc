@@ -14,9 +14,14 @@ Task<> write_until_full(Client& client, InodeId directory_id, Policy policy, uin
   for (;; co_await sleep_for(interval)) {
     const Link link{directory_id, fmt::format("filler-{}", file_count++)};
     const Result<Attributes> result = co_await client.put_file({}, link, contents, options);
-    if (result) continue;
-    EXPECT_ERROR(result, ErrorCode::kNoSpace);
-    co_return;
+    if (!result) {
+      EXPECT_ERROR(result, ErrorCode::kNoSpace);
+      co_return;
+    }
+    CO_ASSERT_ASSIGN(const InodeReply file, co_await client.get_namespace().lookup(
+                                                {}, directory_id, link.name, {.access = kReadAccess}));
+    CO_ASSERT_EQ(has_stale_mirror(file.layout.value()), file.layout->mirrors.size() > 1)
+        << "resync during a pause";
   }
 }
 

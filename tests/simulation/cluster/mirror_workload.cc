@@ -49,7 +49,7 @@ class MirrorWorkload final : public Workload {
   Task<> run_operation(Client& client) override {
     const Operation& operation = kOperations[mix_.draw_index()];
     SharedFile& file = files_.draw_file();
-    if (!operation.keeps_mirrors && (file.is_frozen() || file.immediate_tolerance > 0)) co_return;
+    if (!operation.keeps_mirrors && file.is_frozen()) co_return;
     record_outcome(operation.name, co_await run_command(client, file, operation));
   }
 
@@ -81,6 +81,7 @@ class MirrorWorkload final : public Workload {
                   command.inode_id, command.mirror.id);
     if (operation.keeps_mirrors) co_return co_await (this->*operation.run)(command);
     file.claim.reset();
+    file.immediate_tolerance = 0;
     ++file.started_mirror_change_count;
     ++file.pending_mirror_change_count;
     const Status status = co_await (this->*operation.run)(command);

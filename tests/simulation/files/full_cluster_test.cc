@@ -60,6 +60,19 @@ class FullCluster : public FileCluster {
     co_await expect_protection();
   }
 
+  Task<> test_pause(Policy policy, uint32_t storage_count) {
+    co_await start_small_cluster(storage_count);
+    co_await set_paused(true);
+    std::vector<Task<size_t>> writers;
+    std::generate_n(std::back_inserter(writers), 4, [&] { return fill_cluster(policy); });
+    co_await when_all(std::move(writers));
+    EXPECT_GT(files.size() * kFileSize, storage_count * kCapacity / 5);
+    EXPECT_EQ((co_await get_status()).counts.stale_file_count, files.size());
+    // These would take the space of the discarded blobs if it were not reserved.
+    co_await fill_cluster(kOneMirror);
+    co_await expect_protection();
+  }
+
   std::vector<TestFile> files;
   size_t next_number = 0;
 };
@@ -78,6 +91,10 @@ SIMULATION_TEST_F(FullCluster, ReservationsSurviveRestartsAndTime) {
   co_await fill_cluster(kOneMirror);
   co_await expect_protection();
 }
+
+SIMULATION_TEST_F(FullCluster, MirrorsStayStaleDuringAPause) { return test_pause(kTwoMirrors, 2); }
+
+SIMULATION_TEST_F(FullCluster, ParityStaysStaleDuringAPause) { return test_pause(kWidePolicy, 7); }
 
 SIMULATION_TEST_F(FullCluster, NewMirrorsReserveTheirSpace) {
   co_await start_small_cluster();

@@ -83,16 +83,18 @@ SIMULATION_TEST_F(WorkOfOneServer, DoesNotGrowWithTheStore) {
 }
 
 SIMULATION_TEST_F(WorkOfOneServer, ItsDeletionsCostNothingWhileItIsDown) {
-  co_await start_cluster({.thread_count = 1, .shard_count = 1, .meta = {.root = {.failure_delay = 1h}}});
+  // An idle shard logs a digest point at this interval, and its running time every 10 minutes.
+  co_await start_cluster({.thread_count = 1,
+                          .shard_count = 1,
+                          .meta = {.root = {.failure_delay = 1h}, .replica = {.min_digest_interval = 24h}}});
   const TestFile file = co_await put_protected_file("file", 10, kTwoMirrors);
   const std::string server = co_await get_server(file, 1);
   cluster->get_host(server).pause();
   co_await remove_file(file);
-  co_await sleep_for(20min);
+  co_await sleep_for(21min);
   const uint64_t entry_count = co_await count_log_entries();
-  co_await sleep_for(2min);
-  // That is 30 rounds of deletions. Sessions cause a few entries.
-  EXPECT_LT(co_await count_log_entries(), entry_count + 10);
+  co_await sleep_for(8min);
+  EXPECT_EQ(co_await count_log_entries(), entry_count);
   cluster->get_host((co_await cluster->find_leader_name(ShardId{1})).value()).kill();
   co_await sleep_for(10s);
   cluster->get_host(server).resume();

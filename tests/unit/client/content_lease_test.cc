@@ -180,6 +180,17 @@ SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
   EXPECT_LT(get_time() - start_time, 200ms);
 }
 
+SIMULATION_TEST_F(ContentLeasing, MountCatchesUpAfterAStuckRefresh) {
+  CO_ASSERT_OK(co_await start_with_files());
+  refresh_delay = 3 * kWaitPeriod;
+  for (const size_t size : {1, 2}) CO_ASSERT_OK(co_await put_bytes(size));
+  EXPECT_EQ(cached_size, 0U);
+  co_await sleep_for(std::exchange(refresh_delay, 200ms));
+  EXPECT_EQ(cached_size, 2U);
+  CO_ASSERT_OK(co_await put_bytes(3));
+  EXPECT_EQ(cached_size, 3U);
+}
+
 SIMULATION_TEST_F(ContentLeasing, MountThatHasClosedItsFilesAnswersANewLeader) {
   CO_ASSERT_OK(co_await start_with_files());
   should_close_files = true;
