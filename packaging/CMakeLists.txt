@@ -12,7 +12,7 @@ install(DIRECTORY ${manual_directory}/completions DESTINATION ${CMAKE_INSTALL_DA
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES ../monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ridgefs)
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION ${documentation_directory})
-install(DIRECTORY ../docs ../examples DESTINATION ${documentation_directory})
+install(DIRECTORY ../docs ../examples ../journal ../specs DESTINATION ${documentation_directory})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -102,7 +102,8 @@ void add_target_metrics(MetricSet& metrics, const GetTargetStatusReply& reply) {
     add_sample("ridge_target_stored_bytes", "Size of the segment files.", status.stored_bytes);
     add_sample("ridge_target_live_bytes", "Sum of the blob sizes.", status.live_bytes);
     add_sample("ridge_target_blobs", "Stored blobs.", status.blob_count);
-    add_sample("ridge_target_backlog_bytes", "Size of the blobs that await resync.", status.backlog_bytes);
+    add_sample("ridge_target_backlog_bytes",
+               "Space reserved for the copies and parity that files still lack.", status.backlog_bytes);
     add_sample("ridge_target_write_failed", "1 if a write failed, so that the target takes no more.",
                !status.write_failure.empty());
     add_sample("ridge_target_scrubbing", "1 during a scrub pass.", status.is_scrubbing);

@@ -42,7 +42,7 @@ Task<> run_request(const RpcService::EncodedHandler& handler, IncomingRequest re
 Status check_role(const Identity& identity, MethodId method, Role minimum_role) {
   if (identity.role >= minimum_role) return {};
   return make_error(ErrorCode::kPermissionDenied,
-                    "method {} needs a key of role {}, but key '{}' has role {}", method,
+                    "this operation needs a key of role {1}, but key '{2}' has role {3} (method {0})", method,
                     get_role_name(minimum_role), identity.name, get_role_name(identity.role));
 }
 

@@ -232,7 +232,7 @@ Task<> ShardChecker::check_index_keys(FileKey prefix) {
           (key == make_key(prefix, inode->contents.layout.truncating_session_id, inode_id) ||
            (inode->contents.queue_entry && key == ResyncQueue::make_entry_key(*inode->contents.queue_entry)));
       if (!is_expected)
-        report_violation("index '{}' has a unreferenced key for inode {}", static_cast<char>(prefix),
+        report_violation("index '{}' has an unreferenced key for inode {}", static_cast<char>(prefix),
                          inode_id);
     }
   } while (!cursor.empty());
