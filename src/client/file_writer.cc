@@ -107,6 +107,7 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
 
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data) {
   if (std::ranges::count(change.caller_ids, caller.id) == 0) change.caller_ids.push_back(caller.id);
+  if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   ExtentBuffer& buffer = change.buffer;
   buffer.write(offset, data);
   change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);

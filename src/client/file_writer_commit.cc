@@ -142,6 +142,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     Change& change = *queue_[index];
     RIDGE_CO_TRY(*change.stored_chunks);
     std::ranges::move(**change.stored_chunks, std::back_inserter(chunks));
+    // The set-id bits stay only if root wrote all the bytes.
+    if (request.header.credentials.user_id == 0) request.header.credentials = change.credentials;
     request.is_closing |= change.is_closing;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
   }

@@ -144,6 +144,10 @@ Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget
   co_return co_await handle_->reader.seek(offset, target);
 }
 
+void OpenFile::set_writer_credentials(Credentials credentials) {
+  handle_->caller.credentials = std::move(credentials);
+}
+
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(offset, data.size()));

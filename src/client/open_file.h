@@ -49,6 +49,8 @@ class OpenFile {
   // lseek(2) with SEEK_DATA or SEEK_HOLE. Returns nullopt for ENXIO.
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
 
+  // Later writes are committed with `credentials`, which decide whether the file keeps its set-id bits.
+  void set_writer_credentials(Credentials credentials);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);

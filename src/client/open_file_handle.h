@@ -30,7 +30,7 @@ class OpenFile::Handle {
   ClientContext& context;
   const AccessMask access;
   const std::shared_ptr<FileWriter> writer;
-  const FileWriter::Caller caller;
+  FileWriter::Caller caller;
   FileReader reader;
   std::string path;  // Empty unless the file was opened by its path.
   bool is_truncating = false;

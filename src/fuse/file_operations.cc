@@ -25,13 +25,13 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   co_return {};
 }
 
-// The commit of buffered bytes clears these bits too, but later, and only if a user other than root opened
-// the file.
-Task<Status> clear_set_id_bits(Request& request, const OpenFile& file) {
+// The commit clears the bits that this mount does not know of.
+Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
   if (request.is_from_root()) co_return {};
+  const Credentials credentials = request.get_credentials();
+  file.set_writer_credentials(credentials);
   const Attributes attributes = file.get_cached_attributes();
   if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) co_return {};
-  const Credentials credentials = request.get_credentials();
   if (remove_set_id_bits(attributes.mode, credentials.is_group_member(attributes.group_id)) ==
       attributes.mode)
     co_return {};

@@ -84,6 +84,15 @@ def test_change_by_another_user_clears_set_id_bits(directories: Directories, sta
 
 
 @requires_root
+def test_write_clears_set_id_bits_that_another_mount_set_after_the_open(directories: Directories) -> None:
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
+        (directories[1] / "file").chmod(0o4666)
+        run_program(PYTHON, "-Sc", f"import os; os.write({descriptor}, b'x')", user=USER_ID,
+                    pass_fds=[descriptor])
+    assert stat.S_IMODE((directories[1] / "file").stat().st_mode) == 0o666
+
+
+@requires_root
 def test_set_id_bits_survive_changes_by_root_but_not_chown(directories: Directories) -> None:
     path = directories[0] / "file"
     path.touch()
