@@ -14,13 +14,13 @@ constexpr Duration kResendDelay = 1s;
 
 bool is_outage(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kNotLeader ||
-         code == ErrorCode::kBusy;
+         code == ErrorCode::kBusy || code == ErrorCode::kSessionExpired;
 }
 
 // Removes from `write` each part that the shard has recorded.
 Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Credentials& credentials,
                                                 InodeId inode_id, UnsavedWrite& write) {
-  while (true) {
+  for (bool is_fenced = true;;) {
     const auto* end = write.ranges.cbegin() + std::min(write.ranges.size(), UnsavedWrite::kMaxRangeCount);
     const bool is_last = end == write.ranges.end();
     MarkUnsavedRequest request{
@@ -28,7 +28,18 @@ Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Crede
         .inode_id = inode_id,
         .write = {
             write.base_generation, {write.ranges.cbegin(), end}, is_last ? write.appended_byte_count : 0}};
-    Result<ChangeContentsReply> reply = co_await caller.send_mutation(get_shard_id(inode_id), request);
+    Result<ChangeContentsReply> reply =
+        co_await caller.send_mutation(get_shard_id(inode_id), request, is_fenced);
+    if (reply.has_error_code(ErrorCode::kIo) && request.header.required_incarnation != 0) {
+      // The lock is lost, so the mark must spare what its later owners have saved.
+      RIDGE_RECORD_BRANCH("failed save marked after the loss of a lock");
+      is_fenced = false;
+      if (!RIDGE_IS_BUG_PLANTED("mark-ignores-next-lock-owner")) {
+        write.base_generation =
+            std::min(write.base_generation, caller.get_lock_fences().get_locked_generation(inode_id));
+      }
+      continue;
+    }
     if (!reply || is_last) co_return reply;
     write.ranges.erase(write.ranges.begin(), end);
   }
@@ -129,9 +140,7 @@ Task<> FileWriter::resend_unsaved_write([[maybe_unused]] std::shared_ptr<FileWri
   while (true) {
     co_await sleep_for(kResendDelay);
     const auto reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
-    if (!reply && (is_outage(reply.error().code) || reply.has_error_code(ErrorCode::kSessionExpired)))
-      continue;
-    co_return;
+    if (reply || !is_outage(reply.error().code)) co_return;
   }
 }
 

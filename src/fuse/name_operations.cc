@@ -71,11 +71,15 @@ Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
   co_return {};
 }
 
-// A rename may replace a file between the kernel's lookup and its open or stat. The kernel retries only once,
-// so the lookup of that retry keeps its file alive.
+// Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
+// retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link) {
-  Result<InodeReply> reply = co_await request.get_namespace().lookup(
-      request.get_credentials(), link.directory_id, link.name, {.should_keep_open = true});
+  const CreateCall call = co_await inspect_create_call(request.get_thread_id());
+  const bool may_create =
+      call.open_flags || (call.has_unknown_flags && request.get_context().pending_creates.is_enabled());
+  Result<InodeReply> reply =
+      co_await request.get_namespace().lookup(request.get_credentials(), link.directory_id, link.name,
+                                              {.should_keep_open = true, .should_reserve_name = may_create});
   if (reply && reply->attributes.type == FileType::kRegular) {
     request.get_context().background_tasks.spawn(
         release_file_later(request.get_namespace(), reply->attributes.inode_id));

@@ -127,7 +127,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   const uint64_t recall_count = context.page_cache.get_recall_count();
   // The kernel repeats a call only once, however long that takes.
   const bool may_be_retry = context.stale_error_times.find(thread_id) != nullptr;
-  context.stale_error_times.erase(thread_id);
+  // All threads of other PID namespaces have the id 0.
+  if (thread_id != 0) context.stale_error_times.erase(thread_id);
   if (const auto inode_id =
           flags && !may_be_retry ? request.get_namespace().take_reserved_id(link) : std::nullopt) {
     const Credentials credentials = request.get_credentials();

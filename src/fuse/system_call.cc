@@ -22,6 +22,9 @@ constexpr Duration kRunningPollInterval = 100us;
 constexpr Duration kMaxPreemptionTime = 1s;
 constexpr int kMaxPollCount = 20'000;
 constexpr int64_t kNoSystemCall = -1;
+// The last four are open, creat and openat of 32-bit x86 and Arm programs.
+constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
+    kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
 
 struct SystemCall {
   int64_t number = kNoSystemCall;
@@ -40,6 +43,8 @@ Task<SystemCall> read_system_call(pid_t thread_id) {
       char* next_field = nullptr;
       call.number = std::strtoll(text.data(), &next_field, 10);
       for (uint64_t& argument : call.arguments) argument = std::strtoull(next_field, &next_field, 16);
+      // A worker of io_uring has no stack pointer, and the other registers of the thread that started it.
+      if (std::strtoull(next_field, nullptr, 16) == 0) call = {};
       break;
     }
     co_await sleep_for(kRunningPollInterval);
@@ -148,7 +153,8 @@ Task<CreateCall> inspect_create_call(pid_t thread_id) {
   if (call.number == SYS_creat) co_return {.open_flags = O_WRONLY | O_CREAT | O_TRUNC};
   if (call.number == SYS_mknod) co_return {.is_mknod = true};
 #endif
-  co_return {.is_mknod = call.number == SYS_mknodat};
+  co_return {.is_mknod = call.number == SYS_mknodat,
+             .has_unknown_flags = std::ranges::count(kCallsWithUnknownFlags, call.number) > 0};
 }
 
 }  // namespace ridge

@@ -31,9 +31,10 @@ Task<AccessMask> get_special_file_access(pid_t thread_id);
 // True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
 Task<bool> is_lookup_retried(pid_t thread_id);
 
-// The call that is creating a regular file. Neither member is set if it is not known.
+// A call that may create a regular file. No member is set for any other call.
 struct CreateCall {
   bool is_mknod = false;
+  bool has_unknown_flags = false;  // Also if the mount may not inspect the thread.
   std::optional<int> open_flags;
 };
 Task<CreateCall> inspect_create_call(pid_t thread_id);

@@ -61,7 +61,7 @@ struct UnsavedWrite {
   static constexpr size_t kMaxRangeCount = 1024;
   static constexpr uint64_t kMaxByteCount = 64 * kGiB;  // For `ranges`, and for `appended_byte_count`.
 
-  Generation base_generation = 0;  // Bytes that were saved after it are newer, and stay.
+  Generation base_generation = 0;  // Later saves and truncations supersede the write.
   RangeList ranges;                // Offsets of the file.
   uint64_t appended_byte_count = 0;
 };

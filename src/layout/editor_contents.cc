@@ -131,6 +131,7 @@ void LayoutEditor::begin_generation(uint64_t new_size, SyncMode sync_mode) {
     mirror.size = new_size;
   }
   ++layout_.data_generation;
+  if (new_size < layout_.size) layout_.truncation_generation = layout_.data_generation;
   layout_.size = new_size;
 }
 

@@ -43,16 +43,19 @@ Status LayoutEditor::mark_unsaved(const UnsavedWrite& write) {
   if (append_offset > kMaxFileSize - write.appended_byte_count) {
     return make_error(ErrorCode::kTooLarge, "an unsaved write ends past the limit of {} bytes", kMaxFileSize);
   }
-  const uint64_t new_size = append_offset + write.appended_byte_count;
-  append_range(file_ranges, {append_offset, new_size});
+  const uint64_t end_offset = append_offset + write.appended_byte_count;
+  append_range(file_ranges, {append_offset, end_offset});
+  // The truncation's size is not known, but it is above the older bytes that remain.
+  const bool is_truncated = layout_.truncation_generation > write.base_generation;
 
-  begin_generation(new_size, SyncMode::kDelayed);
+  begin_generation(is_truncated ? layout_.size : end_offset, SyncMode::kDelayed);
   for (ChunkWrite& chunk_write : cut_at_chunk_boundaries(file_ranges)) {
     RangeList ranges = std::move(chunk_write.layer.ranges);
-    if (Chunk chunk; load_chunk(chunk_write.index, chunk)) {
-      for (const Layer& layer : get_current_copy(chunk).layers) {
-        if (layer.generation > write.base_generation) ranges = subtract_ranges(ranges, layer.ranges);
-      }
+    Chunk chunk;
+    const ChunkCopy copy = load_chunk(chunk_write.index, chunk) ? get_current_copy(chunk) : ChunkCopy{};
+    if (is_truncated) ranges = intersect_ranges(ranges, copy.data_ranges);
+    for (const Layer& layer : copy.layers) {
+      if (layer.generation > write.base_generation) ranges = subtract_ranges(ranges, layer.ranges);
     }
     for (size_t first = 0; first < ranges.size(); first += kMaxLayerRangeCount) {
       const size_t end = std::min(ranges.size(), first + kMaxLayerRangeCount);

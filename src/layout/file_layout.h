@@ -92,6 +92,7 @@ struct FileLayout {
   // none of their chunks is unprotected.
   std::optional<RetainedSnapshot> candidate_snapshot;
   uint64_t unprotected_candidate_chunk_count = 0;
+  Generation truncation_generation = 0;  // Of the last change that reduced the size.
 
   bool operator==(const FileLayout&) const = default;
 };

@@ -18,6 +18,8 @@
 
 namespace ridge {
 
+inline constexpr Duration kNameReservationTime = 1s;
+
 // What to do with a regular file besides returning its attributes. Other types only get the access check,
 // and a directory with kWriteAccess and `should_keep_open` is kIsDirectory.
 struct OpenOptions {
@@ -30,6 +32,9 @@ struct OpenOptions {
   // Extends `should_lease` to a directory that the caller may list and search. Each change of one of its
   // names then costs a recall, so it is for programs that walk a tree.
   bool should_lease_directory = false;
+  // In a lookup, keeps an absent name absent until the session creates it without `reserved_id`, or for
+  // kNameReservationTime. Other requests that would add or reserve it wait. A failover ends the reservation.
+  bool should_reserve_name = false;
 };
 
 struct InodeReply {
@@ -235,9 +240,10 @@ struct SetXattrRequest {
 };
 
 struct SetLockReply {
-  uint64_t incarnation =
-      0;  // Of the session on this shard. It changes when the session resumes after expiry.
-  bool holds_locks = false;  // The session has a lock on the inode after the request.
+  // Of the session on this shard. It changes when the session resumes after expiry.
+  uint64_t incarnation = 0;
+  bool holds_locks = false;        // The session has a lock on the inode after the request.
+  Generation data_generation = 0;  // Of the file, if the request took a lock.
 };
 
 // A mutation that takes, converts or releases a lock. It never waits: a conflict is kWouldBlock.

@@ -68,7 +68,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
       if (entry->type == FileType::kDirectory || get_shard_id(entry->inode_id) != shard_id) {
         co_return InodeReply{.attributes = {entry->inode_id, entry->type}, .is_remote = true};
       }
-    } else if (leases_.is_name_absent(user, directory_id, request.name)) {
+    } else if (!open.should_reserve_name && leases_.is_name_absent(user, directory_id, request.name)) {
       co_return make_not_found_error(request.name);
     }
     request.open.should_lease = should_lease(open);

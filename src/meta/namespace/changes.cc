@@ -24,7 +24,9 @@ Status check_change(Namespace& services, RequestContext& context, const EntryCha
     return make_conflict_error(change.link.directory_id);
   }
   RIDGE_TRY(slot);
-  return check_access(context.caller, *slot->directory, kWriteAccess);
+  RIDGE_TRY(check_access(context.caller, *slot->directory, kWriteAccess));
+  if (services.name_reservations.claim_name(slot->key, context.session_id)) return {};
+  return make_conflict_error(change.link.directory_id);
 }
 
 void apply_change(Namespace& services, RequestContext& context, const EntryChange& change) {

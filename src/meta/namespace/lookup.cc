@@ -69,7 +69,11 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
                                        ReplyBarrier& barrier) {
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, request.directory_id, request.name));
-    if (!slot.entry.exists()) return make_not_found_error(request.name);
+    if (!slot.entry.exists()) {
+      if (request.open.should_reserve_name && check_access(context.caller, *slot.directory, kWriteAccess))
+        RIDGE_TRY(services.name_reservations.reserve_name(slot.key, context.session_id));
+      return make_not_found_error(request.name);
+    }
     const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};
     // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
     if (!services.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;

@@ -6,6 +6,7 @@
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/namespace/inode_lifetime.h"
+#include "meta/namespace/name_reservations.h"
 #include "meta/namespace/participant.h"
 #include "meta/namespace/partitioner.h"
 #include "protocol/partitioning.h"
@@ -28,6 +29,7 @@ struct Namespace final : InodeCreator {
   const uint32_t shard_count;
   DirectoryRouter router;
   InodeAllocator allocator;
+  NameReservations name_reservations;
   FileLocks file_locks;
   InodeLifetime lifetime;
   Coordinator coordinator;

@@ -74,23 +74,28 @@ def is_io_uring_available() -> bool:
     return True
 
 
+def run_io_uring_request(request: bytes) -> int:
+    """Returns the result of a `struct io_uring_sqe` of linux/io_uring.h, or raises its error."""
+    # Each request has its own ring, because liburing's function that consumes a completion is inline.
+    ring = ctypes.create_string_buffer(RING_SIZE)
+    assert liburing.io_uring_queue_init(1, ring, 0) == 0
+    completion = ctypes.POINTER(ctypes.c_int32)()
+    ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
+    assert liburing.io_uring_submit(ring) == 1
+    assert liburing.io_uring_wait_cqe_timeout(ring, ctypes.byref(completion), None) == 0
+    result: int = completion[2]
+    liburing.io_uring_queue_exit(ring)
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
 def read_with_io_uring(descriptor: int) -> bytes:
     buffer = ctypes.create_string_buffer(BLOCK_SIZE)
 
-    # Each read has its own ring, because liburing's function that consumes a completion is inline.
     def read_block(offset: int) -> bytes:
-        ring = ctypes.create_string_buffer(RING_SIZE)
-        assert liburing.io_uring_queue_init(1, ring, 0) == 0
-        # `struct io_uring_sqe` and `struct io_uring_cqe` of linux/io_uring.h.
-        request = struct.pack("=B3xiQQI36x", IORING_OP_READ, descriptor, offset, ctypes.addressof(buffer),
-                              BLOCK_SIZE)
-        completion = ctypes.POINTER(ctypes.c_int32)()
-        ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
-        assert liburing.io_uring_submit(ring) == 1
-        assert liburing.io_uring_wait_cqe_timeout(ring, ctypes.byref(completion), None) == 0
-        byte_count = completion[2]
-        liburing.io_uring_queue_exit(ring)
-        assert byte_count >= 0, os.strerror(-byte_count)
+        byte_count = run_io_uring_request(struct.pack("=B3xiQQI36x", IORING_OP_READ, descriptor, offset,
+                                                      ctypes.addressof(buffer), BLOCK_SIZE))
         return buffer.raw[:byte_count]
 
     return read_to_end(read_block)

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import struct
 import threading
 import uuid
 from collections.abc import Callable
@@ -12,11 +13,13 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
+from kernel_reads import is_io_uring_available, run_io_uring_request
 from mount_support import (PYTHON, Directories, expect_error, libc, open_descriptor, requires_root,
                            run_program)
 
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
 SYS_OPENAT2 = 437
+IORING_OP_OPENAT = 18
 AT_FDCWD = -100
 
 
@@ -86,7 +89,17 @@ def open_with_openat2(path: Path, flags: int) -> int:
     return descriptor
 
 
-@pytest.mark.parametrize("open_file", [os.open, open_with_openat2])
+def open_with_io_uring(path: Path, flags: int) -> int:
+    path_buffer = ctypes.create_string_buffer(bytes(path))
+    return run_io_uring_request(struct.pack("=B3xi8xQII32x", IORING_OP_OPENAT, AT_FDCWD,
+                                            ctypes.addressof(path_buffer), 0o644, flags))
+
+
+OPEN_FUNCTIONS = [os.open, open_with_openat2, pytest.param(open_with_io_uring, marks=pytest.mark.skipif(
+    not is_io_uring_available(), reason="the kernel refuses io_uring"))]
+
+
+@pytest.mark.parametrize("open_file", OPEN_FUNCTIONS)
 @pytest.mark.parametrize("flags, expected_count", [(os.O_EXCL, 1), (0, 4)])
 def test_racing_creates_of_one_name(directories: Directories, open_file: Callable[[Path, int], int],
                                     flags: int, expected_count: int) -> None:
@@ -106,10 +119,12 @@ def test_racing_creates_of_one_name(directories: Directories, open_file: Callabl
     assert {(directories[0] / name).read_bytes().count(b"x") for name in names} == {expected_count}
 
 
-def test_create_without_o_excl_survives_concurrent_unlinks(directories: Directories) -> None:
+@pytest.mark.parametrize("open_file", OPEN_FUNCTIONS)
+def test_create_without_o_excl_survives_concurrent_unlinks(directories: Directories,
+                                                           open_file: Callable[[Path, int], int]) -> None:
     def create_and_unlink(rank: int) -> None:
         for _ in range(50):
-            os.close(os.open(directories[rank % 2] / "file", CREATE_FLAGS))
+            os.close(open_file(directories[rank % 2] / "file", CREATE_FLAGS))
             (directories[rank % 2] / "file").unlink(missing_ok=True)
 
     with ThreadPoolExecutor(4) as pool:

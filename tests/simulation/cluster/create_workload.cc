@@ -1,5 +1,6 @@
 // Clients race to create the same names exclusively, with reserved inode ids as a mount does. Some repeat an
-// id. Each name and each id must belong to at most one successful create.
+// id. Each name and each id must belong to at most one successful create. Others create and unlink one name,
+// which a lookup has reserved.
 
 #include <map>
 
@@ -19,6 +20,11 @@ class CreateWorkload final : public Workload {
 
   Task<> run_operation(Client& client) override {
     for (int index = 0; index < 3; ++index) record_outcome("exclusive create", co_await create_file(client));
+    // The kernel's directory lock serializes these in a mount. After a cancellation, a request may still run.
+    const SessionId session_id = client.get_shard_caller().get_session_id();
+    if (!reserving_session_ids_.insert(session_id).second) co_return;
+    record_outcome("create of a reserved name", co_await reserve_and_create_name(client));
+    reserving_session_ids_.erase(session_id);
   }
 
   Task<> check_files(Client& client, const std::set<InodeId>& /*lost_inode_ids*/) override {
@@ -48,7 +54,25 @@ class CreateWorkload final : public Workload {
     co_return {};
   }
 
+  Task<Status> reserve_and_create_name(Client& client) {
+    NamespaceClient& names = client.get_namespace();
+    const std::string name = "reserved";
+    Result<InodeReply> reply = co_await names.lookup({}, directory_id_, name, {.should_reserve_name = true});
+    if (reply.has_error_code(ErrorCode::kNotFound)) {
+      co_await sleep_for(get_random_duration(0ms, kNameReservationTime / 20));
+      reply = co_await names.create({.directory_id = directory_id_, .name = name});
+      if (reply.has_error_code(ErrorCode::kAlreadyExists)) {
+        EXPECT_TRUE(get_hooks().has_injected_fault) << "reserved name taken";
+        co_return {};
+      }
+    }
+    RIDGE_CO_TRY(reply);
+    const Status status = co_await names.unlink({}, directory_id_, name);
+    co_return status.has_error_code(ErrorCode::kNotFound) ? Status() : status;
+  }
+
   InodeId directory_id_{};
+  std::set<SessionId> reserving_session_ids_;
   InodeId last_id_{};
   uint64_t request_count_ = 0;
   std::map<std::string, InodeId> ids_by_name_;

@@ -40,20 +40,11 @@ class LockWorkload final : public Workload {
   }
 
  private:
-  // The injector's faults seldom hit the holder of the lock for this long.
-  Task<> outlast_session() const {
-    increment_counter("fault: isolated lock holder");
-    const std::string host_name = dynamic_cast<SimulatedProcess&>(get_runtime()).get_host().get_name();
-    SimulatedNetwork& network = get_simulator().get_network();
-    network.block(host_name, "*");
-    const absl::Cleanup unblock = [&] { network.unblock(host_name, "*"); };
-    co_await sleep_for(get_random_duration(session_timeout_ / 2, 2 * session_timeout_));
-  }
-
   Task<Status> increment_size(Client& client, OpenFile& file) {
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id_));
     const uint64_t size = reply.attributes.size;
-    if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_)) co_await outlast_session();
+    if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_))
+      co_await outlast_session(session_timeout_);
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
     RIDGE_CO_TRY(co_await file.sync());
     EXPECT_TRUE(incremented_sizes_.insert(size).second) << "two lock holders: both incremented " << size;

@@ -11,7 +11,9 @@ constexpr Duration kOutcomeTimeout = 4min;
 class UnsyncedWorkload final : public Workload {
  public:
   explicit UnsyncedWorkload(const Scenario& scenario)
-      : policy_(draw_policy(scenario)), server_count_(scenario.cluster.storage_count) {}
+      : policy_(draw_policy(scenario)),
+        server_count_(scenario.cluster.storage_count),
+        session_timeout_(scenario.cluster.meta.shard.session_timeout) {}
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(directory_id_, co_await create_directory(client, "unsynced", policy_));
@@ -44,7 +46,32 @@ class UnsyncedWorkload final : public Workload {
   Task<Status> create_and_change_file(Client& client) {
     const Link link{directory_id_, std::to_string(++file_count_)};
     RIDGE_CO_ASSIGN(const Attributes initial, co_await client.put_file({}, link, Bytes::copy_from("old")));
+    if (get_hooks().has_injected_fault && draw_boolean(lock_loss_probability_))
+      co_return co_await write_after_lock_loss(client, link, initial.inode_id);
     co_return co_await write_and_drop_handle(client, link, initial);
+  }
+
+  // A put is not fenced, so it stands for the next owner of the lock.
+  Task<Status> write_after_lock_loss(Client& client, const Link& link, InodeId inode_id) {
+    RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await client.open_file({}, inode_id, O_WRONLY));
+    const FileLock lock{.mode = LockMode::kExclusive};
+    RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id, lock));
+    // Otherwise the put would be a truncation, which supersedes the write.
+    RIDGE_CO_TRY(co_await file->truncate(0));
+    co_await outlast_session(session_timeout_);
+    const Status status = co_await client.get_namespace().set_lock({}, inode_id, lock);
+    if (!status.has_error_code(ErrorCode::kIo)) co_return status;
+    RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
+    RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new")));
+    file.reset();
+    co_await wait_for_outcome(client, link, saved);
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode(
+                                                {}, inode_id, {.access = kReadAccess, .chunk_limit = 1}));
+    for (const Layer& layer : get_current_copy(reply.chunks.at(0)).layers) {
+      EXPECT_FALSE(layer.units.front() == kUnsavedBlob && layer.ranges.front().begin < saved.size)
+          << "data loss: the next lock owner's bytes of " << link.name << " are marked as lost";
+    }
+    co_return {};
   }
 
   Task<Status> write_and_drop_handle(Client& client, const Link& link, const Attributes& initial) {
@@ -53,7 +80,12 @@ class UnsyncedWorkload final : public Workload {
       const Bytes data = Bytes::copy_from("new");
       RIDGE_CO_TRY(co_await (draw_boolean(0.5) ? file.write(0, data) : file.append(data)));
     }
-    // The save and the mark of its failure both start a generation.
+    co_await wait_for_outcome(client, link, initial);
+    co_return {};
+  }
+
+  // The save and the mark of its failure both start a generation.
+  Task<> wait_for_outcome(Client& client, const Link& link, const Attributes& initial) {
     Backoff backoff(10ms, 1s);
     const auto get_true_time = [] { return get_simulator().get_scheduler().get_time(); };
     for (const auto deadline = get_true_time() + kOutcomeTimeout; get_true_time() < deadline;) {
@@ -61,14 +93,15 @@ class UnsyncedWorkload final : public Workload {
       const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, initial.inode_id);
       if (!reply || reply->attributes.data_generation == initial.data_generation) continue;
       changed_files_.emplace_back(initial.inode_id, link);
-      co_return {};
+      co_return;
     }
     ADD_FAILURE() << "hidden loss: a write to " << link.name << " is neither saved nor marked as lost";
-    co_return {};
   }
 
   Policy policy_;
   uint32_t server_count_;
+  Duration session_timeout_;
+  double lock_loss_probability_ = draw_value({0.0, 0.0, 0.1});
   InodeId directory_id_{};
   uint64_t file_count_ = 0;
   std::vector<std::pair<InodeId, Link>> changed_files_;

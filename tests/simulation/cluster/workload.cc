@@ -1,5 +1,7 @@
 #include "simulation/cluster/workload.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 
@@ -13,6 +15,15 @@ Task<Result<InodeId>> create_directory(Client& client, std::string name, std::op
                         .policy = policy};
   RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().create(std::move(request)));
   co_return reply.attributes.inode_id;
+}
+
+Task<> outlast_session(Duration session_timeout) {
+  increment_counter("fault: isolated lock holder");
+  const std::string host_name = dynamic_cast<SimulatedProcess&>(get_runtime()).get_host().get_name();
+  SimulatedNetwork& network = get_simulator().get_network();
+  network.block(host_name, "*");
+  const absl::Cleanup unblock = [&] { network.unblock(host_name, "*"); };
+  co_await sleep_for(get_random_duration(session_timeout / 2, 2 * session_timeout));
 }
 
 WorkloadRunner::WorkloadRunner(SimulatedCluster& cluster, const Scenario& scenario,

@@ -41,6 +41,9 @@ std::unique_ptr<Workload> make_create_workload();
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});
+// Isolates the calling host for about `session_timeout`. The injector's faults seldom hit a lock holder for
+// so long.
+Task<> outlast_session(Duration session_timeout);
 
 // Runs the operations of `workloads` in client processes, each on the host "client-N".
 class WorkloadRunner {

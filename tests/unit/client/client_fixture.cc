@@ -79,4 +79,10 @@ Task<Status> ClientFixture::check_consistency() {
   co_return Error{ErrorCode::kCorrupt, report.violations.front()};
 }
 
+Task<Status> ClientFixture::end_session(const OpenFile& file) const {
+  const CloseSessionRequest request{{.session_id = client->get_shard_caller().get_session_id()}};
+  RIDGE_CO_TRY(co_await client->get_connection().call_shard(get_shard_id(file.get_inode_id()), request));
+  co_return {};
+}
+
 }  // namespace ridge

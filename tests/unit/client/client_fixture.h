@@ -34,6 +34,8 @@ class ClientFixture {
   Task<Status> wait_until_protected();
   // Returns an error for the first violation that fsck finds.
   Task<Status> check_consistency();
+  // Ends the session of `client` on the file's shard as expiry does, without telling `client`.
+  Task<Status> end_session(const OpenFile& file) const;
 
   static SimulatedClusterOptions get_cluster_options();
 

@@ -27,6 +27,13 @@ class FailedSave : public ClientFixture {
     EXPECT_OK(co_await cluster.wait_until_ready());
   }
 
+  Task<Status> take_and_lose_lock(const OpenFile& file) {
+    const InodeId inode_id = file.get_inode_id();
+    RIDGE_CO_TRY(
+        co_await client->get_namespace().set_lock(root_user, inode_id, {.mode = LockMode::kExclusive}));
+    co_return co_await end_session(file);
+  }
+
   Task<std::vector<std::string>> list_lost_ranges() {
     std::vector<std::string> lines;
     EXPECT_OK(co_await list_lost_files(other_client->get_namespace(), cluster.get_connection(),
@@ -103,6 +110,34 @@ SIMULATION_TEST_F(FailedSave, IsMarkedWhenTheMetadataServiceReturns) {
   CO_ASSERT_OK(co_await cluster.wait_until_ready());
   co_await sleep_for(10s);
   EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
+}
+
+SIMULATION_TEST_F(FailedSave, IsMarkedAfterTheLossOfALockExceptWhereTheNextOwnerWrote) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("abcdefghij")));
+  CO_ASSERT_OK(co_await take_and_lose_lock(*file));
+  CO_ASSERT_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
+  CO_ASSERT_OK(co_await successor.write(0, to_chain("new")));
+  CO_ASSERT_OK(co_await successor.close());
+  CO_ASSERT_OK(co_await wait_until_protected());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxx")));
+  CO_ASSERT_OK(co_await file->append(to_chain("xx")));
+  file.reset();
+  co_await sleep_for(1s);
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [3, 6), [10, 12)"));
+  EXPECT_TRUE(has_bytes(co_await read_range({0, 3}), "new"));
+}
+
+SIMULATION_TEST_F(FailedSave, DoesNotExtendAFileThatTheNextLockOwnerTruncated) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await take_and_lose_lock(*file));
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, file->get_inode_id(), {.size = 4}));
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxxxxxxxxxx")));
+  file.reset();
+  co_await sleep_for(1s);
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
+  EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
 }
 
 }  // namespace

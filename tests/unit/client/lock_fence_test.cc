@@ -22,13 +22,6 @@ class LockFencing : public ClientFixture {
   Task<Status> set_lock(const OpenFile& file, FileLock lock) {
     return client->get_namespace().set_lock(root_user, file.get_inode_id(), lock);
   }
-
-  // Ends the session of `client` on the shard as expiry does, without telling `client`.
-  Task<Status> end_session(const OpenFile& file) {
-    const CloseSessionRequest request{{.session_id = client->get_shard_caller().get_session_id()}};
-    RIDGE_CO_TRY(co_await client->get_connection().call_shard(get_shard_id(file.get_inode_id()), request));
-    co_return {};
-  }
 };
 
 SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLastHandleIsClosed) {

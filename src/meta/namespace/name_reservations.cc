@@ -1,0 +1,36 @@
+#include "meta/namespace/name_reservations.h"
+
+#include "base/simulation_hooks.h"
+#include "protocol/namespace_messages.h"
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxReservationCount = 4096;
+
+}  // namespace
+
+Status NameReservations::reserve_name(const std::string& key, SessionId session_id) {
+  RIDGE_TRY(claim_name(key, session_id));
+  const TimePoint now = get_time();
+  absl::erase_if(reservations_, [now](const auto& entry) { return now >= entry.second.end_time; });
+  if (reservations_.size() >= kMaxReservationCount)
+    return make_error(ErrorCode::kBusy, "the shard has {} reserved names", kMaxReservationCount);
+  reservations_[key] = {session_id, now + kNameReservationTime};
+  return {};
+}
+
+Status NameReservations::claim_name(const std::string& key, SessionId session_id) {
+  if (reservations_.empty() || RIDGE_IS_BUG_PLANTED("name-reservation-ignored")) return {};
+  const auto entry = reservations_.find(key);
+  if (entry == reservations_.end()) return {};
+  if (entry->second.session_id != session_id && get_time() < entry->second.end_time) {
+    RIDGE_RECORD_BRANCH("request waited for a reserved name");
+    return Error{ErrorCode::kBusy, "the name is reserved for a create of another session"};
+  }
+  reservations_.erase(entry);
+  return {};
+}
+
+}  // namespace ridge
