@@ -17,9 +17,11 @@ struct PageRange {
 };
 
 struct ChangeLogReader {
-  Task<> visit_page(BlobId /*blob_id*/, Result<ChangeLogPage> page) {
-    // An unreadable page leaves a gap.
-    if (!page) co_return;
+  Task<> visit_page(BlobId blob_id, Result<ChangeLogPage> page) {
+    if (!page) {
+      is_sealed = false;
+      co_return;
+    }
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       if (sequence >= first_sequence) {
@@ -29,7 +31,13 @@ struct ChangeLogReader {
     }
     ranges.insert({page->first_sequence,
                    page->follows_restore ? page->restored_end_sequence : page->first_sequence, sequence});
-    has_lost_tail |= page->has_lost_tail && page->first_sequence > first_sequence;
+    // A shard may store the first page after a restore more than once.
+    if (page->follows_restore && page->first_sequence > restore_sequence) {
+      restore_sequence = page->first_sequence;
+      has_lost_tail |= page->has_lost_tail || !is_sealed;
+      unread_target_ids.insert(page->unread_target_ids.begin(), page->unread_target_ids.end());
+    }
+    is_sealed = !page->is_unsealed && blob_id >= get_page_blob_id(shard_id, 0);  // Format 1 has no seals.
   }
 
   Status check_completeness(uint64_t end_sequence) {
@@ -37,17 +45,18 @@ struct ChangeLogReader {
     uint64_t next_sequence = first_sequence;
     for (const PageRange& range : ranges) {
       if (next_sequence < std::min(range.previous_end_sequence, end_sequence)) {
-        return make_error(
-            ErrorCode::kDataUnavailable,
-            "batches {} to {} of the change log of shard {} have expired or are on no target that is up",
-            next_sequence, range.previous_end_sequence - 1, shard_id);
+        return make_error(ErrorCode::kDataUnavailable,
+                          "batches {} to {} of the change log of shard {} have expired or are on no target "
+                          "that is up; start all storage servers, or free space on them",
+                          next_sequence, range.previous_end_sequence - 1, shard_id);
       }
       next_sequence = std::max(next_sequence, range.end_sequence);
     }
     if (!has_lost_tail) return {};
     return make_error(
         ErrorCode::kDataUnavailable,
-        "shard {} was busy when the metadata was lost, so the changes of its last second may be missing",
+        "the change log of shard {} does not end in an intact, sealed page, because the shard was busy or "
+        "could not write it when the metadata was lost; check the files that were in use then",
         shard_id);
   }
 
@@ -55,7 +64,10 @@ struct ChangeLogReader {
   uint64_t first_sequence = 0;
   InodeChangeVisitor visitor;
   std::set<PageRange> ranges;
+  uint64_t restore_sequence = first_sequence;
+  bool is_sealed = false;  // By the page that was visited last.
   bool has_lost_tail = false;
+  std::set<TargetId> unread_target_ids;  // By a restore.
 };
 
 }  // namespace
@@ -68,7 +80,15 @@ Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, Ch
   PageLister lister(connection, get_first_page_blob_id(shard_id, backup_state.next_page_number));
   co_await visit_pages(connection, lister, std::bind_front(&ChangeLogReader::visit_page, &reader));
   RIDGE_CO_TRY(seal);
-  co_return reader.check_completeness(seal->end_sequence);
+  std::vector<TargetId> unread_ids;
+  std::ranges::set_intersection(reader.unread_target_ids, lister.get_unread_target_ids(),
+                                std::back_inserter(unread_ids));
+  if (unread_ids.empty()) co_return reader.check_completeness(seal->end_sequence);
+  co_return make_error(
+      ErrorCode::kDataUnavailable,
+      "the change log of shard {} may continue on {}; start them if they still exist, or check "
+      "the files that were in use when the metadata was lost",
+      shard_id, describe_targets(*connection.get_map(), unread_ids));
 }
 
 }  // namespace ridge

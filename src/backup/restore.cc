@@ -81,6 +81,7 @@ void complete_root_restore(Transaction& transaction, const ClusterFormat& format
   });
   for (TargetRecord& target : targets) {
     ++target.info.reconcile_sequence;
+    target.info.is_declared_lost = target.is_removed;  // The others may have returned after the backup.
     put_root_record(transaction, std::move(target), header.epoch);
   }
 }
@@ -100,6 +101,7 @@ void complete_shard_restore(Transaction& transaction, const Marker& marker) {
       skip_used_values(log.end_sequence, kMaxChangeBatchesPerSecond, marker);
   log.stored_fragment_count = 0;
   log.follows_restore = log.needs_replay = true;
+  log.is_unsealed = false;
   log.newer_blob_retention = marker.newer_blob_retention;
   transaction.put(change_log_key, encode(log));
 

@@ -46,6 +46,14 @@ const GroupStatus* find_leader_status(const std::vector<GetReplicaStatusReply>& 
 Status check_group_health(const ClusterMap& map, const ShardInfo& shard,
                           const std::vector<GetReplicaStatusReply>& statuses) {
   const GroupStatus* leader = find_leader_status(statuses, shard.id);
+  for (const MetaNodeId id : shard.replicas) {
+    const GroupStatus* replica = find_replica_status(statuses, shard.id, id);
+    if (leader != nullptr || replica == nullptr || replica->role != ReplicaRole::kLeader) continue;
+    return make_error(ErrorCode::kUnreachable,
+                      "metadata shard {} does not serve yet; after a restore, the log of {} names the "
+                      "servers that it awaits",
+                      shard.id, find_meta_node(map, id)->name);
+  }
   if (leader == nullptr)
     return make_error(ErrorCode::kUnreachable, "metadata shard {} has no leader", shard.id);
   if (leader->is_changing_members ||

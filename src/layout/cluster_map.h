@@ -37,6 +37,8 @@ struct TargetInfo {
   TargetHealth health = TargetHealth::kHealthy;
   // The space that only resync may use. All of it is free while `available_bytes` is not 0.
   uint64_t resync_reserve_bytes = 0;
+  // It is kFailed because an operator failed it or replaced its disk, and not only by the failure delay.
+  bool is_declared_lost = false;
 };
 
 struct ServerInfo {

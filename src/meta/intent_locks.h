@@ -25,6 +25,7 @@ class IntentLocks {
   // Checks the entries with a key in [begin_key, end_key), also those that do not exist yet.
   Status check_entry_range(const std::string& begin_key, const std::string& end_key);
   bool is_inode_locked(InodeId inode_id) const { return inode_ids_.contains(inode_id); }
+  bool has_inode_locks() const { return !inode_ids_.empty(); }
   // Returns once the inode is not locked, or kBusy at `deadline`. Call it outside any transaction.
   Task<Status> wait_for_inode(InodeId inode_id, TimePoint deadline);
   bool take_wait_request() { return std::exchange(has_wait_request_, false); }

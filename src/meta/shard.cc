@@ -85,6 +85,10 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     RIDGE_TRY(reachability);
     return body(context);
   };
+  if (is_mutation && acknowledgement_gate_ != nullptr) {
+    if (const Status admission = acknowledgement_gate_->check_admission(); !admission)
+      co_return admission.error();
+  }
   if (is_mutation) co_await leadership_.wait_for_capacity();
 
   for (std::optional<TimePoint> deadline;;) {
@@ -125,7 +129,8 @@ Task<> Shard::wait_until_revealable(Task<> commit, PendingResult result) {
   if (!leases_.has_passed(dependencies.barrier)) co_await leases_.wait_for_barrier(dependencies.barrier);
   for (const InodeId inode_id : dependencies.invalidated_inode_ids)
     co_await leases_.wait_for_invalidation(inode_id, result.session_id);
-  if (result.is_mutation && acknowledgement_hook_) co_await acknowledgement_hook_();
+  if (result.is_mutation && acknowledgement_gate_ != nullptr)
+    co_await acknowledgement_gate_->wait_before_acknowledgement();
 }
 
 Task<Result<std::string>> Shard::run_encoded_mutation(const Identity& identity, const RequestHeader& header,

@@ -12,6 +12,7 @@
 
 #include "audit/audit_log.h"
 #include "cluster/connection.h"
+#include "meta/acknowledgement_gate.h"
 #include "meta/inode_table.h"
 #include "meta/open_table.h"
 #include "meta/permissions.h"
@@ -101,8 +102,9 @@ class Shard {
   // `hook` runs when a log entry is sealed, as LeaderService::flush_deferred_writes() does.
   void add_flush_hook(std::function<void(Transaction&)> hook) { flush_hooks_.push_back(std::move(hook)); }
   void flush_deferred_writes(Transaction& transaction);
-  // A committed mutation is answered only once the task of `hook` has finished.
-  void set_acknowledgement_hook(std::function<Task<>()> hook) { acknowledgement_hook_ = std::move(hook); }
+  // Null before the first backup.
+  AcknowledgementGate* get_acknowledgement_gate() { return acknowledgement_gate_; }
+  void set_acknowledgement_gate(AcknowledgementGate& gate) { acknowledgement_gate_ = &gate; }
 
  private:
   friend class AuditScope;
@@ -139,7 +141,7 @@ class Shard {
   std::unique_ptr<IntentLocks> intent_locks_;
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
-  std::function<Task<>()> acknowledgement_hook_;
+  AcknowledgementGate* acknowledgement_gate_ = nullptr;
   std::unique_ptr<SessionTable> sessions_;
   CapabilityAuthority capabilities_;
   AuditLog audit_log_;

@@ -53,14 +53,17 @@ struct ChangeLogPage {
   bool follows_restore = false;  // A restore skipped the sequence numbers before it.
   // If false, the shard acknowledges no further change before it has stored another page.
   bool is_unsealed = false;
-  // With `follows_restore`: the end of the log that the restore read, and whether changes may follow that.
+  // With `follows_restore`: the end of the log that the restore read, and whether a later page was damaged.
   uint64_t restored_end_sequence = 0;
   bool has_lost_tail = false;
-  // What a restore must know about the time after the backup.
+  // The page announces the first `target_count` targets, except these. One of them gets the next page.
   uint32_t target_count = 0;
   std::vector<TargetId> evacuated_target_ids;
+  // A restore continues past these.
   uint64_t last_grant_sequence = 0;
   uint64_t next_inode_sequence = 0;
+  // With `follows_restore`: the targets that may hold later pages than the restore read.
+  std::vector<TargetId> unread_target_ids;
 };
 
 // A shard stores it from the first backup on.
@@ -90,6 +93,11 @@ struct ChangeLogState {
 
   bool needs_replay = false;        // From a restore until the layout changes after its backup are applied.
   Duration newer_blob_retention{};  // What remains of RestoreOptions::newer_blob_retention.
+
+  bool is_unsealed = false;  // The last page is unsealed, and no leader has begun to store a sealed one.
+  // The union of `evacuated_target_ids` of the last stored page and of the later attempts. Sorted.
+  std::vector<TargetId> unannounced_target_ids;
+  std::vector<TargetId> unread_target_ids;  // For the next page.
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.
@@ -127,8 +135,7 @@ struct EndBackupCutRequest {
   uint64_t backup_number = 0;
 };
 
-// Waits for a few seconds at most until all earlier changes are on the targets, in a sealed page. Safe to
-// retry.
+// Waits for a few seconds at most until all earlier changes are on the targets. Safe to retry.
 struct SealChangeLogRequest {
   static constexpr MethodId kMethod = 487;
   static constexpr Role kMinimumRole = Role::kAdmin;

@@ -39,7 +39,10 @@ Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Ident
   RIDGE_CO_TRY(validate_request(request));
   // A copied configuration or disk must not displace a server that still runs.
   co_await monitor_.refresh_targets(find_displaced_targets(request));
-  if (const Status status = check_registration(request); !status) {
+  const Status status = check_registration(request);
+  // An empty disk waits for a restore, which must not wait for the disk's predecessor.
+  if (status || status.has_error_code(ErrorCode::kBusy)) fail_displaced_targets(request);
+  if (!status) {
     co_await state_.commit();
     co_return status.error();
   }
@@ -177,7 +180,7 @@ std::vector<TargetId> StorageRegistry::find_displaced_targets(const RegisterTarg
   };
   std::vector<TargetId> ids;
   for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
-    if (target.info.state != TargetState::kFailed && is_displaced(target)) ids.push_back(target.info.id);
+    if (!target.info.is_declared_lost && is_displaced(target)) ids.push_back(target.info.id);
   }
   return ids;
 }
@@ -217,15 +220,17 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   return {};
 }
 
-std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsRequest& request) {
+void StorageRegistry::fail_displaced_targets(const RegisterTargetsRequest& request) {
   for (const TargetId id : find_displaced_targets(request)) {
     TargetRecord target = state_.get_target(id);
     if (has_disk(request, target.disk_id)) continue;
     spdlog::warn("target {} of {} is failed: its server registered without it", id, request.server_name);
-    mark_target_failed(target);
+    declare_target_lost(target);
     state_.put_record(std::move(target));
   }
+}
 
+std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsRequest& request) {
   // The ids of a disk that was added after a restored backup may follow ids that no disk has claimed yet.
   const TargetId next_id = state_.get_next_id<TargetRecord>();
   const TargetId last_id = std::ranges::max(request.targets, {}, &TargetRegistration::id).id;

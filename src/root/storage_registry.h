@@ -24,6 +24,7 @@ class StorageRegistry {
   // Returns the targets that the request moves from another address, or whose directory it takes or omits.
   std::vector<TargetId> find_displaced_targets(const RegisterTargetsRequest& request) const;
   Status check_registration(const RegisterTargetsRequest& request);
+  void fail_displaced_targets(const RegisterTargetsRequest& request);
   std::vector<TargetId> apply_registration(const RegisterTargetsRequest& request);
   DomainId get_domain_id(std::string_view domain_name) const;
 

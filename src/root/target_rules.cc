@@ -28,6 +28,7 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   if (has_restarted || info.state == TargetState::kFailed || status.damage_sequence != target.damage_sequence)
     ++info.reconcile_sequence;
   info.state = TargetState::kUp;
+  info.is_declared_lost = false;
   target.incarnation = incarnation;
   target.damage_sequence = status.damage_sequence;
   target.is_held_failed = false;
@@ -52,6 +53,11 @@ void mark_target_failed(TargetRecord& target) {
   target.down_duration = {};
 }
 
+void declare_target_lost(TargetRecord& target) {
+  mark_target_failed(target);
+  target.info.is_declared_lost = true;
+}
+
 void apply_server_action(TargetRecord& target, ServerAction action, bool is_reachable) {
   switch (action) {
     case ServerAction::kDrain:
@@ -62,7 +68,7 @@ void apply_server_action(TargetRecord& target, ServerAction action, bool is_reac
       target.is_drained_by_operator = true;
       [[fallthrough]];
     case ServerAction::kFail:
-      mark_target_failed(target);
+      declare_target_lost(target);
       target.is_held_failed |= is_reachable;
       break;
     case ServerAction::kEnable:

@@ -13,6 +13,7 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
 void mark_target_down(TargetRecord& target);
 
 void mark_target_failed(TargetRecord& target);
+void declare_target_lost(TargetRecord& target);
 
 void apply_server_action(TargetRecord& target, ServerAction action, bool is_reachable);
 

@@ -103,7 +103,7 @@ Task<Status> BlobStore::put_blob(PutBlobRequest request) {
     RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
     if (is_duplicate) co_return {};
   }
-  co_return co_await write_blob(record, request.io_class, request.should_cache);
+  co_return co_await write_blob(record, request);
 }
 
 Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskClass disk_class) {
@@ -116,18 +116,19 @@ Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskCla
   co_return make_error(ErrorCode::kAlreadyExists, "blob {} exists with other contents", header.blob_id);
 }
 
-Task<Status> BlobStore::write_blob(Record& record, IoClass io_class, bool should_cache) {
+Task<Status> BlobStore::write_blob(Record& record, const PutBlobRequest& request) {
   const BlobId blob_id = record.header.blob_id;
   const uint32_t blob_size = record.header.blob_size;
   const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
-  RIDGE_CO_TRY(co_await wait_for_space(required_bytes, io_class));
+  RIDGE_CO_TRY(co_await wait_for_space(required_bytes, request));
   const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
   // Compaction may have dropped an earlier blob with this id as corrupt.
   read_cache_.remove_blob(blob_id);
   resync_cache_.remove_blob(blob_id);
-  if (should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
+  if (request.should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
 
-  const Status status = co_await append_record(record, get_disk_class(io_class, DiskClass::kClientWrite));
+  const Status status =
+      co_await append_record(record, get_disk_class(request.io_class, DiskClass::kClientWrite));
   if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
 }
@@ -148,11 +149,12 @@ Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class) {
   co_return co_await engine_.writer.append_records(std::move(records), DataAge::kNew);
 }
 
-Task<Status> BlobStore::wait_for_space(uint64_t byte_count, IoClass io_class) {
+Task<Status> BlobStore::wait_for_space(uint64_t byte_count, const PutBlobRequest& request) {
   std::optional<TimePoint> deadline;
   while (true) {
-    const uint64_t available_bytes =
-        io_class == IoClass::kClient ? engine_.budget.get_client_bytes() : engine_.budget.get_resync_bytes();
+    const uint64_t available_bytes = request.io_class == IoClass::kClient ? engine_.budget.get_client_bytes()
+                                     : request.may_use_reserve            ? engine_.budget.get_free_bytes()
+                                                                          : engine_.budget.get_resync_bytes();
     if (byte_count <= available_bytes) co_return {};
     if (!deadline) {
       deadline = get_time() + kMaxSpaceWait;

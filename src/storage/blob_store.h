@@ -44,8 +44,8 @@ class BlobStore {
  private:
   // Returns false if the blob has to be written.
   Task<Result<bool>> find_duplicate(const RecordHeader& header, DiskClass disk_class);
-  Task<Status> wait_for_space(uint64_t byte_count, IoClass io_class);
-  Task<Status> write_blob(Record& record, IoClass io_class, bool should_cache);
+  Task<Status> wait_for_space(uint64_t byte_count, const PutBlobRequest& request);
+  Task<Status> write_blob(Record& record, const PutBlobRequest& request);
   Task<Status> append_record(Record& record, DiskClass disk_class);
   Task<> verify_blob(BlobId blob_id, Status& status);
   bool is_intact(BlobId blob_id) const;

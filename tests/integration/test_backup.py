@@ -1,6 +1,7 @@
 """`ridge backup`: metadata backup and restore on real processes."""
 
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -83,7 +84,14 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
     cluster.run_local("wipe", "meta-0", destroyed_server)
     cluster.run_local("down")
     restore_node(cluster, "meta-0", tmp_path / "backup")
-    cluster.run_local("up")
+    start = cluster.spawn("local", "up", cluster.directory)
+    # The backup does not tell which server had a later target, so an empty disk cannot replace that one.
+    log_path = cluster.directory / "logs" / "meta-0.log"
+    if destroyed_server >= "storage-4":
+        wait_until(lambda: re.search(r"continue on unregistered \(target \d+\);", log_path.read_text()),
+                   "the restore names the missing target")
+        cluster.run("server", "fail", "unregistered")
+    assert start.wait() == 0
 
     cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
     cluster.run("cp", "-r", "ridge:/run", tmp_path / "restored")
@@ -92,6 +100,20 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
     assert cluster.run("backup", "diff", tmp_path / "backup").stdout == b"unreadable ridge:/single\n"
     cluster.run("rm", "ridge:/single")
     cluster.run("fsck")
+
+
+def test_diff_names_a_lost_server_that_may_hold_the_end_of_the_log(start_cluster: Callable[..., Cluster],
+                                                                  tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=4)
+    cluster.write_file("/deleted", b"")
+    cluster.run("backup", "create", tmp_path / "backup")
+    other_servers = ("storage-1", "storage-2", "storage-3")
+    cluster.run_local("kill", *other_servers)
+    cluster.run("rm", "ridge:/deleted")
+    cluster.run_local("wipe", "meta-0", "storage-0")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+    assert b"may continue on storage-0" in cluster.run("backup", "diff", tmp_path / "backup", exit_code=1).stderr
 
 
 def test_diff_names_the_files_that_a_restore_takes_back(

@@ -29,4 +29,19 @@ Task<> restore_metadata(SimulatedCluster& cluster, RestoreOptions options) {
   for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
 }
 
+Task<> fill_storage_disks(SimulatedCluster& cluster) {
+  for (const std::string& name : cluster.get_storage_names()) {
+    // A restart releases the space that the open segments have preallocated.
+    cluster.get_host(name).kill();
+    cluster.start_node(name);
+  }
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  for (const std::string& name : cluster.get_storage_names()) {
+    SimulatedDisk& disk = cluster.get_host(name).get_disk();
+    CO_ASSERT_ASSIGN(const DiskSpace space, co_await disk.query_space("/data"));
+    disk.set_conditions({.capacity_bytes = space.total_bytes - space.available_bytes + 256 * kKiB});
+  }
+  co_await sleep_for(5s);
+}
+
 }  // namespace ridge

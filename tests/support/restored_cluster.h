@@ -9,4 +9,7 @@ namespace ridge {
 // metadata nodes. It does not wait for them. The storage servers keep running.
 Task<> restore_metadata(SimulatedCluster& cluster, RestoreOptions options);
 
+// Leaves each storage server's disk less free space than compaction reserves.
+Task<> fill_storage_disks(SimulatedCluster& cluster);
+
 }  // namespace ridge

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "meta/change_log/page_store.h"
+#include "meta/intent_locks.h"
 #include "meta/namespace/inode_allocator.h"
 
 namespace ridge {
@@ -16,13 +17,22 @@ constexpr int kMaxBurstPageCount = 32;
 // A shard is busy above that rate, or if more replies than this wait for one page.
 constexpr uint32_t kMaxIdleReplyCount = 4;
 constexpr Duration kSealDelay = 500ms;
-// An outage of the targets must not stop the namespace.
-constexpr Duration kMaxReplyDelay = 800ms;
+// No further mutation is admitted once a reply has waited this long for a page.
+constexpr Duration kAdmissionTimeout = 2s;
+// Beyond this many pages, a repair adds the missing copies.
+constexpr size_t kMaxIncompletePageCount = 16;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kSealTimeout = 3s;
 constexpr int kRetentionPeriodCount = 30;
 constexpr Duration kMaxRetentionStep = 10min;
+
+std::vector<TargetId> merge_target_ids(std::span<const TargetId> first_ids,
+                                       std::span<const TargetId> second_ids) {
+  std::vector<TargetId> target_ids;
+  std::ranges::set_union(first_ids, second_ids, std::back_inserter(target_ids));
+  return target_ids;
+}
 
 }  // namespace
 
@@ -50,7 +60,7 @@ void ChangeLogger::add_handlers(RpcService& service) {
 
 void ChangeLogger::start_logging() {
   state_.shard.get_inodes().set_change_observer(std::bind_front(&ChangeLogger::record_change, this));
-  state_.shard.set_acknowledgement_hook(std::bind_front(&ChangeLogger::wait_before_acknowledgement, this));
+  state_.shard.set_acknowledgement_gate(*this);
   tasks_.spawn(write_pages());
   tasks_.spawn(repair_pages());
   tasks_.spawn(follow_map());
@@ -76,8 +86,8 @@ Task<Result<EmptyReply>> ChangeLogger::end_cut(const Identity& /*caller*/, EndBa
     queue_.modify_state(state_.leadership).backed_up_sequence = queue_.get_content_sequence();
   co_await state_.leadership.commit_transaction();
   if (!is_last_backup) co_return make_error(ErrorCode::kConflict, "another backup has started");
-  // A reader that finds no page after the backup takes the log to be sealed.
-  RIDGE_CO_TRY(co_await seal_log({}, {}));
+  // A reader that finds no page after the backup cannot tell whether the log is sealed.
+  co_await flush_log();
   co_return EmptyReply{};
 }
 
@@ -85,12 +95,18 @@ Task<Result<SealChangeLogRequest::Reply>> ChangeLogger::seal_log(const Identity&
                                                                  SealChangeLogRequest /*request*/) {
   co_await wait_for_earlier_commits(state_.leadership);
   const uint64_t end_sequence = log_.end_sequence;
-  for (const TimePoint deadline = get_time() + kSealTimeout; sealed_end_sequence_ < end_sequence;) {
+  if (log_.first_sequence < end_sequence || log_.follows_restore) co_await flush_log();
+  co_return SealChangeLogRequest::Reply{end_sequence};
+}
+
+Task<> ChangeLogger::flush_log() {
+  const uint64_t page_number = log_.next_page_number;
+  for (const TimePoint deadline = get_time() + kSealTimeout; flushed_page_number_ < page_number;) {
     is_seal_requested_ = true;
     queue_.get_work_condition().notify_all();
+    retry_needed_.notify_all();
     if (!co_await page_stored_.wait_until(deadline)) break;
   }
-  co_return SealChangeLogRequest::Reply{end_sequence};
 }
 
 void ChangeLogger::record_change(InodeId inode_id, const Inode* inode) {
@@ -102,29 +118,51 @@ void ChangeLogger::record_change(InodeId inode_id, const Inode* inode) {
     queue_.add_inode_change({inode_id});
 }
 
+Status ChangeLogger::check_admission() const {
+  if (!should_hold_replies_) return {};
+  Status status;
+  if (hold_start_time_ && get_time() > *hold_start_time_ + kAdmissionTimeout)
+    status = write_status_ ? make_error(ErrorCode::kBusy, "no storage server answers") : write_status_;
+  if (const auto anchor_ids = list_anchor_targets(state_.shard.get_map(), log_); !anchor_ids)
+    status = anchor_ids.error();
+  if (status || RIDGE_IS_BUG_PLANTED("acknowledge-during-log-outage")) return {};
+  return make_error(ErrorCode::kBusy, "shard {} accepts no change until it can write its change log: {}",
+                    state_.shard.get_id(), status.error().message);
+}
+
 Task<> ChangeLogger::wait_before_acknowledgement() {
   last_mutation_time_ = get_time();
   if (RIDGE_IS_BUG_PLANTED("acknowledge-behind-sealed-log")) co_return;
   const uint64_t end_sequence = log_.end_sequence;
-  const TimePoint deadline = get_time() + kMaxReplyDelay;
   if (log_.first_sequence < end_sequence) ++held_reply_count_;
-  while (should_hold_replies_ && log_.first_sequence < end_sequence) {
-    queue_.get_work_condition().notify_all();
-    retry_needed_.notify_all();
-    if (co_await page_stored_.wait_until(deadline)) continue;
-    spdlog::warn("shard {} acknowledges changes although its change log cannot be written",
-                 state_.shard.get_id());
-    should_hold_replies_ = false;
-    page_stored_.notify_all();
-  }
+  while (should_hold_replies_ && log_.first_sequence < end_sequence) co_await wait_for_next_page();
+}
+
+Task<> ChangeLogger::wait_before_vote() {
+  last_mutation_time_ = get_time();
+  while (has_prepared_changes() && !log_.is_unsealed) co_await wait_for_next_page();
+}
+
+Task<> ChangeLogger::wait_for_next_page() {
+  if (!hold_start_time_) hold_start_time_ = get_time();
+  queue_.get_work_condition().notify_all();
+  retry_needed_.notify_all();
+  co_await page_stored_.wait();
+}
+
+bool ChangeLogger::has_prepared_changes() const {
+  return state_.shard.get_intent_locks().has_inode_locks() &&
+         !RIDGE_IS_BUG_PLANTED("seal-with-prepared-changes");
 }
 
 TimePoint ChangeLogger::get_next_page_time() const {
   const bool has_batches = log_.first_sequence < log_.end_sequence;
-  if (is_seal_requested_ || log_.follows_restore ||
-      (has_batches && should_hold_replies_ && held_reply_count_ > 0))
+  // The last condition seals the log as soon as a prepared transaction has been applied.
+  if (is_seal_requested_ || log_.follows_restore || hold_start_time_ ||
+      (has_batches && should_hold_replies_ && log_.is_unsealed))
     return TimePoint::min();
-  const TimePoint seal_time = is_sealed_ ? TimePoint::max() : last_mutation_time_ + kSealDelay;
+  const TimePoint seal_time =
+      is_sealed_ || has_prepared_changes() ? TimePoint::max() : last_mutation_time_ + kSealDelay;
   if (has_batches || log_.announced_target_count < state_.shard.get_map().targets.size())
     return std::min(rate_limit_time_, seal_time);
   return seal_time;
@@ -132,69 +170,103 @@ TimePoint ChangeLogger::get_next_page_time() const {
 
 Task<> ChangeLogger::write_pages() {
   co_await yield_now();
-  while (true) {
-    while (get_time() < get_next_page_time())
-      co_await queue_.get_work_condition().wait_until(get_next_page_time());
-    const Semaphore::Permit permit = co_await page_mutex_.acquire();
-    co_await write_page();
+  for (Duration retry_delay = kMinRetryDelay;;) {
+    while (get_time() < get_next_page_time()) {
+      // Nothing notifies the abort of a prepared transaction.
+      const TimePoint poll_time = is_sealed_ ? TimePoint::max() : get_time() + kSealDelay;
+      co_await queue_.get_work_condition().wait_until(std::min(get_next_page_time(), poll_time));
+    }
+    const uint64_t epoch = state_.shard.get_map().epoch;
+    const Status status = co_await write_page();
+    if (!status && (log_.is_unsealed || RIDGE_IS_BUG_PLANTED("acknowledge-during-log-outage")))
+      should_hold_replies_ = false;
+    if (status || !should_hold_replies_) {
+      hold_start_time_.reset();
+      page_stored_.notify_all();
+    }
+    retry_delay = status ? kMinRetryDelay : std::min(2 * retry_delay, kMaxRetryDelay);
+    if (status) continue;
+    spdlog::warn("shard {} cannot write its change log: {}", state_.shard.get_id(), status.error().message);
+    const TimePoint min_retry_time = get_time() + kMinRetryDelay;
+    if (epoch == state_.shard.get_map().epoch)
+      co_await retry_needed_.wait_for(get_random_duration(retry_delay / 2, retry_delay));
+    co_await sleep_until(min_retry_time);
   }
 }
 
-Task<> ChangeLogger::write_page() {
-  Transaction& transaction = state_.leadership.begin_transaction();
+ChangeLogPage ChangeLogger::make_page(Transaction& transaction, std::span<const TargetId> anchor_ids) {
   ChangeLogPage page = queue_.read_page(transaction);
-  page.target_count = static_cast<uint32_t>(state_.shard.get_map().targets.size());
+  page.target_count =
+      std::max(static_cast<uint32_t>(state_.shard.get_map().targets.size()), log_.announced_target_count);
+  std::erase_if(page.evacuated_target_ids,
+                [&](TargetId target_id) { return std::ranges::binary_search(anchor_ids, target_id); });
   page.last_grant_sequence = state_.totals.get().last_grant_sequence;
   if (const auto header = load_record<ShardHeader>(transaction, make_key(KeyPrefix::kShardHeader)))
     page.next_inode_sequence = header->next_run_sequence;
-  const uint64_t page_number = queue_.modify_state(state_.leadership).next_page_number++;
+  return page;
+}
 
-  const uint64_t end_sequence = page.first_sequence + page.batches.size();
-  const bool is_full = end_sequence < log_.end_sequence;
+Task<Status> ChangeLogger::write_page() {
+  const Semaphore::Permit permit = co_await page_mutex_.acquire();
+  RIDGE_CO_ASSIGN(std::vector<TargetId> anchor_ids, list_anchor_targets(state_.shard.get_map(), log_));
+  ChangeLogPage page = make_page(state_.leadership.begin_transaction(), anchor_ids);
+  // Files must be deletable on full targets, so one page without batches unseals the log from their reserve.
+  // The log is sealed again only after an ordinary page was stored, which bounds the use of that reserve.
+  const bool is_marker =
+      !log_.is_unsealed && hold_start_time_ &&
+      (write_status_.has_error_code(ErrorCode::kNoSpace) || write_status_.has_error_code(ErrorCode::kBusy));
+  if (is_marker) page.batches.clear();
+  const bool is_partial = page.first_sequence + page.batches.size() < log_.end_sequence;
   const bool is_busy =
-      get_time() < last_mutation_time_ + kSealDelay &&
+      (is_partial || !is_seal_requested_) && get_time() < last_mutation_time_ + kSealDelay &&
       (!should_hold_replies_ || held_reply_count_ > kMaxIdleReplyCount || get_time() < rate_limit_time_);
-  // The batches that do not fit were acknowledged only if no reply is held.
-  page.is_unsealed = is_full ? !should_hold_replies_ || is_busy : is_busy && !is_seal_requested_;
-  should_hold_replies_ |= !page.is_unsealed;
-  if (!is_full) {
+  const bool should_release_replies =
+      is_busy || is_marker || (log_.is_unsealed && !may_seal_) || (is_partial && !should_hold_replies_);
+  // An unflushed change behind an unsealed page may be that of a prepared transaction.
+  page.is_unsealed = should_release_replies || is_partial || has_prepared_changes() ||
+                     (log_.is_unsealed && queue_.has_unflushed_inode_changes());
+  should_hold_replies_ |= !should_release_replies;
+  is_sealed_ = false;
+  if (!is_partial) {
     is_seal_requested_ = false;
     held_reply_count_ = 0;
     rate_limit_time_ =
         std::clamp(rate_limit_time_, get_time() - kMaxBurstPageCount * kMeanPageInterval, get_time()) +
         kMeanPageInterval;
   }
+
+  // A reader may find this page even if its puts fail, so later pages must keep its promises.
+  ChangeLogState& log = queue_.modify_state(state_.leadership);
+  log.is_unsealed &= page.is_unsealed;
+  log.unannounced_target_ids = merge_target_ids(log.unannounced_target_ids, page.evacuated_target_ids);
+  const BlobId blob_id = get_page_blob_id(state_.shard.get_id(), log.next_page_number++);
   co_await state_.leadership.commit_transaction();
 
   const ByteChain data = Bytes::take_string(encode(page));
-  StoredPage stored_page{{get_page_blob_id(state_.shard.get_id(), page_number),
-                          static_cast<uint32_t>(data.size()), compute_checksum(data)}};
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const uint64_t epoch = state_.shard.get_map().epoch;
-    // A restore looks for a page on the targets that the earlier pages have announced.
-    const Status status =
-        co_await store_page_copies(state_.connection, stored_page, data, log_.announced_target_count);
-    if (status) break;
-    spdlog::warn("shard {} cannot write its change log: {}", state_.shard.get_id(), status.error().message);
-    if (!stored_page.target_ids.empty()) {
-      is_page_check_due_ = true;
-      repair_needed_.notify_all();
-      break;
-    }
-    // A held reply must not reach kMaxReplyDelay during the backoff, because a target may take the page now.
-    const TimePoint retry_time = get_time() + get_random_duration(delay / 2, delay);
-    co_await sleep_for(kMinRetryDelay);
-    while (get_time() < retry_time && epoch == state_.shard.get_map().epoch &&
-           (!should_hold_replies_ || last_mutation_time_ + kMaxReplyDelay < get_time()))
-      co_await retry_needed_.wait_until(retry_time);
-  }
+  StoredPage stored_page{.blob = {blob_id, static_cast<uint32_t>(data.size()), compute_checksum(data)},
+                         .may_use_reserve = is_marker};
+  write_status_ = co_await store_page_copies(state_.connection, stored_page, data, std::move(anchor_ids));
+  may_seal_ = write_status_ && !is_marker;
+  RIDGE_CO_TRY(write_status_);
+  if (is_marker) RIDGE_RECORD_BRANCH("change log unsealed on full targets");
+  copy_tasks_.spawn(add_page_copies(std::move(stored_page), data));
   queue_.erase_page(state_.leadership, *BackgroundTransaction(state_.leadership), page);
-  // Replies that timed out during this write may follow a sealed page, so the next page is due at once.
-  is_seal_requested_ |= !page.is_unsealed && !should_hold_replies_;
-  if (page.is_unsealed) should_hold_replies_ = false;
-  is_sealed_ = should_hold_replies_;
-  if (is_sealed_) sealed_end_sequence_ = end_sequence;
-  page_stored_.notify_all();
+  should_hold_replies_ = !should_release_replies;
+  is_sealed_ = !page.is_unsealed;
+  if (!is_partial) flushed_page_number_ = log_.next_page_number - 1;
+  // This page had to announce its draining anchors, and the next one need not.
+  is_seal_requested_ |= page.evacuated_target_ids != log_.evacuated_target_ids &&
+                        std::ranges::any_of(state_.shard.get_map().targets, is_target_writable);
+  co_return {};
+}
+
+Task<> ChangeLogger::add_page_copies(StoredPage page, ByteChain data) {
+  const auto is_complete = [&] { return count_missing_copies(state_.shard.get_map(), page) == 0; };
+  if (!is_complete() && copy_tasks_.size() <= kMaxIncompletePageCount)
+    std::ignore = co_await store_page_copies(state_.connection, page, std::move(data));
+  if (is_complete()) co_return;
+  is_page_check_due_ = true;
+  repair_needed_.notify_all();
 }
 
 Task<> ChangeLogger::follow_map() {
@@ -243,7 +315,7 @@ Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuate
       if (count_missing_copies(state_.shard.get_map(), page) == 0) continue;
       RIDGE_RECORD_BRANCH("change log page repaired");
       RIDGE_CO_ASSIGN(ByteChain data, co_await read_page_bytes(connection, page));
-      RIDGE_CO_TRY(co_await store_page_copies(connection, page, std::move(data), UINT32_MAX));
+      RIDGE_CO_TRY(co_await store_page_copies(connection, page, std::move(data)));
     }
   }
   std::erase_if(evacuated_target_ids, [&](TargetId target_id) {
@@ -255,8 +327,7 @@ Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuate
       co_return make_error(ErrorCode::kUnreachable, "the draining target {} cannot be listed", target_id);
   }
   const BackgroundTransaction transaction(state_.leadership);
-  std::vector<TargetId> all_ids;
-  std::ranges::set_union(log_.evacuated_target_ids, evacuated_target_ids, std::back_inserter(all_ids));
+  std::vector<TargetId> all_ids = merge_target_ids(log_.evacuated_target_ids, evacuated_target_ids);
   if (all_ids == log_.evacuated_target_ids) co_return {};
   queue_.modify_state(state_.leadership).evacuated_target_ids = std::move(all_ids);
   is_seal_requested_ = true;

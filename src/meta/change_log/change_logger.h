@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/change_log/page_store.h"
 #include "meta/files/file_state.h"
 #include "rpc/server.h"
 #include "runtime/task_group.h"
@@ -10,8 +11,9 @@ namespace ridge {
 //
 // While the last page is sealed, a mutation is acknowledged only once its change is on the targets. A busy
 // shard writes an unsealed page instead, after which no mutation waits, and seals the log when it is idle.
-// So a reader of the log knows whether changes can follow its end.
-class ChangeLogger {
+// The log is also unsealed while a cross-shard transaction is prepared. So a reader of the log knows whether
+// changes can follow its end.
+class ChangeLogger final : private AcknowledgementGate {
  public:
   explicit ChangeLogger(FileState& state);
 
@@ -24,12 +26,20 @@ class ChangeLogger {
 
   void start_logging();
   void record_change(InodeId inode_id, const Inode* inode);
-  Task<> wait_before_acknowledgement();
+  Task<> flush_log();
+
+  Status check_admission() const override;
+  Task<> wait_before_acknowledgement() override;
+  Task<> wait_before_vote() override;
+  Task<> wait_for_next_page();
+  bool has_prepared_changes() const;
 
   // Returns TimePoint::max() if no page is due.
   TimePoint get_next_page_time() const;
   Task<> write_pages();
-  Task<> write_page();
+  Task<Status> write_page();
+  ChangeLogPage make_page(Transaction& transaction, std::span<const TargetId> anchor_ids);
+  Task<> add_page_copies(StoredPage page, ByteChain data);
 
   Task<> repair_pages();
   Task<Status> restore_missing_copies(std::vector<TargetId> evacuated_target_ids);
@@ -40,11 +50,14 @@ class ChangeLogger {
   ChangeQueue& queue_;
   const ChangeLogState& log_ = queue_.get_state();
 
-  bool should_hold_replies_ = true;
+  bool should_hold_replies_ = !log_.is_unsealed;
   bool is_sealed_ = false;  // Unknown at the start of a term.
   bool is_seal_requested_ = false;
-  uint32_t held_reply_count_ = 0;  // Since the last page was read from the queue.
-  uint64_t sealed_end_sequence_ = 0;
+  bool may_seal_ = false;                     // The last attempt of this term stored an ordinary page.
+  uint32_t held_reply_count_ = 0;             // Since the last page was read from the queue.
+  std::optional<TimePoint> hold_start_time_;  // Of the oldest reply that waits for a page.
+  Status write_status_;                       // Of the last attempt to store a page.
+  uint64_t flushed_page_number_ = 0;          // The last page that emptied the queue.
   TimePoint last_mutation_time_ = get_time();
   TimePoint rate_limit_time_ = TimePoint::min();
   Condition page_stored_;
@@ -53,6 +66,7 @@ class ChangeLogger {
 
   bool is_page_check_due_ = false;
   Condition repair_needed_;
+  TaskGroup copy_tasks_;
   TaskGroup tasks_;
 };
 

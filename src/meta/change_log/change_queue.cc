@@ -37,7 +37,8 @@ ChangeLogPage ChangeQueue::read_page(Transaction& transaction) const {
                      .follows_restore = state_.follows_restore,
                      .restored_end_sequence = state_.restored_end_sequence,
                      .has_lost_tail = state_.has_lost_tail,
-                     .evacuated_target_ids = state_.evacuated_target_ids};
+                     .evacuated_target_ids = state_.evacuated_target_ids,
+                     .unread_target_ids = state_.unread_target_ids};
   size_t page_bytes = 0;
   transaction.scan(make_batch_key(state_.first_sequence), make_batch_key(state_.end_sequence + 1),
                    [&](std::string_view /*key*/, std::string_view value) {
@@ -57,6 +58,9 @@ void ChangeQueue::erase_page(Leadership& leadership, Transaction& transaction, c
   state.follows_restore = state.has_lost_tail = false;
   state.restored_end_sequence = 0;
   state.announced_target_count = page.target_count;
+  state.unannounced_target_ids = page.evacuated_target_ids;
+  state.unread_target_ids.clear();
+  state.is_unsealed = page.is_unsealed;
 }
 
 void ChangeQueue::append_batch(Transaction& transaction, const ChangeBatch& batch) {

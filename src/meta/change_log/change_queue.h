@@ -25,6 +25,7 @@ class ChangeQueue {
   }
 
   void add_inode_change(InodeChange change) { inode_changes_.push_back(std::move(change)); }
+  bool has_unflushed_inode_changes() const { return !inode_changes_.empty(); }
   // Returns the argument of is_on_targets() for this change.
   uint64_t add_layout_change(LayoutChange change);
   bool is_on_targets(uint64_t change_sequence) const {

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxConcurrentListingCount = 256;
 constexpr uint32_t kListingBlobCount = 256;
 constexpr size_t kMaxConcurrentReadCount = 32;
+constexpr size_t kMaxDescribedTargetCount = 8;
 // A put that takes longer goes to another target too. The timeout doubles with each round.
 constexpr Duration kFirstPutTimeout = 300ms;
 constexpr Duration kMaxPutTimeout = 10s;
@@ -27,16 +28,15 @@ absl::btree_set<DomainId> list_page_domains(const ClusterMap& map, const StoredP
   return domain_ids;
 }
 
-// Returns the writable targets, best first.
-std::vector<const TargetInfo*> rank_targets(const ClusterMap& map, uint32_t preferred_target_count) {
+// Returns the anchors, or without them the writable targets, best first.
+std::vector<const TargetInfo*> rank_targets(const ClusterMap& map, std::span<const TargetId> anchor_ids) {
   std::vector<const TargetInfo*> targets;
   for (const TargetInfo& target : map.targets) {
-    if (is_target_writable(target)) targets.push_back(&target);
+    if (anchor_ids.empty() ? is_target_writable(target) : std::ranges::binary_search(anchor_ids, target.id))
+      targets.push_back(&target);
   }
   std::ranges::shuffle(targets, get_runtime().get_random());
-  std::ranges::stable_sort(targets, {}, [&](const TargetInfo* target) {
-    return std::pair(to_integer(target->id) > preferred_target_count, target->health);
-  });
+  std::ranges::stable_sort(targets, {}, &TargetInfo::health);
   return targets;
 }
 
@@ -60,7 +60,11 @@ Task<> PageLister::fill_cursor(Cursor& cursor) {
     if (cursor.is_finished) co_return;
     for (const ListedBlob& blob : listing->blobs) {
       cursor.is_finished = get_shard_id(blob.blob_id) != shard_id_;
-      if (!cursor.is_finished && !blob.is_damaged) cursor.blobs.push_back(blob);
+      if (cursor.is_finished) break;
+      if (blob.is_damaged)
+        last_damaged_blob_id_ = std::max(last_damaged_blob_id_, blob.blob_id);
+      else
+        cursor.blobs.push_back(blob);
     }
     cursor.request.first_blob_id = BlobId{to_integer(listing->blobs.back().blob_id) + 1};
   }
@@ -93,19 +97,38 @@ Task<std::vector<StoredPage>> PageLister::list_next_pages() {
   co_return pages;
 }
 
-bool can_hold_all_copies(const ClusterMap& map, const absl::btree_set<TargetId>& target_ids) {
-  absl::btree_set<DomainId> domain_ids;
-  size_t unknown_domain_count = 0;
-  for (const TargetId target_id : target_ids) {
-    // A target that has never been up in this map may be a reserved id, whose real domain is unknown.
-    const TargetInfo& target = *map.find_target(target_id);
-    if (target.reconcile_sequence == 0)
-      ++unknown_domain_count;
-    else
-      domain_ids.insert(target.domain_id);
+std::string describe_targets(const ClusterMap& map, std::span<const TargetId> target_ids) {
+  std::vector<std::string> names;
+  for (const TargetId target_id : target_ids.first(std::min(target_ids.size(), kMaxDescribedTargetCount)))
+    names.push_back(fmt::format("{} (target {})", get_server_name(map, target_id), target_id));
+  if (names.size() == target_ids.size()) return fmt::to_string(fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names, ", "), target_ids.size() - names.size());
+}
+
+Result<std::vector<TargetId>> list_anchor_targets(const ClusterMap& map, const ChangeLogState& log) {
+  const auto list_targets = [&](auto predicate) {
+    std::vector<TargetId> target_ids;
+    for (const TargetInfo& target : map.targets) {
+      if (predicate(target)) target_ids.push_back(target.id);
+    }
+    return target_ids;
+  };
+  const auto is_announced = [&](const TargetInfo& target) {
+    return !target.is_declared_lost && to_integer(target.id) <= log.announced_target_count &&
+           !std::ranges::binary_search(log.unannounced_target_ids, target.id);
+  };
+  // If all announced targets are lost, a restore reports that it cannot read them, so any target will do.
+  const bool has_announced_target = std::ranges::any_of(map.targets, is_announced);
+  for (const bool is_draining : {false, true}) {
+    std::vector<TargetId> anchor_ids = list_targets([&](const TargetInfo& target) {
+      return target.state == TargetState::kUp && target.is_draining == is_draining &&
+             (!has_announced_target || is_announced(target));
+    });
+    if (!anchor_ids.empty()) return anchor_ids;
   }
-  return domain_ids.size() + unknown_domain_count >=
-         std::clamp(count_usable_domains(map), 1U, kChangeLogCopyCount);
+  if (!has_announced_target) return make_error(ErrorCode::kBusy, "no storage server is up; start one");
+  return make_error(ErrorCode::kBusy, "it needs one of {}; start one, or run 'ridge server fail' for each",
+                    describe_targets(map, list_targets(is_announced)));
 }
 
 std::vector<TargetId> list_targets_to_evacuate(const ClusterMap& map) {
@@ -158,23 +181,24 @@ uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page) {
 }
 
 Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, ByteChain data,
-                               uint32_t preferred_target_count) {
+                               std::vector<TargetId> anchor_ids) {
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
   // This class may use the space that clients cannot, so a full cluster can still delete replaced blobs.
   const PutBlobRequest request{.blob_id = page.blob.blob_id,
                                .checksum = page.blob.checksum,
                                .io_class = IoClass::kResync,
+                               .may_use_reserve = page.may_use_reserve,
                                .data = std::move(data)};
-  std::vector<const TargetInfo*> candidates = rank_targets(*map, preferred_target_count);
+  std::vector<const TargetInfo*> candidates = rank_targets(*map, anchor_ids);
   Error last_error{ErrorCode::kUnreachable, "no target takes writes"};
   for (Duration timeout = kFirstPutTimeout;; timeout = std::min(2 * timeout, kMaxPutTimeout)) {
     const uint32_t missing_count = count_missing_copies(*map, page);
-    if (missing_count == 0 && !page.target_ids.empty()) co_return {};
+    if ((missing_count == 0 || !anchor_ids.empty()) && !page.target_ids.empty()) co_return {};
     absl::btree_set<DomainId> domain_ids = list_page_domains(*map, page);
     std::vector<const TargetInfo*> targets;
     std::vector<Task<Result<PutBlobRequest::Reply>>> puts;
     for (const TargetInfo* target : candidates) {
-      if (targets.size() == missing_count) break;
+      if (targets.size() == std::max(missing_count, 1U)) break;
       if (!domain_ids.insert(target->domain_id).second) continue;
       targets.push_back(target);
       puts.push_back(connection.call_target(target->id, request, {.timeout = timeout}));
@@ -188,7 +212,7 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
       else
         last_error = replies[index].error();
       if (replies[index].has_error_code(ErrorCode::kTimeout) && timeout < kMaxPutTimeout &&
-          is_target_writable(*connection.get_map()->find_target(targets[index]->id)))
+          connection.get_map()->find_target(targets[index]->id)->state == TargetState::kUp)
         candidates.push_back(targets[index]);
     }
   }

@@ -14,6 +14,7 @@ namespace ridge {
 struct StoredPage {
   ListedBlob blob;
   std::vector<TargetId> target_ids;
+  bool may_use_reserve = false;  // As in PutBlobRequest.
 };
 
 // Lists the intact pages of one shard on all targets that are up, in the order of their ids.
@@ -25,6 +26,7 @@ class PageLister {
   Task<std::vector<StoredPage>> list_next_pages();
   // The targets that are not up, or that failed a request.
   const absl::btree_set<TargetId>& get_unread_target_ids() const { return unread_target_ids_; }
+  BlobId get_last_damaged_blob_id() const { return last_damaged_blob_id_; }
 
  private:
   struct Cursor {
@@ -40,10 +42,15 @@ class PageLister {
   ShardId shard_id_;
   std::vector<Cursor> cursors_;
   absl::btree_set<TargetId> unread_target_ids_;
+  BlobId last_damaged_blob_id_{};
 };
 
-// True if `target_ids` are in enough failure domains to hold every copy of a page.
-bool can_hold_all_copies(const ClusterMap& map, const absl::btree_set<TargetId>& target_ids);
+// Returns text such as "storage-1 (target 2), storage-4 (target 5) and 30 more".
+std::string describe_targets(const ClusterMap& map, std::span<const TargetId> target_ids);
+
+// Returns the anchors, sorted: the targets that are up and that a restore will read if it finds no later page
+// than those in `log`. A page counts as stored only if an anchor has it. Fails with kBusy if there is none.
+Result<std::vector<TargetId>> list_anchor_targets(const ClusterMap& map, const ChangeLogState& log);
 
 // Returns the failed targets, and the draining ones that are up. Sorted.
 std::vector<TargetId> list_targets_to_evacuate(const ClusterMap& map);
@@ -59,9 +66,9 @@ Task<> visit_pages(ClusterConnection& connection, PageLister& lister, PageVisito
 // Returns how many copies `page` lacks, of those that the writable failure domains allow.
 uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page);
 
-// Stores the missing copies, if possible on the first `preferred_target_count` targets, and adds their
-// targets to `page`.
+// Stores the missing copies, and adds their targets to `page`. With `anchor_ids`, it uses only those, and
+// ends once one of them has a copy.
 Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, ByteChain data,
-                               uint32_t preferred_target_count);
+                               std::vector<TargetId> anchor_ids = {});
 
 }  // namespace ridge

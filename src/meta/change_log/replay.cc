@@ -10,8 +10,7 @@
 namespace ridge {
 namespace {
 
-// A page has fewer copies if it was written during an outage, so the replay waits this long for all targets.
-constexpr Duration kAllTargetsTimeout = 8s;
+constexpr Duration kFirstWarningDelay = 5s;
 constexpr Duration kWarningInterval = 30s;
 // More than a shard can use after its last page.
 constexpr uint64_t kSequenceMargin = uint64_t{1} << 38;
@@ -85,10 +84,9 @@ class Replay {
   explicit Replay(FileState& state) : state_(state) {}
 
   Task<> run() {
-    const TimePoint start_time = get_time();
-    TimePoint warning_time = start_time + kAllTargetsTimeout;
+    TimePoint warning_time = get_time() + kFirstWarningDelay;
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
-      Status status = co_await find_last_page(get_time() < start_time + kAllTargetsTimeout);
+      Status status = co_await find_last_page();
       if (status) status = co_await apply_pages();
       if (status) status = co_await report_targets(true);
       if (status) break;
@@ -109,27 +107,32 @@ class Replay {
     co_return co_await connection_.require_map_epoch(reply.epoch);
   }
 
-  // With `should_require_all`, failed targets count too: they may not have been probed or registered yet.
-  Status check_unread_targets(const PageLister& lister, bool should_require_all) {
+  // A page can have one copy only, so every announced target counts. The failure delay proves nothing.
+  Status check_unread_targets(const PageLister& lister) {
     const ClusterMap& map = state_.shard.get_map();
-    absl::btree_set<TargetId> unread_ids = lister.get_unread_target_ids();
-    for (const TargetId target_id : last_page_.evacuated_target_ids) unread_ids.erase(target_id);
-    may_lack_pages_ = can_hold_all_copies(map, unread_ids);
-    if (!may_lack_pages_ && !has_gap_ && !should_require_all) return {};
-    absl::btree_set<std::string> names;
-    for (const TargetId target_id : unread_ids) {
-      if (should_require_all || map.find_target(target_id)->state != TargetState::kFailed)
-        names.insert(get_server_name(map, target_id));
+    std::vector<TargetId> awaited_ids;
+    for (const TargetId target_id : lister.get_unread_target_ids()) {
+      const bool is_announced = std::ranges::count(last_page_.evacuated_target_ids, target_id) == 0;
+      if (is_announced) unread_target_ids_.insert(target_id);
+      if ((is_announced || has_gap_) && !map.find_target(target_id)->is_declared_lost)
+        awaited_ids.push_back(target_id);
     }
-    if (names.empty()) return {};
-    return make_error(ErrorCode::kUnreachable,
-                      "its change log may continue on {}; start them, or run 'ridge server fail' for each",
-                      fmt::join(names, ", "));
+    if (RIDGE_IS_BUG_PLANTED("restore-ignores-late-targets") && awaited_ids.size() < kChangeLogCopyCount) {
+      unread_target_ids_.clear();
+      return {};
+    }
+    if (awaited_ids.empty()) return {};
+    return make_error(
+        ErrorCode::kUnreachable,
+        "its change log may continue on {}; start them, or run 'ridge server fail NODE --target ID' "
+        "for each one that is lost",
+        describe_targets(map, awaited_ids));
   }
 
-  Task<Status> find_last_page(bool should_require_all_targets) {
+  Task<Status> find_last_page() {
     const size_t target_count = state_.shard.get_map().targets.size();
     has_gap_ = false;
+    unread_target_ids_.clear();
     PageLister lister(connection_, last_blob_id_);
     std::optional<StoredPage> last_page;
     for (auto pages = co_await lister.list_next_pages(); !pages.empty();
@@ -139,8 +142,8 @@ class Replay {
       RIDGE_CO_ASSIGN(last_page_, co_await read_page(connection_, *last_page));
       last_blob_id_ = last_page->blob.blob_id;
     }
-    if (last_page_.target_count <= target_count)
-      co_return check_unread_targets(lister, should_require_all_targets);
+    has_damaged_tail_ = lister.get_last_damaged_blob_id() > last_blob_id_;
+    if (last_page_.target_count <= target_count) co_return check_unread_targets(lister);
     RIDGE_CO_TRY(co_await report_targets(false));
     co_return make_error(ErrorCode::kBusy, "targets were added after the backup");
   }
@@ -152,7 +155,7 @@ class Replay {
     fragments_.reset();
     co_await visit_pages(connection_, lister, std::bind_front(&Replay::apply_page, this));
     RIDGE_CO_TRY(page_status_);
-    co_return check_unread_targets(lister, false);
+    co_return check_unread_targets(lister);
   }
 
   Task<> apply_page(BlobId blob_id, Result<ChangeLogPage> page) {
@@ -186,7 +189,8 @@ class Replay {
     const BackgroundTransaction transaction(state_.leadership);
     ChangeLogState& log = state_.changes.modify_state(state_.leadership);
     log.needs_replay = false;
-    log.has_lost_tail = last_page_.is_unsealed || may_lack_pages_;
+    log.has_lost_tail = last_page_.is_unsealed || has_damaged_tail_;
+    log.unread_target_ids.assign(unread_target_ids_.begin(), unread_target_ids_.end());
     log.restored_end_sequence = next_sequence_;
     log.backed_up_sequence = log.first_sequence = log.end_sequence =
         std::max(log.end_sequence, next_sequence_ + kSequenceMargin);
@@ -194,6 +198,7 @@ class Replay {
     log.next_page_number += to_integer(last_blob_id_) - to_integer(first_blob_id_) + kGrantMargin +
                             get_runtime().get_random()() % kGrantMargin;
     log.evacuated_target_ids.clear();
+    log.unannounced_target_ids = last_page_.evacuated_target_ids;
     log.announced_target_count = std::max(log.announced_target_count, last_page_.target_count);
 
     uint64_t& grant_sequence = state_.totals.modify().last_grant_sequence;
@@ -216,7 +221,8 @@ class Replay {
 
   BlobId last_blob_id_ = first_blob_id_;
   ChangeLogPage last_page_{.evacuated_target_ids = state_.changes.get_state().evacuated_target_ids};
-  bool may_lack_pages_ = false;
+  absl::btree_set<TargetId> unread_target_ids_;
+  bool has_damaged_tail_ = false;
   bool has_gap_ = false;  // Batches before the last page are on none of the targets that this attempt read.
 
   Status page_status_;

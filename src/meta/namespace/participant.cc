@@ -57,7 +57,13 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
     insert_prepared(std::move(record), get_time() + kQueryInterval);
     return PrepareReply{token};
   };
-  co_return co_await services_.shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare);
+  Shard& shard = services_.shard;
+  if (const AcknowledgementGate* gate = shard.get_acknowledgement_gate())
+    RIDGE_CO_TRY(gate->check_admission());
+  RIDGE_CO_ASSIGN(const PrepareReply reply,
+                  co_await shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare));
+  if (AcknowledgementGate* gate = shard.get_acknowledgement_gate()) co_await gate->wait_before_vote();
+  co_return reply;
 }
 
 void Participant::finish(Transaction& transaction, const TransactionId& transaction_id,

@@ -83,5 +83,7 @@ def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
     cluster.run_local("up")
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
-    assert cluster.run("backup", "diff", cluster.directory / "backup").stdout == b""
+    # The change log of format 1 does not show whether its end is missing.
+    diff = cluster.run("backup", "diff", cluster.directory / "backup", exit_code=None)
+    assert diff.stdout == b"" and (diff.returncode == 0 or b"sealed page" in diff.stderr)
     cluster.run("fsck")

@@ -6,6 +6,7 @@
 #include "admin/file_admin.h"
 #include "backup/comparison.h"
 #include "backup/create.h"
+#include "cluster/operator_command.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "support/restored_cluster.h"
@@ -63,16 +64,60 @@ Task<Status> BackupCheck::check_contents(Client& client, File file) {
   co_return {};
 }
 
+Task<> BackupCheck::make_last_changes() {
+  const std::vector<std::string>& names = cluster_.get_storage_names();
+  const bool has_outage = draw_boolean(0.4);
+  if (has_outage && draw_boolean(0.7)) late_server_name_ = draw_element(names);
+  for (const std::string& name : names) {
+    if (has_outage && name != late_server_name_) cluster_.get_host(name).kill();
+  }
+  if (!has_outage && draw_boolean(0.3)) co_await fill_storage_disks(cluster_);
+  co_await sleep_for(get_random_duration(0s, 5s));
+
+  NamespaceClient& client = client_.get_namespace();
+  if (const auto status = co_await with_timeout(5s, client.unlink({}, kRootInode, "deleted-last"));
+      status && *status)
+    changed_paths_.insert("/deleted-last");
+  else
+    EXPECT_TRUE(has_outage) << "no convergence: a deletion fails although all servers run";
+  if (draw_boolean(0.5)) {
+    const auto reply = co_await with_timeout(5s, client.make_directory({}, kRootInode, "created-last", 0755));
+    if (reply && *reply) changed_paths_.insert("/created-last");
+  }
+  if (!late_server_name_.empty()) cluster_.get_host(late_server_name_).kill();
+}
+
+Task<> BackupCheck::recover_storage_servers() {
+  for (const std::string& name : cluster_.get_storage_names()) {
+    cluster_.get_host(name).get_disk().set_conditions({});
+    if (name != late_server_name_) cluster_.start_node(name);
+  }
+  if (co_await cluster_.wait_until_ready(12s)) co_return;
+  if (!late_server_name_.empty()) cluster_.start_node(late_server_name_);
+  if (co_await cluster_.wait_until_ready(30s)) co_return;
+  // No server knows a disk that was added after the backup and has been replaced since.
+  const std::shared_ptr<const ClusterMap> map = cluster_.get_connection().get_map();
+  for (const TargetInfo& target : map->targets) {
+    if (target.state == TargetState::kUp || target.is_declared_lost) continue;
+    increment_counter("operation: fail a target for a restore");
+    EXPECT_OK(co_await send_operator_command(
+        cluster_.get_connection(),
+        ChangeServerRequest{get_server_name(*map, target.id), ServerAction::kFail, target.id}));
+  }
+}
+
 Task<> BackupCheck::check_restore() {
   for (const std::string& name : cluster_.get_storage_names()) cluster_.start_node(name);
   CO_ASSERT_OK(co_await cluster_.wait_until_ready());
   co_await sleep_for(get_random_duration(0s, 5s));
+  get_hooks().has_injected_fault = true;
   std::vector<File> intact_files;
   for (const File& file : files_) {
     if (co_await check_contents(client_, file)) intact_files.push_back(file);
   }
-  CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, kRootInode, "deleted-last"));
+  co_await make_last_changes();
   co_await restore_metadata(cluster_, {kBackupPath});
+  co_await recover_storage_servers();
   CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore";
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster_.get_connection_options()}));
@@ -80,14 +125,12 @@ Task<> BackupCheck::check_restore() {
     increment_counter("check: unchanged file restored");
     EXPECT_OK(co_await check_contents(*client, file)) << "data loss by a restore: " << file.path;
   }
-  bool is_deletion_named = false;
   const Status status = co_await compare_with_change_log(
-      client->get_connection(), kBackupPath, {}, [&](const std::string& path, std::string_view /*change*/) {
-        is_deletion_named |= path == "/deleted-last";
-      });
+      client->get_connection(), kBackupPath, {},
+      [&](const std::string& path, std::string_view /*change*/) { changed_paths_.erase(path); });
   if (!status) co_return;
   increment_counter("check: complete backup diff");
-  EXPECT_TRUE(is_deletion_named) << "unsafe answer: backup diff omits a deletion";
+  EXPECT_THAT(changed_paths_, testing::IsEmpty()) << "unsafe answer: backup diff omits a change";
 }
 
 }  // namespace ridge

@@ -14,8 +14,8 @@ class BackupCheck {
 
   Task<> back_up_files();
   Task<> stop_conversions();
-  // Each of those files that is readable now must be so afterwards. `backup diff` must name a deletion of the
-  // last moment, or fail.
+  // Each of those files that is readable now must be so afterwards. `backup diff` must name the changes of
+  // the last moment, or fail.
   Task<> check_restore();
 
  private:
@@ -26,11 +26,16 @@ class BackupCheck {
   };
 
   Task<> convert_files();
+  // In some runs, all targets are full or down meanwhile, or all but those of one server.
+  Task<> make_last_changes();
+  Task<> recover_storage_servers();
   static Task<Status> check_contents(Client& client, File file);
 
   SimulatedCluster& cluster_;
   Client& client_;
   std::vector<File> files_;
+  std::string late_server_name_;         // It alone gets the last pages, and starts last after the restore.
+  std::set<std::string> changed_paths_;  // By the acknowledged changes of make_last_changes().
   bool should_stop_ = false;
   TaskGroup conversions_;
 };

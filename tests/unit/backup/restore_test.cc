@@ -23,6 +23,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+template <typename T>
+Task<> expect_success(Task<T> operation) {
+  EXPECT_OK(co_await operation);
+}
+
 class RestoreTest {
  public:
   explicit RestoreTest(SimulatedClusterOptions options = {}) : cluster(get_simulator(), std::move(options)) {}
@@ -181,12 +186,15 @@ SIMULATION_TEST_F(RestoreTest, ChangeLogNamesWhatEachRestoreTookBack) {
 
   // These changes outlast an outage of the targets, and a crash of the leaders during it.
   for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
-  CO_ASSERT_OK(co_await client->set_attributes({}, truncated.inode_id, {.size = 3}));
-  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+  TaskGroup changes;
+  changes.spawn(expect_success(client->set_attributes({}, truncated.inode_id, {.size = 3})));
+  changes.spawn(expect_success(client->get_namespace().unlink({}, kRootInode, "deleted")));
+  co_await sleep_for(2s);
   for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
   for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
   for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
   CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  co_await changes.join();
   for (const char* path : {"/created", "/temporary"}) CO_ASSERT_OK(co_await put_file(path, path));
   CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "temporary"));
   co_await sleep_for(30s);
@@ -277,6 +285,10 @@ Task<> restore_with_late_servers(Duration failure_delay, Duration start_delay) {
   for (const char* name : {"storage-0", "storage-1"}) cluster.get_host(name).kill();
   for (const char* name : {"storage-2", "storage-3"}) cluster.start_node(name);
   co_await sleep_for(500ms);
+  // The change log continues on other targets only once its last ones are declared lost.
+  for (const char* name : {"storage-0", "storage-1"})
+    CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
+                                                ChangeServerRequest{name, ServerAction::kFail}));
   CO_ASSERT_OK(co_await test.put_file("/created", ""));
 
   test.client.reset();
@@ -294,6 +306,83 @@ SIMULATION_TEST(Restore, WaitsForServersThatMayFillAGapInTheChangeLog) {
 
 SIMULATION_TEST(Restore, ShortFailureDelayDoesNotEndTheWaitForAllTargets) {
   co_await restore_with_late_servers(1s, 6s);
+}
+
+// Only storage-0 has the page of a deletion, and it is down when the metadata is restored.
+Task<> restore_without_last_page(RestoreTest& test) {
+  co_await test.back_up_new_files();
+  CO_ASSERT_OK(co_await wait_for_resync(test.cluster.get_connection()));
+  const std::vector<std::string> names{"storage-1", "storage-2", "storage-3"};
+  for (const std::string& name : names) test.cluster.get_host(name).kill();
+  co_await sleep_for(5s);
+  CO_ASSERT_OK(co_await test.client->get_namespace().unlink({}, kRootInode, "0"));
+  test.cluster.get_host("storage-0").kill();
+  test.client.reset();
+  co_await restore_metadata(test.cluster, {"/backups/1"});
+  for (const std::string& name : names) test.cluster.start_node(name);
+}
+
+SIMULATION_TEST_F(RestoreTest, WaitsForTheOnlyCopyOfTheLastPageBeyondTheFailureDelay) {
+  co_await restore_without_last_page(*this);
+  EXPECT_FALSE(co_await cluster.wait_until_ready(3min));
+  cluster.start_node("storage-0");
+  co_await wait_for_restore();
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("deleted /0"));
+}
+
+SIMULATION_TEST_F(RestoreTest, DiffFailsUntilAServerThatTheRestoreSkippedReturns) {
+  co_await restore_without_last_page(*this);
+  CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
+                                              ChangeServerRequest{"storage-0", ServerAction::kFail}));
+  co_await wait_for_restore();
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre(describe_error(ErrorCode::kDataUnavailable)));
+  cluster.start_node("storage-0");
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("deleted /0"));
+}
+
+SIMULATION_TEST_F(RestoreTest, SealedShardAcceptsNoChangeWhileAllTargetsAreDown) {
+  co_await back_up_new_files();
+  co_await sleep_for(30s);
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  co_await sleep_for(10s);
+  const Status status = co_await client->get_namespace().unlink({}, kRootInode, "0");
+  EXPECT_THAT(status ? "" : status.error().message, testing::HasSubstr("it needs one of storage-"));
+  EXPECT_OK(co_await client->get_namespace().lookup({}, kRootInode, "0"));
+}
+
+SIMULATION_TEST_F(RestoreTest, DiffNamesACrossShardChangeOfTheLastMomentOrFails) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  std::string name;
+  for (ShardId shard_id = get_shard_id(kRootInode); shard_id == get_shard_id(kRootInode);) {
+    name += 'a';
+    CO_ASSERT_ASSIGN(const auto reply,
+                     co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
+    shard_id = get_shard_id(reply.attributes.inode_id);
+  }
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(
+      co_await list_changes("/backups/1"),
+      testing::Contains(testing::AnyOf("created /" + name, describe_error(ErrorCode::kDataUnavailable))));
+}
+
+SIMULATION_TEST(Restore, FullTargetsAllowDeletionsAndDiffReportsThatItMayLackThem) {
+  RestoreTest test({.target = {.capacity_bytes = 4 * kMiB}});
+  co_await test.back_up_new_files();
+  co_await sleep_for(30s);
+  co_await fill_storage_disks(test.cluster);
+  for (size_t index = 0; index < test.inode_ids.size(); ++index) {
+    CO_ASSERT_OK(co_await test.client->get_namespace().unlink({}, kRootInode, std::to_string(index)));
+    co_await sleep_for(100ms);
+  }
+  test.client.reset();
+  co_await restore_metadata(test.cluster, {"/backups/1"});
+  for (const std::string& name : test.cluster.get_storage_names())
+    test.cluster.get_host(name).get_disk().set_conditions({});
+  co_await test.wait_for_restore();
+  EXPECT_THAT(co_await test.list_changes("/backups/1"),
+              ElementsAre(RestoreTest::describe_error(ErrorCode::kDataUnavailable)));
 }
 
 SIMULATION_TEST_F(RestoreTest, DiffNamesAChangeThatFollowsAnOutageOfAllTargets) {
@@ -318,8 +407,7 @@ SIMULATION_TEST_F(RestoreTest, ReplacedBlobsStayUntilTheirSuccessorsAreLogged) {
         co_await admin.change_mirrors(inode_id, {.action = MirrorAction::kAddDataMirrors, .count = 1}));
   co_await sleep_for(30s);
   // The targets still delete blobs, but take no page.
-  for (const std::string& name : cluster.get_storage_names())
-    cluster.get_host(name).get_disk().set_conditions({.write_error_probability = 1});
+  co_await fill_storage_disks(cluster);
   for (const InodeId inode_id : inode_ids) {
     for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}})
       CO_ASSERT_OK(
