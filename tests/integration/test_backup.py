@@ -97,7 +97,8 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
     cluster.run("cp", "-r", "ridge:/run", tmp_path / "restored")
     for path in source_directory.iterdir():
         assert (tmp_path / "restored" / path.name).read_bytes() == path.read_bytes()
-    assert cluster.run("backup", "diff", tmp_path / "backup").stdout == b"unreadable ridge:/single\n"
+    diff = cluster.run("backup", "diff", tmp_path / "backup", exit_code=1)
+    assert diff.stdout == b"unreadable ridge:/single\n" and b"may continue on" in diff.stderr
     cluster.run("rm", "ridge:/single")
     cluster.run("fsck")
 
