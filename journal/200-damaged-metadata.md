@@ -60,4 +60,4 @@ writes that batch again.
 In one of 60,000 seeds, a digest comparison marked one of three nodes as damaged, and `crash-all` then restarted the other two. They waited for the first to
 prove that their disks were not old, and it waited for a leader. An override ends that, as for an empty disk. f564721 kept the fault injector from that
 schedule; an independent review called that looser, and it was reverted. A fix would let a replica whose log is intact answer the restart handshake
-without its store. That is a change to the model-checked restart rule, and is not built.
+without its store. That is a change to the model-checked restart rule, and was not built then (see journal 320).

@@ -1,19 +1,23 @@
 #pragma once
 
-// Discards the damaged store and log of one thread of a metadata node. The leaders of its groups then send it
-// snapshots, and the restart rule treats it as an old disk (docs/replication.md). Both functions retry after
-// disk errors.
+// Replaces the damaged store or log of one thread of a metadata node. The leaders of its groups then send it
+// snapshots (docs/replication.md). All functions retry after disk errors.
 
 #include "node/meta_directory.h"
 
 namespace ridge {
 
-// Records durably that the thread's data must not be used again.
+// Records durably that the thread's store must not be used again.
 Task<> mark_thread_damaged(const MetaNodeOptions& options, uint32_t thread_index, std::string reason);
 
-// Does nothing unless the thread is marked. Otherwise it waits until each of the thread's groups works
-// without this node, and then removes the data and the mark. Fails with kCorrupt if no other node is
-// configured.
-Task<Status> discard_damaged_data(const MetaNodeOptions& options, uint32_t thread_index);
+// Empties the store directory of a marked thread, and removes the mark. With an intact log it moves the store
+// aside at once. With a damaged log it waits until each of the thread's groups works without this node, and
+// removes both. Returns true while a store that was moved aside exists. Fails with kCorrupt if the thread is
+// marked and no other node is configured.
+Task<Result<bool>> replace_damaged_data(const MetaNodeOptions& options, uint32_t thread_index);
+
+// Removes the store that was moved aside, once each of the thread's groups serves requests. Call it after
+// ReplicaHost::open() has succeeded with `is_store_replaced`.
+Task<> remove_damaged_store(const MetaNodeOptions& options, uint32_t thread_index);
 
 }  // namespace ridge

@@ -30,10 +30,11 @@ class MetaThread {
         server_(std::move(listener), options.node.cluster_secret, options.node.transport),
         replica_client_(derive_server_key(options.node), options.node.transport) {}
 
-  Task<Status> run() {
+  Task<Status> run(bool is_store_replaced) {
     ReplicaHostOptions replica_options = options_.replica;
     replica_options.log_directory = get_log_directory(options_, thread_index_);
     replica_options.self = {identity_.node_id, address_};
+    replica_options.is_store_replaced = is_store_replaced;
     RIDGE_CO_ASSIGN(replica_host_, co_await ReplicaHost::open(replica_options, server_, replica_client_,
                                                               *store_, [this](Leadership& leadership) {
                                                                 return std::make_unique<GroupService>(
@@ -45,6 +46,7 @@ class MetaThread {
     TaskGroup tasks;
     tasks.spawn(task_internal::store_result(serve_requests(), status, &finished));
     tasks.spawn(task_internal::store_result(replica_host_->wait_for_failure(), disk_error, &finished));
+    if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));
     co_await finished.wait();
     while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
     co_return disk_error ? Status(*disk_error) : *status;
@@ -212,14 +214,14 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity&
   std::optional<MetaDiskMonitor> disk_monitor;
   if (thread_index == 0) disk_monitor.emplace(options.data_directory, identity.thread_count);
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
-    RIDGE_CO_TRY(co_await discard_damaged_data(options, thread_index));
+    RIDGE_CO_ASSIGN(const bool is_store_replaced, co_await replace_damaged_data(options, thread_index));
     auto store = co_await open_verified_store(options, thread_index, open_store, should_verify_store);
     Status status = store ? Status() : store.error();
     if (store) {
       RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
       MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store),
                         disk_monitor);
-      status = co_await thread.run();
+      status = co_await thread.run(is_store_replaced);
     }
     if (status || !is_disk_error(status.error().code)) co_return status;
     spdlog::error("metadata thread {} stops and recovers: {}", thread_index, status.error().message);

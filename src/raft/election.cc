@@ -17,10 +17,11 @@ void Node::tick_election() {
   if (++election_tick_count_ < election_timeout_ticks_) return;
   const bool is_new_round = (election_tick_count_ - election_timeout_ticks_) % kElectionTicks == 0;
   if (is_new_round) pre_votes_.clear();
-  // A learner or a removed member may hold the only log that the voters accept, so it campaigns too, but
+  // A replica that cannot serve may hold the only log that the voters accept, so it campaigns too, but
   // later. If there is a leader, that answers a removed member with kRemoved.
-  const bool is_voter = find_member(log_.get_latest_configuration().voters, options_.self.id) != nullptr;
-  if (!can_campaign() || (!is_voter && election_tick_count_ < 2 * election_timeout_ticks_)) return;
+  const bool can_serve = !is_state_machine_lost_ &&
+                         find_member(log_.get_latest_configuration().voters, options_.self.id) != nullptr;
+  if (!can_campaign() || (!can_serve && election_tick_count_ < 2 * election_timeout_ticks_)) return;
   // A candidate remains one meanwhile, so that votes that a slow disk delayed still count.
   pre_votes_.insert(options_.self.id);
   send_to_other_members({.type = MessageType::kPreVote, .position = log_.get_last_position()});

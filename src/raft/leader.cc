@@ -96,6 +96,10 @@ void Node::receive_append_reply(const Member& sender, const Message& message) {
   follower.silent_tick_count = 0;
   follower.is_slow = message.is_slow;
   follower.read_sequence = std::max(follower.read_sequence, std::min(message.read_sequence, read_sequence_));
+  if (message.is_state_machine_lost) {
+    follower.is_probing = follower.needs_snapshot = true;
+    return;
+  }
   if (!message.is_accepted) return handle_rejection(follower, message);
 
   if (follower.is_probing && message.matched_index >= log_.get_base().index) {

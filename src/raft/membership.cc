@@ -68,9 +68,10 @@ void Node::tick_transfer() {
     return;
   }
   if (is_changing_members()) return;
+  const bool can_serve = is_voter && !is_state_machine_lost_;
   const auto successor = std::ranges::find_if(voters, [&](const Member& voter) {
     return voter.id != options_.self.id && is_caught_up(voter.id) &&
-           !(is_voter && followers_.at(voter.id).is_slow);
+           !(can_serve && followers_.at(voter.id).is_slow);
   });
   transfer_tick_count_ = 0;
   if (successor == voters.end()) {
@@ -79,7 +80,7 @@ void Node::tick_transfer() {
   }
   const bool is_preferred =
       successor == voters.begin() && followers_.at(successor->id).healthy_tick_count >= kTransferDelayTicks;
-  if (!is_voter || is_slow_ || is_preferred) transfer_target_ = successor->id;
+  if (!can_serve || is_slow_ || is_preferred) transfer_target_ = successor->id;
 }
 
 void Node::continue_transfer() {

@@ -40,6 +40,9 @@ void Node::tick() {
 void Node::receive_message(const Member& sender, Message message) {
   notify_if_removed(sender);
   if (message.term > term_) adopt_term(message.term);
+  const bool is_request = message.type == MessageType::kHandshake || message.type == MessageType::kPreVote;
+  if (is_request && is_recovering() && !find_member(recent_senders_, sender.id))
+    recent_senders_.push_back(sender);
   if (message.type == MessageType::kHandshake) return receive_handshake(sender, message);
   if (message.type == MessageType::kHandshakeReply)
     return receive_handshake_reply(sender, std::move(message));
@@ -137,12 +140,14 @@ LogRecord Node::take_log_record(bool is_checkpoint) {
       is_checkpoint ? std::min(applied_index_, submitted_index_) : submitted_index_;
   pending_index_ = submitted_index_ = log_.get_last_index();
   is_saving_vote_ = std::exchange(has_unsaved_vote_, false);
-  has_unsaved_configuration_ = false;
+  const bool needs_configuration = std::exchange(has_unsaved_configuration_, false) || is_checkpoint;
   return {.term = term_,
           .voted_for = voted_for_,
           .commit_index = commit_index_,
           .previous = log_.get_position(previous_index),
-          .entries = log_.copy_entries_after(previous_index)};
+          .entries = log_.copy_entries_after(previous_index),
+          .previous_configuration =
+              needs_configuration ? std::optional(log_.get_configuration_at(previous_index)) : std::nullopt};
 }
 
 void Node::confirm_saved() {
@@ -176,15 +181,25 @@ void Node::compact_log(bool should_retain, uint64_t max_index) {
 }
 
 bool Node::can_install_snapshot(uint64_t term, Position position) const {
-  return term == term_ && !is_leader() && position.index > commit_index_ && !log_.contains(position);
+  if (term != term_ || is_leader()) return false;
+  if (is_state_machine_lost_) return position.index >= applied_index_;
+  return position.index > commit_index_ && !log_.contains(position);
 }
 
 void Node::install_snapshot(SnapshotMetadata snapshot) {
+  is_state_machine_lost_ = false;
+  has_unsaved_configuration_ = true;
+  needs_append_reply_ = true;
+  if (log_.contains(snapshot.position)) {
+    // The later entries stay, because an earlier run may have acknowledged them.
+    applied_index_ = snapshot.position.index;
+    commit_index_ = std::max(commit_index_, applied_index_);
+    matched_index_ = std::max(matched_index_, applied_index_);
+    return;
+  }
   log_ = Log(std::move(snapshot));
   commit_index_ = applied_index_ = matched_index_ = submitted_index_ = log_.get_last_index();
   pending_index_ = durable_index_ = 0;
-  has_unsaved_configuration_ = true;
-  needs_append_reply_ = true;
 }
 
 const Member* Node::find_active_leader() const {
@@ -232,6 +247,10 @@ void Node::receive_append(const Member& sender, Message message) {
   reset_election_timer();
   leader_read_sequence_ = std::max(leader_read_sequence_, message.read_sequence);
   retained_index_ = message.retained_index;
+  if (is_state_machine_lost_) {
+    needs_append_reply_ = true;
+    return;
+  }
 
   if (message.position.index > commit_index_ && !log_.contains(message.position)) {
     Message rejection = make_append_reply();
@@ -285,7 +304,8 @@ Message Node::make_append_reply() const {
           .is_recovering = is_recovering(),
           .matched_index = matched_index_,
           .durable_index = acknowledged_index_,
-          .is_slow = is_slow_};
+          .is_slow = is_slow_,
+          .is_state_machine_lost = is_state_machine_lost_};
 }
 
 void Node::receive_removal(const Message& message) {

@@ -62,6 +62,9 @@ class Node {
   // Drops the applied entries that every member holds or, without `should_retain`, all applied entries.
   // It keeps those after `max_index`.
   void compact_log(bool should_retain, uint64_t max_index = UINT64_MAX);
+  // Until install_snapshot(), the replica has only its log. It takes no entries and asks for a snapshot. It
+  // still answers handshakes and votes, and if it wins an election it replicates its log and hands over.
+  void mark_state_machine_lost() { is_state_machine_lost_ = true; }
   // Returns whether a snapshot that the leader of `term` sent is still needed.
   bool can_install_snapshot(uint64_t term, Position position) const;
   // The state machine now holds the snapshot. It must be durable before the next log record is.
@@ -89,6 +92,7 @@ class Node {
   // The group has removed this replica, so its data can be deleted.
   bool is_removed() const { return is_removed_; }
   bool has_state() const { return log_.get_last_index() > 0; }
+  bool is_state_machine_lost() const { return is_state_machine_lost_; }
   bool is_changing_members() const { return log_.get_latest_configuration_index() > commit_index_; }
   uint64_t get_term() const { return term_; }
   uint64_t get_commit_index() const { return commit_index_; }
@@ -202,6 +206,7 @@ class Node {
   uint64_t retained_index_ = 0;
   bool is_removed_ = false;
   bool is_slow_ = false;
+  bool is_state_machine_lost_ = false;
   std::vector<OutgoingMessage> outbox_;
   std::vector<OutgoingMessage> held_messages_;
 
@@ -230,6 +235,8 @@ class Node {
   uint64_t recovery_tick_count_ = 0;
   uint64_t leader_report_tick_count_ = 0;  // Counts down after a member has reported a leader.
   bool is_recovery_overridden_ = false;
+  // The senders of requests since the last handshakes. A member that this log lacks may have a newer log.
+  std::vector<Member> recent_senders_;
 
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;

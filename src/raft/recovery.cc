@@ -23,8 +23,10 @@ void Node::tick_recovery() {
 
 void Node::send_handshakes() {
   std::vector<Member> members = list_other_members();
-  for (const Member& voter : restart_proof_ ? restart_proof_->list_voters() : std::vector<Member>()) {
-    if (voter.id != options_.self.id && !find_member(members, voter.id)) members.push_back(voter);
+  std::vector<Member> candidates = std::exchange(recent_senders_, {});
+  if (restart_proof_) std::ranges::move(restart_proof_->list_voters(), std::back_inserter(candidates));
+  for (const Member& member : candidates) {
+    if (member.id != options_.self.id && !find_member(members, member.id)) members.push_back(member);
   }
   for (const Member& member : members) {
     send_message(member, {.type = MessageType::kHandshake, .nonce = options_.nonce});

@@ -61,6 +61,8 @@ struct LogRecord {
   uint64_t commit_index = 0;  // A lower bound.
   Position previous;
   std::vector<Entry> entries;
+  // In effect at `previous`. Every record that can replace the whole log has it.
+  std::optional<Configuration> previous_configuration;
 };
 
 enum class MessageType : uint8_t {
@@ -98,7 +100,8 @@ struct Message {
   MetaNodeId leader_id{};      // kHandshakeReply: the leader that the sender has heard from recently.
   // kHandshakeReply: the latest configuration, preceded by the one before it if it may be uncommitted.
   std::vector<Configuration> configurations;
-  bool is_slow = false;  // kAppendReply: see Node::set_slow().
+  bool is_slow = false;                // kAppendReply: see Node::set_slow().
+  bool is_state_machine_lost = false;  // kAppendReply: see Node::mark_state_machine_lost().
 };
 
 }  // namespace ridge::raft

@@ -104,6 +104,11 @@ bool GroupStore::try_apply(std::span<const Bytes> write_lists, const raft::Snaps
   return try_write_with_record({.active_space = record_.active_space, .snapshot = applied});
 }
 
+bool GroupStore::try_record_data_loss(const raft::SnapshotMetadata& log_base) {
+  batch_.clear();
+  return try_write_with_record({.snapshot = log_base, .is_data_lost = true});
+}
+
 bool GroupStore::try_clear_staging() {
   const std::string begin = make_staging_prefix();
   const std::string end = get_prefix_end(begin);

@@ -16,6 +16,7 @@ class GroupStore {
     uint32_t format_version = 0;
     uint8_t active_space = 0;
     raft::SnapshotMetadata snapshot;
+    bool is_data_lost = false;  // The keys were in a damaged store. `snapshot` is where the log starts.
   };
 
   // Returns the record of every group in `store`.
@@ -26,6 +27,7 @@ class GroupStore {
 
   const raft::SnapshotMetadata& get_applied() const { return record_.snapshot; }
 
+  bool is_data_lost() const { return record_.is_data_lost; }
   uint64_t get_read_count() const { return read_count_; }
 
   // These three are as in KeyValueStore, within the active space.
@@ -37,6 +39,7 @@ class GroupStore {
 
   // Applies write lists (replica/write_list.h) and records `applied`. Applying a list twice is harmless.
   [[nodiscard]] bool try_apply(std::span<const Bytes> write_lists, const raft::SnapshotMetadata& applied);
+  [[nodiscard]] bool try_record_data_loss(const raft::SnapshotMetadata& log_base);
   [[nodiscard]] bool try_clear_staging();
   [[nodiscard]] bool try_stage(const Bytes& write_list);
   // Makes the staging space the active one, and erases the other.

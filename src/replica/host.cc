@@ -54,6 +54,7 @@ class ReplicaHost::Implementation {
     RIDGE_CO_ASSIGN(auto logs, co_await log_file_.replay(std::move(applied)));
     for (auto& [shard_id, record] : records)
       add_replica(shard_id, std::move(record), std::move(logs[shard_id]));
+    if (context_.options.is_store_replaced) RIDGE_CO_TRY(co_await add_replicas_without_data(std::move(logs)));
     RIDGE_CO_TRY(co_await save_log(true));
 
     service_.emplace(server, kReplicaRoute);
@@ -93,7 +94,8 @@ class ReplicaHost::Implementation {
 
   Status apply_override(ShardId shard_id, void (raft::Node::*override_function)()) {
     Replica* replica = find_replica(shard_id);
-    if (replica == nullptr || !replica->get_node().has_state()) return make_missing_replica_error(shard_id);
+    if (replica == nullptr || !replica->get_node().has_state() || replica->get_node().is_state_machine_lost())
+      return make_missing_replica_error(shard_id);
     spdlog::warn("group {}: an operator overrides the safety rules", shard_id);
     (replica->get_node().*override_function)();
     request_processing(shard_id);
@@ -116,6 +118,17 @@ class ReplicaHost::Implementation {
     request_processing(shard_id);
     replicas_[shard_id] = std::make_unique<Replica>(context_, shard_id, std::move(record), std::move(saved));
     return find_replica(shard_id);
+  }
+
+  Task<Status> add_replicas_without_data(absl::btree_map<ShardId, raft::LogRecord> logs) {
+    for (auto& [shard_id, log] : logs) {
+      if (replicas_.contains(shard_id) || !log.previous_configuration) continue;
+      const raft::SnapshotMetadata log_base{log.previous, *log.previous_configuration};
+      while (!GroupStore(context_.store, shard_id, {}).try_record_data_loss(log_base))
+        co_await sleep_for(kStoreRetryInterval);
+      add_replica(shard_id, {.snapshot = log_base, .is_data_lost = true}, std::move(log));
+    }
+    co_return co_await context_.store.flush();
   }
 
   void request_processing(ShardId shard_id) {

@@ -33,7 +33,7 @@ Task<Status> format_groups(KeyValueStore& store, std::vector<GroupDefinition> gr
 using GroupFormatter = std::function<Task<Status>(KeyValueStore& store, std::vector<GroupDefinition> groups)>;
 
 enum class ReplicaRole : uint8_t {
-  kRecovering = 0,  // It has started, and may not vote until it has proof that its disk is not old.
+  kRecovering = 0,  // It lacks proof that its disk is not old, or a snapshot to replace a damaged store.
   kLearner,
   kFollower,  // Also while it campaigns.
   kLeader,
@@ -60,6 +60,8 @@ struct GroupStatus {
 struct ReplicaHostOptions {
   std::string log_directory;  // Created if it is missing. Not the directory of the store.
   GroupMember self;
+  // The store replaces a damaged one. A group that only the log has keeps that log, and asks for a snapshot.
+  bool is_store_replaced = false;
   // The heartbeat interval. An election starts after 10 to 15 ticks without a leader.
   Duration tick_interval = 100ms;
   // After this much log, the store is flushed and the older log is removed.

@@ -91,6 +91,7 @@ void merge_record(raft::LogRecord& log, raft::LogRecord record) {
     std::ranges::move(record.entries, std::back_inserter(log.entries));
     record.entries = std::move(log.entries);
     record.previous = log.previous;
+    record.previous_configuration = std::move(log.previous_configuration);
   }
   log = std::move(record);
 }
@@ -129,7 +130,9 @@ Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> LogFile::replay(
   for (const uint64_t sequence : sequences) {
     RIDGE_CO_TRY(co_await replay_segment(sequence, sequence == sequences.back(), logs));
   }
-  absl::erase_if(logs, [&](const auto& pair) { return !applied.contains(pair.first); });
+  // After a failed sync, a crash could bring a removed segment back behind the next one, or drop a listed
+  // one.
+  RIDGE_CO_TRY(co_await file_system.sync_directory(directory_));
   for (const auto& [shard_id, position] : applied) {
     raft::LogRecord& log = logs[shard_id];
     if (log.previous.index > position.index) {
@@ -170,8 +173,7 @@ Task<Status> LogFile::replay_segment(uint64_t sequence, bool is_last, ReplayedLo
   }
   if (offset == 0) {
     if (!is_last) co_return make_corruption_error(path, "its first batch is invalid");
-    RIDGE_CO_TRY(co_await file_system.remove(path));
-    co_return co_await file_system.sync_directory(directory_);
+    co_return co_await file_system.remove(path);
   }
   if (is_last) {
     // What is replayed counts as durable. After a failed sync, only another write makes the last batch so.

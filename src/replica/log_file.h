@@ -19,8 +19,8 @@ class LogFile {
   explicit LogFile(std::string directory) : directory_(std::move(directory)) {}
 
   // Reads every segment. `applied` holds the position of each group's state machine. Returns for each of
-  // these groups one record whose `previous` is that position. A torn last batch is dropped, and any other
-  // damage is kCorrupt. Call it first, then start_segment().
+  // these groups one record whose `previous` is that position, and for any other group its whole log. A torn
+  // last batch is dropped, and any other damage is kCorrupt. Call it first, then start_segment().
   Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> replay(
       absl::btree_map<ShardId, raft::Position> applied);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/checksum.h"
+#include "base/simulation_hooks.h"
 #include "replica/write_list.h"
 
 namespace ridge {
@@ -31,18 +32,21 @@ Replica::Replica(ReplicaContext& context, ShardId shard_id, GroupStore::Record r
       shard_id_(shard_id),
       store_(context.store, shard_id, std::move(record)),
       node_(make_node_options(context.options), store_.get_applied(), std::move(saved)) {
+  if (store_.is_data_lost() && !RIDGE_IS_BUG_PLANTED("lost-store-counts-as-complete"))
+    node_.mark_state_machine_lost();
   tasks_.spawn(run_applier());
 }
 
 GroupStatus Replica::get_status() const {
   const raft::Configuration& configuration = node_.get_log().get_latest_configuration();
   const bool is_voter = raft::find_member(configuration.voters, context_.options.self.id) != nullptr;
+  const bool is_recovering = node_.is_recovering() || node_.is_state_machine_lost();
   const GroupMember* leader = node_.find_active_leader();
   return {.shard_id = shard_id_,
-          .role = node_.is_leader()       ? ReplicaRole::kLeader
-                  : node_.is_recovering() ? ReplicaRole::kRecovering
-                  : is_voter              ? ReplicaRole::kFollower
-                                          : ReplicaRole::kLearner,
+          .role = is_recovering       ? ReplicaRole::kRecovering
+                  : node_.is_leader() ? ReplicaRole::kLeader
+                  : is_voter          ? ReplicaRole::kFollower
+                                      : ReplicaRole::kLearner,
           .term = node_.get_term(),
           .leader_id = leader == nullptr ? MetaNodeId{} : leader->id,
           .last_index = node_.get_log().get_last_index(),
@@ -73,8 +77,10 @@ void Replica::track_stalls() {
 void Replica::tick() {
   track_stalls();
   node_.tick();
-  digest_checker_.tick();
-  snapshot_sender_.tick();
+  if (!node_.is_state_machine_lost()) {
+    digest_checker_.tick();
+    snapshot_sender_.tick();
+  }
   if (incoming_snapshot_ && ++incoming_snapshot_->idle_tick_count > kSnapshotTimeoutTicks) {
     incoming_snapshot_.reset();
     has_stale_staging_ = true;
@@ -122,7 +128,7 @@ uint64_t Replica::find_batch_end(uint64_t index) const {
 }
 
 Task<bool> Replica::apply_entries() {
-  if (is_group_blocked(shard_id_)) co_return false;
+  if (is_group_blocked(shard_id_) || node_.is_state_machine_lost()) co_return false;
   // The service must be gone before entries of a later term change the store below it.
   update_leader_term();
   const raft::Log& log = node_.get_log();

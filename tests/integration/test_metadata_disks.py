@@ -49,6 +49,17 @@ def test_damaged_node_rebuilds_itself(start_cluster: Callable[..., Cluster], tmp
     cluster.run("fsck")
 
 
+def test_damaged_store_and_full_restart_need_no_override(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=1, meta_count=3)
+    cluster.write_file("/contents", b"saved contents")
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    flip_bit(cluster.directory / "meta-0/thread-0/store/CURRENT", 10)
+    cluster.run_local("start", "meta-0", "meta-1", "meta-2")
+    cluster.run("metadata", "wait")
+    assert cluster.read_file("/contents") == b"saved contents"
+    wait_until(lambda: count_rebuilds(cluster) == 1, "the damaged store is removed")
+
+
 def test_only_copy_is_kept(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/contents", b"saved contents")

@@ -213,7 +213,7 @@ Task<> FaultInjector::inject_meta_write_errors(std::string host_name, Duration d
 // A failed read silently falsifies a snapshot of the simulated store. A node joins or falls behind, so that
 // it may need one.
 Task<> FaultInjector::inject_meta_read_errors(std::string host_name, Duration duration) {
-  if (!co_await begin_meta_damage(host_name, true)) co_return;
+  if (!co_await begin_meta_damage(host_name, false)) co_return;
   increment_counter("fault: meta-read-errors");
   DiskConditions conditions = scenario_.disk_conditions;
   conditions.read_error_probability = draw_value({0.3, 1.0});
@@ -226,14 +226,21 @@ Task<> FaultInjector::inject_meta_read_errors(std::string host_name, Duration du
   co_await end_meta_damage();
 }
 
+// While the log is intact, the other nodes may restart too.
 Task<> FaultInjector::corrupt_meta_disk(std::string host_name, Duration duration) {
-  if (!co_await begin_meta_damage(host_name, true)) co_return;
+  const bool may_damage_log = draw_boolean(0.5);
+  if (!co_await begin_meta_damage(host_name, may_damage_log)) co_return;
   increment_counter("fault: meta-bit-rot");
   SimulatedHost& host = cluster_.get_host(host_name);
   host.crash();
-  for (int count = draw_value({1, 30}); count > 0; --count)
-    host.get_disk().corrupt_random_byte(get_thread_directory(cluster_.get_meta_options(host_name), 0));
-  co_await sleep_for(duration);
+  const MetaNodeOptions& options = cluster_.get_meta_options(host_name);
+  const std::string directory =
+      may_damage_log ? get_thread_directory(options, 0) : get_store_directory(options, 0);
+  for (int count = draw_value({1, 30}); count > 0; --count) host.get_disk().corrupt_random_byte(directory);
+  if (!may_damage_log && draw_boolean(0.5))
+    co_await crash_all_servers(host_name, duration);
+  else
+    co_await sleep_for(duration);
   co_await end_meta_damage();
 }
 
@@ -341,6 +348,8 @@ Task<Status> FaultInjector::recover_cluster() {
         host, [&] { return replace_corrupt_targets(host.get_disk(), cluster_.get_storage_options(name)); });
     cluster_.start_node(name);
   }
+  // The root group still reports a server as up that has just restarted, and is about to refuse its disk.
+  co_await sleep_for(200ms);
   for (const TimePoint deadline = get_time() + kRecoveryTimeout;; co_await sleep_for(200ms)) {
     for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {
       for (const std::string& name : *names) restart_exited_node(name);

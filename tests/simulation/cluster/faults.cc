@@ -111,7 +111,7 @@ Task<std::string> FaultInjector::wait_for_trigger(HostKind kind) {
   co_return host_name;
 }
 
-// With three replicas, an empty disk and a restart of another node leave a group unavailable by design.
+// With three replicas, a lost log and a restart of another node leave a group unavailable by design.
 bool FaultInjector::may_restart(const std::string& host_name) const {
   return !host_name.starts_with("meta") || !is_replacing_meta_node_;
 }

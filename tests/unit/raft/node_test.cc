@@ -126,6 +126,26 @@ TEST(RaftNode, CheckerReportsTheEntryThatAnOverrideLoses) {
   EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("commits a different entry"));
 }
 
+TEST(RaftNode, RestartedVotersLearnOfAMemberThatTheirLogsLack) {
+  TestGroup group = start_group(3, 1);
+  const TestGroup::Disk old_disk = group.get_disk(2);
+  group.paused_nodes = {3};
+  group.desired.voters[0] = TestGroup::make_member(4);
+  group.run_ticks(60);
+  ASSERT_FALSE(group.get_node(1).has_state());
+  const uint64_t index = commit_entry(group);
+  group.paused_nodes = {2, 3};
+  group.run_ticks(30);
+  ASSERT_EQ(group.find_leader(), 0);
+  group.get_disk(2) = old_disk;
+  for (const uint32_t number : {2, 3}) group.restart_node(number);
+  group.packets.clear();
+  group.paused_nodes = {};
+  group.run_ticks(60);
+  ASSERT_NE(group.find_leader(), 0);
+  EXPECT_GT(commit_entry(group), index);
+}
+
 TEST(RaftNode, FourOfFiveStartButThreeDoNot) {
   for (const uint32_t missing_count : {1, 2}) {
     TestGroup group = start_group(5);

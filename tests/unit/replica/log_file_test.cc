@@ -66,6 +66,22 @@ SIMULATION_TEST_F(LogFileTest, DropsTornLastBatchForGood) {
   EXPECT_EQ(*co_await replay_entries(), "abx");
 }
 
+SIMULATION_TEST_F(LogFileTest, RemovedSegmentDoesNotReturnAfterAPowerLoss) {
+  SimulatedDisk& disk = simulator.get_host("test").get_disk();
+  const std::string removed_segment = "/log/0000000000000003.log";
+  for (int round = 0; round < 40; ++round) {
+    disk.wipe();
+    co_await write_entries();
+    CO_ASSERT_OK(co_await replace_file(removed_segment, ""));
+    // An earlier run removed the empty segment, and its sync of the directory failed.
+    CO_ASSERT_OK(co_await disk.remove(removed_segment));
+    CO_ASSERT_OK(co_await replay_entries());
+    CO_ASSERT_OK(co_await disk.open("/log/0000000000000002.log", {.should_create = true}));
+    disk.lose_power();
+    CO_ASSERT_OK(co_await replay_entries());
+  }
+}
+
 SIMULATION_TEST_F(LogFileTest, ReportsDamageBeforeTheLastBatch) {
   for (const uint64_t block_index : {0, 1}) {
     for (const uint64_t offset : {0, 4, 24, 50}) {
