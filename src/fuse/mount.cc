@@ -72,7 +72,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
   RIDGE_CO_TRY(session.mount(options, make_operations(), context));
-  tasks.spawn(task_internal::store_result(session.serve(report_ready), status, &stopped));
+  tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
   tasks.cancel_all();
   co_await with_timeout(kDrainTimeout, wait_for_requests(context));

@@ -119,7 +119,7 @@ void Request::finish(const Status& status) {
 Task<Status> Request::run_until_interrupted(Task<Status> task) {
   std::optional<Status> status;
   TaskGroup group;
-  group.spawn(task_internal::store_result(std::move(task), status, &wait_ended_));
+  group.spawn(store_result(std::move(task), status, &wait_ended_));
   co_await wait_ended_.wait();
   co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
 }

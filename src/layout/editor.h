@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "layout/blob_receipt.h"
 #include "layout/cluster_map.h"
 #include "layout/file_layout.h"
 #include "layout/resync_plan.h"
@@ -39,11 +40,14 @@ struct ChunkWrite {
   // is current in the chunk or it replaces the whole chunk. Immediate sync requires them, and all parity.
   std::vector<Layer> extra_layers;
   RedundancyMode redundancy_mode = RedundancyMode::kRequired;
+  // One for each blob of `layer`, then of each extra layer, in the order of visit_blobs().
+  absl::InlinedVector<BlobReceipt, 2> receipts;
 
   bool has_redundancy() const { return layer.parity || !extra_layers.empty(); }
   void remove_redundancy() {
     layer.parity.reset();
     extra_layers.clear();
+    receipts.resize(layer.units.size());
   }
 };
 

@@ -44,8 +44,8 @@ class MetaThread {
     std::optional<Error> disk_error;
     Event finished;
     TaskGroup tasks;
-    tasks.spawn(task_internal::store_result(serve_requests(), status, &finished));
-    tasks.spawn(task_internal::store_result(replica_host_->wait_for_failure(), disk_error, &finished));
+    tasks.spawn(store_result(serve_requests(), status, &finished));
+    tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
     if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));
     co_await finished.wait();
     while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "layout/blob_receipt.h"
 #include "rpc/message.h"
 
 namespace ridge {
@@ -19,7 +20,8 @@ enum class IoClass : uint8_t { kClient = 0, kResync, kScrub };
 struct PutBlobReply {
   // The cluster cannot promise space for `redundancy_bytes`, so the writer must store them before it commits.
   bool is_deferral_refused = false;
-  Duration disk_time{};  // From the arrival of the blob until it was durable.
+  Duration disk_time{};   // From the arrival of the blob until it was durable.
+  BlobReceipt receipt{};  // For the commit. Only IoClass::kClient gets one.
 };
 
 // Stores a blob, and replies once it is durable. A retry with the same contents succeeds again.
@@ -43,6 +45,9 @@ struct PutBlobRequest {
   uint32_t domain_count = 0;
   uint64_t map_epoch = 0;
   bool should_cache = false;  // Resync will read the blob soon, so the target tries to keep it in memory.
+  // The receipt must have a fingerprint, because the write may have parity or copies that are cut
+  // differently.
+  bool needs_fingerprint = false;
 };
 
 struct ReadBlobReply {

@@ -108,9 +108,8 @@ class RpcServer::Implementation {
     };
     std::optional<Result<Identity>> identity;
     TaskGroup group;
-    group.spawn(task_internal::store_result(
-        run_server_handshake(channel, cluster_secret_, revoked_key_ids_, options_), identity,
-        &handshake.ended));
+    group.spawn(store_result(run_server_handshake(channel, cluster_secret_, revoked_key_ids_, options_),
+                             identity, &handshake.ended));
     co_await handshake.ended.wait_until(handshake.start_time + limits_.handshake_timeout);
     if (identity) co_return std::move(*identity);
     co_return make_error(ErrorCode::kTimeout, "the handshake did not finish in {:.1f} s",

@@ -100,6 +100,8 @@ Runtime& get_runtime() {
   return *current_runtime;
 }
 
+size_t get_random_index(size_t size) { return get_runtime().get_random()() % size; }
+
 Duration get_random_duration(Duration minimum, Duration maximum) {
   return Duration(
       std::uniform_int_distribution(minimum.count(), maximum.count())(get_runtime().get_random()));

@@ -135,6 +135,8 @@ inline Task<> run_bulk_work(size_t byte_count, absl::FunctionRef<void()> functio
 
 // Returns a uniformly distributed duration in [minimum, maximum].
 Duration get_random_duration(Duration minimum, Duration maximum);
+// Returns a random index below `size`, which is positive.
+size_t get_random_index(size_t size);
 
 class [[nodiscard]] SleepAwaiter : public std::suspend_always {
  public:

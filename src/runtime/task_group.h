@@ -36,15 +36,12 @@ class TaskGroup {
   TaskDomain domain_ = get_current_domain();
 };
 
-namespace task_internal {
-
+// Adapts `task` for TaskGroup::spawn(): stores its value in `result`, then sets `finished` if that is given.
 template <typename T>
 Task<> store_result(Task<T> task, std::optional<T>& result, Event* finished = nullptr) {
   result.emplace(co_await task);
   if (finished != nullptr) finished->set();
 }
-
-}  // namespace task_internal
 
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>
@@ -52,7 +49,7 @@ Task<std::vector<T>> when_all(std::vector<Task<T>> tasks) {
   std::vector<std::optional<T>> slots(tasks.size());
   TaskGroup group;
   for (size_t index = 0; index < tasks.size(); ++index) {
-    group.spawn(task_internal::store_result(std::move(tasks[index]), slots[index]));
+    group.spawn(store_result(std::move(tasks[index]), slots[index]));
   }
   co_await group.join();
   std::vector<T> results;
@@ -67,7 +64,7 @@ Task<std::optional<T>> with_timeout(Duration timeout, Task<T> task) {
   std::optional<T> result;
   Event finished;
   TaskGroup group;
-  group.spawn(task_internal::store_result(std::move(task), result, &finished));
+  group.spawn(store_result(std::move(task), result, &finished));
   co_await finished.wait_until(get_time() + timeout);
   co_return result;
 }

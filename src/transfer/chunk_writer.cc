@@ -128,7 +128,7 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   const auto upload = planner.get_link_monitor().track_upload();
   std::optional<Result<PutBlobReply>> reply;
   TaskGroup first_store;
-  first_store.spawn(task_internal::store_result(
+  first_store.spawn(store_result(
       writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options), reply));
   if (is_concurrent) {
     auto charge = planner.charge_buffer(data.size(), redundancy_bytes);

@@ -24,8 +24,6 @@ constexpr Duration kRenewalTimeout = 5s;
 constexpr Duration kMaxRenewalWait = 1s;
 constexpr Duration kIdleTimeout = 10s;
 
-size_t draw_index(size_t size) { return get_runtime().get_random()() % size; }
-
 }  // namespace
 
 bool WriteSet::is_healthy(const TargetInfo& target) const {
@@ -47,7 +45,7 @@ bool WriteSet::is_filling_up(const Member& member) const {
 void WriteSet::insert_member(Member member) {
   const auto peers = std::ranges::equal_range(members_, std::floor(member.turn), {},
                                               [](const Member& other) { return std::floor(other.turn); });
-  members_.insert(peers.begin() + static_cast<ptrdiff_t>(draw_index(peers.size() + 1)), member);
+  members_.insert(peers.begin() + static_cast<ptrdiff_t>(get_random_index(peers.size() + 1)), member);
 }
 
 void WriteSet::add_member(TargetId target_id) {

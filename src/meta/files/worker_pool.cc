@@ -29,8 +29,6 @@ bool may_have_other_source(const ResyncChunkRequest& request) {
   return !request.chunk.flags.is_exposed || get_current_copy(request.chunk).layers.size() > 1;
 }
 
-uint64_t draw_index(uint64_t size) { return get_runtime().get_random()() % size; }
-
 }  // namespace
 
 WorkerPool::Worker* WorkerPool::find_worker(TargetId target_id, bool should_include_avoided) {
@@ -55,14 +53,14 @@ WorkerPool::Worker* WorkerPool::choose_worker(const Chunk& chunk, const ResyncPl
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
     const BlobList& units = std::ranges::max_element(copy.layers, {}, rank_layer)->units;
-    const uint64_t first_index = draw_index(units.size());
+    const uint64_t first_index = get_random_index(units.size());
     for (size_t offset = 0; offset < units.size(); ++offset) {
       const BlobRef& blob = units[(first_index + offset) % units.size()];
       if (Worker* worker = blob.is_missing ? nullptr : find_worker(blob.target_id, false)) return worker;
     }
   }
   for (const bool should_include_avoided : {false, true}) {
-    const uint64_t first_index = draw_index(std::max<size_t>(map.targets.size(), 1));
+    const uint64_t first_index = get_random_index(std::max<size_t>(map.targets.size(), 1));
     for (size_t offset = 0; offset < map.targets.size(); ++offset) {
       const TargetId target_id = map.targets[(first_index + offset) % map.targets.size()].id;
       if (Worker* worker = find_worker(target_id, should_include_avoided)) return worker;

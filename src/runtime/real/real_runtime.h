@@ -34,7 +34,7 @@ class RealRuntime final : public Runtime {
       run_loop(std::move(task));
     } else {
       std::optional<T> result;
-      run_loop(task_internal::store_result(std::move(task), result));
+      run_loop(store_result(std::move(task), result));
       return std::move(*result);
     }
   }

@@ -237,7 +237,7 @@ SIMULATION_TEST_F(Mirrors, ALateResultOrSplitForADeletedMirrorIsRejected) {
   }
   std::optional<Status> late_resync;
   TaskGroup tasks;
-  tasks.spawn(task_internal::store_result(resync_only(file, {2}), late_resync));
+  tasks.spawn(store_result(resync_only(file, {2}), late_resync));
   co_await sleep_for(100ms);
   CO_ASSERT_OK(co_await delete_mirror(file, 2));
   CO_ASSERT_ASSIGN(const ChangeMirrorsReply reply, co_await add_mirror(file));
@@ -308,7 +308,7 @@ SIMULATION_TEST_F(Mirrors, AConversionNeverLeavesTheFileUnprotected) {
   for (const auto& [policy, tolerance] : {std::pair(wide_policy, 2U), {kParityPolicy, 1}, {kTwoMirrors, 1}}) {
     std::optional<Result<bool>> is_changed;
     TaskGroup conversion;
-    conversion.spawn(task_internal::store_result(admin->convert_mirrors(file.id, policy), is_changed));
+    conversion.spawn(store_result(admin->convert_mirrors(file.id, policy), is_changed));
     while (!is_changed) EXPECT_GE((co_await admin->describe_layout(file.id)).value().fault_tolerance, 1);
     CO_ASSERT_OK(*is_changed);
     const LayoutReport report = co_await describe_layout(file);

@@ -110,7 +110,7 @@ SIMULATION_TEST_F(ClusterStatus, AWaitNoticesAServerThatStopsDuringIt) {
   const TestFile late_file = co_await put_file("late", 1000, kTwoMirrors);
   std::optional<WaitOutcome> outcome;
   TaskGroup wait;
-  wait.spawn(task_internal::store_result(wait_for_resync(), outcome));
+  wait.spawn(store_result(wait_for_resync(), outcome));
   co_await sleep_for(2s);
   cluster->get_host(co_await get_server(file, 1)).kill();
   co_await remove_file(late_file);

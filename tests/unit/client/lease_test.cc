@@ -106,7 +106,7 @@ SIMULATION_TEST_F(Leases, AGrantThatFollowsTheLastPollIsRecalledWithoutWaiting) 
   co_await sleep_for(200ms);
   TaskGroup lookup;
   std::optional<bool> is_cached;
-  lookup.spawn(task_internal::store_result(is_lookup_cached(in_root("a")), is_cached));
+  lookup.spawn(store_result(is_lookup_cached(in_root("a")), is_cached));
   co_await sleep_for(20ms);
   get_simulator().get_network().unblock("*", "test");
   co_await lookup.join();

@@ -107,7 +107,7 @@ SIMULATION_TEST_F(WriterResync, KeepsItsClaimWhileItsCopyWaitsForADisk) {
   co_await sleep_for(5s);
   TaskGroup tasks;
   std::optional<InodeId> inode_id;
-  tasks.spawn(task_internal::store_result(put_data("a", kTwoMirrors), inode_id));
+  tasks.spawn(store_result(put_data("a", kTwoMirrors), inode_id));
   co_await sleep_for(250ms);
   set_disk_latency(2s);
   co_await sleep_for(20s);

@@ -121,7 +121,7 @@ SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {
         {.latency = {4 * kKeepAliveInterval, 4 * kKeepAliveInterval}});
   std::optional<Result<InodeReply>> reply;
   TaskGroup creation;
-  creation.spawn(task_internal::store_result(names->create(request), reply));
+  creation.spawn(store_result(names->create(request), reply));
   co_await sleep_for(3 * kKeepAliveInterval);
   CO_ASSERT_FALSE(reply);
   for (const std::string& name : cluster->get_meta_names())

@@ -72,7 +72,7 @@ Task<> check_errors(bool is_local) {
   std::optional<Result<EchoReply>> cancelled;
   TaskGroup group;
   echo.started_texts.clear();
-  group.spawn(task_internal::store_result(echo.call(client, {.delay = 1h}), cancelled));
+  group.spawn(store_result(echo.call(client, {.delay = 1h}), cancelled));
   CO_ASSERT_TRUE(co_await wait_until([&] { return !echo.started_texts.empty(); }));
   echo.service.reset();
   co_await group.join();
@@ -88,7 +88,7 @@ BOTH_RUNTIMES_TEST(RpcCall, FinishesHandlerAfterCallerDisconnects) {
     RpcClient client(make_test_key());
     std::optional<Result<EchoReply>> reply;
     TaskGroup group;
-    group.spawn(task_internal::store_result(echo.call(client, {.delay = 200ms}), reply));
+    group.spawn(store_result(echo.call(client, {.delay = 200ms}), reply));
     CO_ASSERT_TRUE(co_await wait_until([&] { return !echo.started_texts.empty(); }));
   }
   EXPECT_TRUE(co_await wait_until([&] { return echo.finished_count == 1; }));

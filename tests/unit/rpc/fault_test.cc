@@ -58,7 +58,7 @@ SIMULATION_TEST(RpcSilence, FailsOnlyTheCallWhoseTimeoutHasPassed) {
   simulator.get_network().block("server", "test");
   std::optional<Result<EchoReply>> reply;
   TaskGroup group;
-  group.spawn(task_internal::store_result(call_server(client, {}, {.silence_timeout = 20s}), reply));
+  group.spawn(store_result(call_server(client, {}, {.silence_timeout = 20s}), reply));
   EXPECT_ERROR(co_await call_server(client, {}), ErrorCode::kUnreachable);
   simulator.get_network().heal();
   co_await group.join();
@@ -140,7 +140,7 @@ SIMULATION_TEST(RpcPool, CallsWaitAtTheLimitInsteadOfExceedingIt) {
   for (const EchoServer& echo : servers) calls.push_back(echo.call(client, {.delay = 5s}));
   std::optional<std::vector<Result<EchoReply>>> replies;
   TaskGroup group;
-  group.spawn(task_internal::store_result(when_all(std::move(calls)), replies));
+  group.spawn(store_result(when_all(std::move(calls)), replies));
   for (; !replies; co_await sleep_for(100ms)) EXPECT_LE(client.get_connection_count(), 1024U);
   for (const Result<EchoReply>& reply : *replies) EXPECT_OK(reply);
 }

@@ -79,8 +79,8 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     std::optional<Status> status;
     TaskGroup group;
     for (size_t index = 0; index < 20; ++index) {
-      group.spawn(task_internal::store_result(
-          file->write(index * kMiB, Bytes::take_string(std::string(kMiB, 'x'))), status));
+      group.spawn(
+          store_result(file->write(index * kMiB, Bytes::take_string(std::string(kMiB, 'x'))), status));
     }
   }
 
@@ -93,8 +93,7 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     CO_ASSERT_ASSIGN(const auto fifo, co_await get_runtime().get_file_system().open(path, {}));
     std::optional<Result<Bytes>> result;
     TaskGroup reads;
-    for (size_t count = 0; count < kReadCount; ++count)
-      reads.spawn(task_internal::store_result(fifo->read(0, 1), result));
+    for (size_t count = 0; count < kReadCount; ++count) reads.spawn(store_result(fifo->read(0, 1), result));
     co_await check_sizes();
     std::ofstream(path) << std::string(kReadCount, 'x');
     co_await reads.join();

@@ -112,8 +112,7 @@ SIMULATION_TEST_F(WriteSets, ALonePutStaysInTheQueueOfOtherWriters) {
   std::optional<Result<PutBlobReply>> reply;
   TaskGroup other_puts;
   for (const TargetInfo& target : cluster->get_connection().get_map()->targets)
-    other_puts.spawn(
-        task_internal::store_result(cluster->get_connection().call_target(target.id, request), reply));
+    other_puts.spawn(store_result(cluster->get_connection().call_target(target.id, request), reply));
   co_await sleep_for(10ms);
   co_await store_stripe(4 * kKiB);
   EXPECT_GT(max_latency, 2s);
