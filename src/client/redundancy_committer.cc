@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kCloseTimeout = 250ms;
 // A claim that expires while its blobs wait for a busy disk makes the servers write them a second time.
 constexpr Duration kRenewalInterval = 1s;
-constexpr Duration kMaxClaimAge = 20s;
 // Keeps a request far below kMaxMessageSize.
 constexpr size_t kMaxRequestRangeCount = 65536;
 

@@ -8,6 +8,7 @@
 
 #include "config/settings.h"
 #include "config/small_file.h"
+#include "protocol/write_set_messages.h"
 
 namespace ridge {
 
@@ -43,6 +44,8 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   reader.read_size("immediate_below", options.write_shape.immediate_below_bytes);
   reader.read_size("immediate_above", options.write_shape.immediate_above_bytes);
   reader.read_size("resync_buffer", options.write_shape.resync_buffer_bytes);
+  reader.read_count("write_set_width", options.write_shape.write_set.width, 0, kMaxWriteSetWidth);
+  reader.read_flag("fixed_write_set", options.write_shape.write_set.is_fixed);
   if (reader.has_key("key") == reader.has_key("key_file")) {
     reader.reject_value("key", "exactly one of key and key_file is required");
   }

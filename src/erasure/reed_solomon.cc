@@ -5,34 +5,17 @@
 #include <algorithm>
 
 #include "base/assertion.h"
+#include "erasure/coding_matrix.h"
 
 namespace ridge {
 namespace {
 
-using Matrix = std::vector<unsigned char>;
-
-// ISA-L expands each coefficient to a table of this size.
-constexpr size_t kTableSize = 32;
-
-// Row i gives unit i as a combination of the data units.
-Matrix make_generator_matrix(size_t unit_count, size_t data_unit_count) {
-  Matrix matrix(unit_count * data_unit_count);
-  gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(unit_count), static_cast<int>(data_unit_count));
-  return matrix;
-}
-
-// ISA-L does not modify its inputs.
-unsigned char* to_isal_pointer(const char* data) {
-  return reinterpret_cast<unsigned char*>(const_cast<char*>(data));
-}
-
 // Returns one linear combination of `inputs` for each row of `coefficients`.
-std::vector<Bytes> combine_units(std::span<unsigned char> coefficients, std::vector<ByteChain> inputs,
+std::vector<Bytes> combine_units(std::span<const unsigned char> coefficients, std::vector<ByteChain> inputs,
                                  size_t unit_size) {
   const auto input_count = static_cast<int>(inputs.size());
   const auto output_count = static_cast<int>(coefficients.size() / inputs.size());
-  Matrix tables(coefficients.size() * kTableSize);
-  ec_init_tables(input_count, output_count, coefficients.data(), tables.data());
+  std::vector<unsigned char> tables = expand_coefficients(coefficients, inputs.size());
 
   std::vector<Bytes> outputs;
   std::vector<unsigned char*> output_pointers;
@@ -77,9 +60,7 @@ std::vector<Bytes> compute_parity(std::span<const Bytes> data_units, size_t unit
 
 std::vector<Bytes> compute_parity(const std::vector<ByteChain>& data_units, size_t unit_size,
                                   size_t parity_unit_count) {
-  Matrix generator = make_generator_matrix(data_units.size() + parity_unit_count, data_units.size());
-  return combine_units(std::span(generator).last(parity_unit_count * data_units.size()), data_units,
-                       unit_size);
+  return combine_units(make_parity_matrix(data_units.size(), parity_unit_count), data_units, unit_size);
 }
 
 Bytes rebuild_data_unit(std::span<const std::optional<Bytes>> units, size_t data_unit_count, size_t unit_size,

@@ -65,12 +65,6 @@ Status LayoutEditor::check_layers(const ChunkWrite& write) const {
       return make_error(ErrorCode::kInvalidArgument, "the copies of chunk {} have different ranges",
                         write.index);
     }
-    if (extra_layer.unit_size == write.layer.unit_size &&
-        !std::ranges::equal(extra_layer.units, write.layer.units, {}, &BlobRef::checksum,
-                            &BlobRef::checksum)) {
-      return make_error(ErrorCode::kInvalidArgument, "the copies of chunk {} have different checksums",
-                        write.index);
-    }
   }
   return {};
 }

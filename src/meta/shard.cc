@@ -25,6 +25,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
       sessions_(std::make_unique<SessionTable>(leadership, options_)),
       capabilities_(cluster_secret),
+      receipts_(cluster_secret),
       audit_log_(leadership) {
   add_session_end_hook(
       [this](Transaction&, SessionId session_id) { leases_.recall_session_content_leases(session_id); });

@@ -17,6 +17,7 @@
 #include "meta/open_table.h"
 #include "meta/permissions.h"
 #include "meta/shard_options.h"
+#include "protocol/receipt_authority.h"
 #include "replica/transaction.h"
 #include "rpc/capability.h"
 
@@ -66,6 +67,7 @@ class Shard {
   IntentLocks& get_intent_locks() { return *intent_locks_; }
   AuditLog& get_audit_log() { return audit_log_; }
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
+  const ReceiptAuthority& get_receipts() const { return receipts_; }
   // Lets a user key read the blobs of `chunks`, so the caller has checked its read access to the file.
   void add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const;
 
@@ -144,6 +146,7 @@ class Shard {
   AcknowledgementGate* acknowledgement_gate_ = nullptr;
   std::unique_ptr<SessionTable> sessions_;
   CapabilityAuthority capabilities_;
+  ReceiptAuthority receipts_;
   AuditLog audit_log_;
   absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;
 };

@@ -7,6 +7,8 @@
 namespace ridge {
 
 inline constexpr size_t kMaxRedundancyChunkCount = 256;
+// A shard ignores the renewals of an older claim, so a writer cannot keep a file unprotected.
+inline constexpr Duration kMaxClaimAge = 20s;
 
 struct ChunkRedundancy {
   InodeId inode_id{};
@@ -18,7 +20,7 @@ struct ChunkRedundancy {
 // Attaches each chunk's redundancy, unless the chunk has changed since or resync is paused. The shard does
 // whatever remains, so there is nothing to report. Its sequence number is zero, and it is safe to retry.
 //
-// A shard cannot check parity without its bytes, so it trusts only keys that could change any file anyway.
+// It checks no permissions, so it is for keys that may change every file.
 struct CommitRedundancyRequest {
   static constexpr MethodId kMethod = 511;
   static constexpr Role kMinimumRole = Role::kMount;

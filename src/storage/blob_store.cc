@@ -100,18 +100,22 @@ Task<Status> BlobStore::put_blob(PutBlobRequest request) {
   if (engine_.directory->get_write_failure()) co_return *engine_.directory->get_write_failure();
   if (engine_.index.find_blob(blob_id)) {
     const DiskClass disk_class = get_disk_class(request.io_class, DiskClass::kClientWrite);
-    RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record.header, disk_class));
+    RIDGE_CO_ASSIGN(const bool is_duplicate, co_await find_duplicate(record, disk_class));
     if (is_duplicate) co_return {};
   }
   co_return co_await write_blob(record, request);
 }
 
-Task<Result<bool>> BlobStore::find_duplicate(const RecordHeader& header, DiskClass disk_class) {
+Task<Result<bool>> BlobStore::find_duplicate(const Record& record, DiskClass disk_class) {
+  const RecordHeader& header = record.header;
   const BlobLocation location = *engine_.index.find_blob(header.blob_id);
   if (location.blob_size == header.blob_size && location.checksum == header.get_blob_checksum()) {
     const Result<Record> stored = co_await engine_.reader.read_blob(header.blob_id, disk_class);
     if (!stored || !engine_.index.find_blob(header.blob_id)) co_return false;
-    if (stored->header.unit_set_id == header.unit_set_id) co_return true;
+    // The receipt describes the new bytes, and a writer can give other bytes the same checksum.
+    if (stored->header.unit_set_id == header.unit_set_id &&
+        stored->data.flatten().view() == record.data.flatten().view())
+      co_return true;
   }
   co_return make_error(ErrorCode::kAlreadyExists, "blob {} exists with other contents", header.blob_id);
 }

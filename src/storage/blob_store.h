@@ -43,7 +43,7 @@ class BlobStore {
 
  private:
   // Returns false if the blob has to be written.
-  Task<Result<bool>> find_duplicate(const RecordHeader& header, DiskClass disk_class);
+  Task<Result<bool>> find_duplicate(const Record& record, DiskClass disk_class);
   Task<Status> wait_for_space(uint64_t byte_count, const PutBlobRequest& request);
   Task<Status> write_blob(Record& record, const PutBlobRequest& request);
   Task<Status> append_record(Record& record, DiskClass disk_class);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/connection.h"
+#include "protocol/receipt_authority.h"
 #include "protocol/space_messages.h"
 #include "rpc/capability.h"
 #include "rpc/server.h"
@@ -42,6 +43,7 @@ class TargetService {
         target_id_(target_id),
         connection_(connection),
         capabilities_(server.get_cluster_secret()),
+        receipts_(server.get_cluster_secret()),
         collector_(store, std::bind_front(query_grants, std::ref(connection))),
         service_(server, get_route(target_id)) {
     service_.add_handler(this, &TargetService::put_blob);
@@ -72,6 +74,16 @@ class TargetService {
     const uint64_t redundancy_bytes = request.redundancy_bytes;
     const uint32_t domain_count = std::max(request.domain_count, 1U);
     const uint64_t map_epoch = request.map_epoch;
+    const bool needs_receipt = request.io_class == IoClass::kClient;
+    const BlobDescription blob{blob_id, target_id_, request.data.size(), request.checksum,
+                               request.unit_set_id};
+    std::optional<Fingerprint> fingerprint;
+    // Equal checksums do not show that the copies of an untrusted writer are equal.
+    if (request.needs_fingerprint || caller.role == Role::kUser) {
+      co_await run_bulk_work(blob.size, [&] {
+        fingerprint = receipts_.get_fingerprinter(caller).compute_fingerprint(request.data.flatten().view());
+      });
+    }
     const TimePoint start_time = get_time();
     const Status status = co_await store_.put_blob(std::move(request));
     check_published_space();
@@ -80,6 +92,7 @@ class TargetService {
     RIDGE_CO_TRY(status);
     collector_.record_put(blob_id);
     PutBlobReply reply{.disk_time = get_time() - start_time};
+    if (needs_receipt) reply.receipt = receipts_.issue_receipt(caller, blob, fingerprint);
     if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count)) co_return reply;
     // The writer's map may have more targets with free space.
     if (connection_.get_map()->epoch < map_epoch)
@@ -161,6 +174,7 @@ class TargetService {
   TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
+  ReceiptAuthority receipts_;
   storage::GarbageCollector collector_;
   storage::DeferralBudget deferral_budget_;
   std::optional<TimePoint> last_client_put_time_;

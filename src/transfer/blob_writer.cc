@@ -98,8 +98,10 @@ Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions option
   const TimePoint start_time = get_time();
   write_set_.record_placement(put.choice.target_id, request.data.size());
   put.reply = co_await connection_.call_target(put.choice.target_id, request, options);
-  if (*put.reply)
-    write_set_.record_latency(put.choice.target_id, get_time() - start_time, (*put.reply)->disk_time);
+  if (*put.reply) {
+    write_set_.record_latency(put.choice.target_id, get_time() - start_time);
+    disk_monitor_.record_put((*put.reply)->disk_time, request.redundancy_bytes > 0 ? request.data.size() : 0);
+  }
   finished.notify_all();
 }
 
@@ -185,7 +187,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
     }
     co_await write_set_.prepare_members(slots.size(), placement);
     std::optional<Choice> ranked_choice;
-    if (units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize && write_set_.are_disks_busy())
+    if (units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize &&
+        disk_monitor_.has_long_queues())
       ranked_choice = co_await choose_target_by_load(placement, failed_target_ids);
     const Result<std::vector<Choice>> choices =
         ranked_choice ? std::vector{*ranked_choice}
@@ -211,7 +214,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
                                   .capability = blob_ids.get_write_capability(unit.blob->blob_id),
                                   .domain_count = options.domain_count,
                                   .map_epoch = connection_.get_map()->epoch,
-                                  .should_cache = options.should_cache},
+                                  .should_cache = options.should_cache,
+                                  .needs_fingerprint = options.needs_fingerprint},
                    options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions(),
                    put_finished));
     }
@@ -233,8 +237,9 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       }
       const Result<PutBlobReply>& reply = *puts[index].reply;
       if (reply) {
-        stripe.reply.is_deferral_refused |= reply->is_deferral_refused;
-        stripe.reply.disk_time = std::max(stripe.reply.disk_time, reply->disk_time);
+        if (reply->is_deferral_refused) stripe.deferral = Deferral::kRefused;
+        if (options.receipts != nullptr)
+          options.receipts->emplace_back(units[index].blob->blob_id, reply->receipt);
         continue;
       }
       const Error error = reply.error();
@@ -264,9 +269,8 @@ Task<GetSpaceActivityReply> BlobWriter::get_space_activity() {
   co_return (reply && *reply) ? **reply : GetSpaceActivityReply{};
 }
 
-Task<Result<PutBlobReply>> BlobWriter::store_first_copy(std::vector<PendingUnit> units,
-                                                        ChunkPlacement& placement, BlobIdSource& blob_ids,
-                                                        StoreOptions options) {
+Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
+                                                    BlobIdSource& blob_ids, StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
   const TimePoint deadline = get_time() + options.retry_period;
   Stripe stripe{std::move(units)};
@@ -275,7 +279,7 @@ Task<Result<PutBlobReply>> BlobWriter::store_first_copy(std::vector<PendingUnit>
   for (Backoff backoff(20ms, 500ms);; co_await backoff.wait()) {
     stripe.has_busy_target = false;
     const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
-    if (status) co_return stripe.reply;
+    if (status) co_return stripe.deferral;
     const Error& error = status.error();
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.

@@ -23,6 +23,8 @@ class BlobIdSource {
   virtual uint64_t get_write_capability(BlobId /*blob_id*/) const { return 0; }
 };
 
+using ReceiptList = absl::InlinedVector<std::pair<BlobId, BlobReceipt>, 2>;
+
 struct StoreOptions {
   IoClass io_class = IoClass::kClient;
   // The size of the copies and parity of these units that will be stored after their commit, in total.
@@ -34,28 +36,34 @@ struct StoreOptions {
   std::span<const TargetId> excluded_target_ids;
   // The failure domains that the protected chunk needs. Weak placement requires free space in that many.
   uint32_t domain_count = 0;
-  bool should_cache = false;  // Resync will read these units soon.
+  bool should_cache = false;        // Resync will read these units soon.
+  bool needs_fingerprint = false;   // See PutBlobRequest.
+  ReceiptList* receipts = nullptr;  // If set, it gets the receipt of each stored blob.
 };
+
+// Whether a write may be committed before its copies and parity are stored.
+enum class Deferral : uint8_t { kGranted, kRefused };
 
 // Places blobs by the placement rule and stores them, failing over between targets.
 class BlobWriter {
  public:
-  explicit BlobWriter(ClusterConnection& connection) : connection_(connection) {}
+  explicit BlobWriter(ClusterConnection& connection, WriteSetOptions options = {})
+      : connection_(connection), write_set_(connection_, monitor_, disk_monitor_, options) {}
 
   // Stores `units`, which belong to one stripe, and adds them to `placement`. Every attempt uses a new blob
   // id, so that a late write on an abandoned target is garbage. kRefused means too few failure domains.
   Task<Status> store_units(std::vector<PendingUnit> units, ChunkPlacement& placement, BlobIdSource& blob_ids,
                            StoreOptions options);
 
-  // The same for units with `redundancy_bytes`. If the reply refuses the deferral, the caller must store the
-  // copies and parity before it commits.
-  Task<Result<PutBlobReply>> store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
-                                              BlobIdSource& blob_ids, StoreOptions options);
+  // The same for units with `redundancy_bytes`.
+  Task<Result<Deferral>> store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
+                                          BlobIdSource& blob_ids, StoreOptions options);
 
   // Returns kRefused if the writable targets cannot take `slots` under the placement rule.
   Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement);
   // Makes the target the last choice for some seconds.
   void record_failure(TargetId target_id) { monitor_.record_failure(target_id); }
+  const DiskMonitor& get_disk_monitor() const { return disk_monitor_; }
 
  private:
   struct Choice {
@@ -65,8 +73,8 @@ class BlobWriter {
 
   struct Stripe {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
-    PutBlobReply reply;              // The worst values of the stored units.
-    bool has_busy_target = false;    // In the last attempt.
+    Deferral deferral = Deferral::kGranted;
+    bool has_busy_target = false;  // In the last attempt.
     bool has_left_slow_target = false;
   };
 
@@ -104,7 +112,8 @@ class BlobWriter {
 
   ClusterConnection& connection_;
   TargetMonitor monitor_;
-  WriteSet write_set_{connection_, monitor_};
+  DiskMonitor disk_monitor_;
+  WriteSet write_set_;
   absl::flat_hash_map<TargetId, size_t> overdue_put_counts_;
   absl::flat_hash_map<TargetId, Diagnosis> diagnoses_;
   TaskGroup diagnosis_tasks_;

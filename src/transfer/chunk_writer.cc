@@ -17,13 +17,6 @@ Status check_writable_domains(const ClusterMap& map, uint32_t required_count) {
   return make_error(ErrorCode::kRefused, "only {} are up and writable", domain_ids.size());
 }
 
-// For the blobs that the commit to a file with SyncMode::kDelayed waits for.
-StoreOptions make_store_options(const FileLayout& layout, uint64_t byte_count) {
-  return {.allows_weak_placement = true,
-          .retry_period = kStoreRetryPeriod,
-          .domain_count = get_required_domain_count(layout, byte_count)};
-}
-
 // Adds parity to `layer` if its mirror has parity.
 void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& layer) {
   const Mirror* parity_mirror = find_parity_mirror(layout, mirror_id);
@@ -33,10 +26,30 @@ void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& laye
 
 }  // namespace
 
+StoreOptions ChunkUpload::make_store_options(const FileLayout& layout) {
+  return {.needs_fingerprint = std::ranges::count(layout.mirrors, MirrorKind::kParity, &Mirror::kind) > 0,
+          .receipts = &receipts_};
+}
+
+StoreOptions ChunkUpload::make_delayed_store_options(const FileLayout& layout, uint64_t byte_count) {
+  StoreOptions options = make_store_options(layout);
+  options.allows_weak_placement = true;
+  options.retry_period = kStoreRetryPeriod;
+  options.domain_count = get_required_domain_count(layout, byte_count);
+  return options;
+}
+
 // Adds the parity and the further copies to `write_`, whose data units have their checksums. The first stripe
 // is the parity of the first copy, and may be empty.
 Task<std::vector<ChunkUpload::Stripe>> ChunkUpload::encode_redundancy(const FileLayout& layout,
-                                                                      const ByteChain& data) {
+                                                                      ByteChain data) {
+  const Layer* encoded_layer = &write_.layer;
+  if (RIDGE_IS_FAULT_INJECTED("faulty-writer")) {
+    std::string altered_data = data.to_string();
+    altered_data[get_random_index(altered_data.size())] ^= 1;
+    data = Bytes::take_string(std::move(altered_data));
+    encoded_layer = nullptr;
+  }
   write_.remove_redundancy();
   add_mirror_parity(layout, primary_id_, write_.layer);
   absl::InlinedVector<MirrorId, 2> mirror_ids;
@@ -51,7 +64,7 @@ Task<std::vector<ChunkUpload::Stripe>> ChunkUpload::encode_redundancy(const File
   co_await run_bulk_work(write_.layer.parity ? data.size() : 0, [&] {
     if (write_.layer.parity) stripes.front() = encode_parity(primary_id_, write_.layer, data);
     for (size_t index = 0; index < mirror_ids.size(); ++index)
-      stripes[1 + index] = encode_layer(mirror_ids[index], write_.extra_layers[index], data, &write_.layer);
+      stripes[1 + index] = encode_layer(mirror_ids[index], write_.extra_layers[index], data, encoded_layer);
   });
   co_return stripes;
 }
@@ -86,7 +99,8 @@ Task<Status> ChunkUpload::store_all_copies(const FileLayout& layout, const ByteC
 // Stores all copies and parity by the placement rule, and waits for the failure domains that this needs.
 Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteChain& data,
                                           Stripe first_copy) {
-  StoreOptions options{.domain_count = get_required_domain_count(layout, data.size())};
+  StoreOptions options = make_store_options(layout);
+  options.domain_count = get_required_domain_count(layout, data.size());
   const TimePoint deadline = get_time() + kStoreRetryPeriod;
   for (Backoff backoff(50ms, 500ms);; co_await backoff.wait()) {
     Status status = check_writable_domains(*writer_.connection.get_map(), options.domain_count);
@@ -108,10 +122,17 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
   }
 }
 
-Task<> ChunkUpload::store_in_background(std::vector<Stripe> stripes,
+Task<> ChunkUpload::start_background_store(const FileLayout& layout, const ByteChain& data) {
+  auto charge = writer_.planner.charge_buffer(data.size(), get_redundancy_bytes(layout, data.size()));
+  std::vector<Stripe> stripes = co_await encode_redundancy(layout, data);
+  background_task_.spawn(
+      store_in_background(std::move(stripes), make_store_options(layout), std::move(charge)));
+}
+
+Task<> ChunkUpload::store_in_background(std::vector<Stripe> stripes, StoreOptions options,
                                         [[maybe_unused]] WritePlanner::BufferCharge charge) {
   // What cannot be placed at once is better left to the shard.
-  is_redundancy_stored_ = (co_await store_stripes(std::move(stripes), {})).has_value();
+  is_redundancy_stored_ = (co_await store_stripes(std::move(stripes), options)).has_value();
   if (is_redundancy_stored_) write_.redundancy_mode = RedundancyMode::kOptional;
   background_task_ended_.notify_all();
 }
@@ -122,23 +143,19 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   const uint64_t redundancy_bytes = get_redundancy_bytes(layout, data.size());
   const bool is_concurrent =
       timing == RedundancyTiming::kWithFirstCopy && planner.has_buffer_space(redundancy_bytes);
-  StoreOptions options = make_store_options(layout, data.size());
+  StoreOptions options = make_delayed_store_options(layout, data.size());
   options.redundancy_bytes = redundancy_bytes;
   options.should_cache = !is_concurrent && redundancy_bytes > 0;
   const auto upload = planner.get_link_monitor().track_upload();
-  std::optional<Result<PutBlobReply>> reply;
+  std::optional<Result<Deferral>> deferral;
   TaskGroup first_store;
   first_store.spawn(store_result(
-      writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options), reply));
-  if (is_concurrent) {
-    auto charge = planner.charge_buffer(data.size(), redundancy_bytes);
-    background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
-  }
+      writer_.blob_writer.store_first_copy(std::move(first_copy), placement_, blob_ids_, options), deferral));
+  if (is_concurrent) co_await start_background_store(layout, data);
   co_await first_store.join();
-  RIDGE_CO_TRY(*reply);
-  planner.record_disk_time((*reply)->disk_time, data.size());
+  RIDGE_CO_TRY(*deferral);
 
-  if ((*reply)->is_deferral_refused) {
+  if (**deferral == Deferral::kRefused) {
     RIDGE_RECORD_BRANCH("deferral of redundancy refused");
     co_await wait_for_redundancy();
     // During a pause the blobs only occupy their space until the shard has reserved it.
@@ -147,11 +164,10 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
     // This forgets the blobs of a background store that failed.
     const Chunk chunk{.copies = {{.mirror_id = primary_id_, .layers = {get_write().layer}}}};
     placement_ = ChunkPlacement(chunk, {}, *writer_.connection.get_map());
-    co_return co_await store_all_copies(layout, data, {}, make_store_options(layout, data.size()));
+    co_return co_await store_all_copies(layout, data, {}, make_delayed_store_options(layout, data.size()));
   }
   if (timing == RedundancyTiming::kAfterFirstCopy && planner.can_store_now(redundancy_bytes)) {
-    auto charge = planner.charge_buffer(data.size(), redundancy_bytes);
-    background_task_.spawn(store_in_background(co_await encode_redundancy(layout, data), std::move(charge)));
+    co_await start_background_store(layout, data);
   } else if (background_task_.size() > 0) {
     // Its replies may have arrived together with those of the first copy.
     co_await yield_now();
@@ -173,7 +189,7 @@ Task<Status> ChunkUpload::store(const FileLayout& layout, ChunkData chunk_data) 
     co_return co_await store_protected(layout, data, std::move(units));
   Task<Status> task =
       plan.timing == RedundancyTiming::kBeforeCommit
-          ? store_all_copies(layout, data, std::move(units), make_store_options(layout, data.size()))
+          ? store_all_copies(layout, data, std::move(units), make_delayed_store_options(layout, data.size()))
           : store_delayed(layout, data, std::move(units), plan.timing);
   const Status status = co_await task;
   if (!status.has_error_code(ErrorCode::kRefused)) co_return status;
@@ -181,10 +197,20 @@ Task<Status> ChunkUpload::store(const FileLayout& layout, ChunkData chunk_data) 
 }
 
 ChunkWrite ChunkUpload::get_write() const {
-  if (is_redundancy_stored_) return write_;
-  ChunkWrite write{.index = write_.index, .layer = write_.layer};
-  write.remove_redundancy();
-  if (background_task_.size() > 0) write.redundancy_mode = RedundancyMode::kClaimed;
+  ChunkWrite write =
+      is_redundancy_stored_ ? write_ : ChunkWrite{.index = write_.index, .layer = write_.layer};
+  if (!is_redundancy_stored_) {
+    write.layer.parity.reset();
+    if (background_task_.size() > 0) write.redundancy_mode = RedundancyMode::kClaimed;
+  }
+  write.receipts.clear();
+  const auto add_receipt = [&](const BlobRef& blob) {
+    const auto* entry = std::ranges::find(receipts_, blob.blob_id, &ReceiptList::value_type::first);
+    RIDGE_ASSERT(entry != receipts_.end(), "blob {} is not stored", blob.blob_id);
+    write.receipts.push_back(entry->second);
+  };
+  visit_blobs(write.layer, add_receipt);
+  for (const Layer& layer : write.extra_layers) visit_blobs(layer, add_receipt);
   return write;
 }
 

@@ -14,7 +14,9 @@ inline constexpr Duration kStoreRetryPeriod = 60s;
 // What the uploads of one process share, so that its placement is sticky and its memory is bounded.
 struct ChunkWriter {
   ChunkWriter(ClusterConnection& cluster_connection, WriteShapeOptions shape)
-      : connection(cluster_connection), blob_writer(connection), planner(connection, shape) {}
+      : connection(cluster_connection),
+        blob_writer(connection, shape.write_set),
+        planner(connection, blob_writer.get_disk_monitor(), shape) {}
 
   ClusterConnection& connection;
   BlobWriter blob_writer;
@@ -42,18 +44,25 @@ class ChunkUpload {
  private:
   using Stripe = std::vector<PendingUnit>;
 
-  Task<std::vector<Stripe>> encode_redundancy(const FileLayout& layout, const ByteChain& data);
+  // For every blob of the write.
+  StoreOptions make_store_options(const FileLayout& layout);
+  // For the blobs that the commit to a file with SyncMode::kDelayed waits for.
+  StoreOptions make_delayed_store_options(const FileLayout& layout, uint64_t byte_count);
+  Task<std::vector<Stripe>> encode_redundancy(const FileLayout& layout, ByteChain data);
   Task<Status> store_stripes(std::vector<Stripe> stripes, StoreOptions options);
   Task<Status> store_all_copies(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
                                 StoreOptions options);
   Task<Status> store_protected(const FileLayout& layout, const ByteChain& data, Stripe first_copy);
   Task<Status> store_delayed(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
                              RedundancyTiming timing);
-  Task<> store_in_background(std::vector<Stripe> stripes, WritePlanner::BufferCharge charge);
+  Task<> start_background_store(const FileLayout& layout, const ByteChain& data);
+  Task<> store_in_background(std::vector<Stripe> stripes, StoreOptions options,
+                             WritePlanner::BufferCharge charge);
 
   ChunkWriter& writer_;
   BlobIdSource& blob_ids_;
   ChunkWrite write_;
+  ReceiptList receipts_;  // Also of blobs that `write_` no longer has.
   MirrorId primary_id_{};
   ChunkPlacement placement_;
   bool is_redundancy_stored_ = false;

@@ -1,14 +1,8 @@
 #include "transfer/write_planner.h"
 
-#include "runtime/runtime.h"
-
 namespace ridge {
 namespace {
 
-// Above this mean time for a put, the disks count as saturated.
-constexpr Duration kSaturatedDiskTime = 25ms;
-constexpr int kDiskTimeSampleCount = 16;
-constexpr Duration kEstimateLifetime = 2s;
 // Idle disks are fast for the first megabytes of a burst, so the copies in progress start at this size. They
 // may grow by this fraction of what the disks have taken without saturating.
 constexpr uint64_t kInitialWindowBytes = 3 * kMiB;
@@ -48,15 +42,8 @@ RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout
   // A patch cannot update a stale copy, and the servers merge the patches of a busy file before they encode
   // them.
   if (has_stale_mirror(layout) && !is_whole_chunk(layout, chunk_data)) return RedundancyTiming::kByServers;
-  if (get_time() >= estimate_expiry_time_) return RedundancyTiming::kAfterFirstCopy;
+  if (!disks_.is_current()) return RedundancyTiming::kAfterFirstCopy;
   return can_store_now(redundancy_bytes) ? RedundancyTiming::kWithFirstCopy : RedundancyTiming::kByServers;
-}
-
-void WritePlanner::record_disk_time(Duration disk_time, uint64_t byte_count) {
-  const bool is_expired = get_time() >= std::exchange(estimate_expiry_time_, get_time() + kEstimateLifetime);
-  mean_disk_time_ += (disk_time - mean_disk_time_) / (is_expired ? 1 : kDiskTimeSampleCount);
-  unsaturated_bytes_ =
-      is_expired || mean_disk_time_ > kSaturatedDiskTime ? 0 : unsaturated_bytes_ + byte_count;
 }
 
 WritePlanner::BufferCharge WritePlanner::charge_buffer(uint64_t byte_count, uint64_t redundancy_bytes) {
@@ -72,8 +59,8 @@ void WritePlanner::ChargeReleaser::operator()(WritePlanner* planner) const {
 }
 
 bool WritePlanner::can_store_now(uint64_t redundancy_bytes) const {
-  return mean_disk_time_ <= kSaturatedDiskTime && !link_monitor_.is_saturated() &&
-         window_bytes_ < kInitialWindowBytes + unsaturated_bytes_ / kWindowGrowthDivisor &&
+  return !disks_.are_disks_saturated() && !link_monitor_.is_saturated() &&
+         window_bytes_ < kInitialWindowBytes + disks_.get_unsaturated_bytes() / kWindowGrowthDivisor &&
          has_buffer_space(redundancy_bytes);
 }
 

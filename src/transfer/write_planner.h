@@ -4,6 +4,7 @@
 
 #include "cluster/connection.h"
 #include "layout/file_layout.h"
+#include "transfer/disk_monitor.h"
 #include "transfer/link_monitor.h"
 
 namespace ridge {
@@ -35,13 +36,11 @@ struct WritePlan {
 // a saturated link of the client.
 class WritePlanner {
  public:
-  WritePlanner(ClusterConnection& connection, WriteShapeOptions shape)
-      : connection_(connection), shape_(shape) {}
+  WritePlanner(ClusterConnection& connection, const DiskMonitor& disks, WriteShapeOptions shape)
+      : connection_(connection), disks_(disks), shape_(shape) {}
 
   WritePlan plan_write(const FileLayout& layout, const ChunkData& chunk_data) const;
-  // Takes PutBlobReply::disk_time of a first copy of `byte_count` bytes.
-  void record_disk_time(Duration disk_time, uint64_t byte_count);
-  // Resolves kAfterFirstCopy, after record_disk_time().
+  // Resolves kAfterFirstCopy, once the first copy is durable.
   bool can_store_now(uint64_t redundancy_bytes) const;
   bool has_buffer_space(uint64_t byte_count) const {
     return background_bytes_ + byte_count <= shape_.resync_buffer_bytes;
@@ -62,12 +61,10 @@ class WritePlanner {
   RedundancyTiming choose_background_timing(const FileLayout& layout, const ChunkData& chunk_data) const;
 
   ClusterConnection& connection_;
+  const DiskMonitor& disks_;
   WriteShapeOptions shape_;
   uint64_t background_bytes_ = 0;
   uint64_t window_bytes_ = 0;  // Those of `background_bytes_` that can_store_now() admitted.
-  Duration mean_disk_time_{};
-  TimePoint estimate_expiry_time_ = TimePoint::min();  // Of `mean_disk_time_`.
-  uint64_t unsaturated_bytes_ = 0;  // The first copies since the disks were last saturated or unused.
   LinkMonitor link_monitor_;
 };
 

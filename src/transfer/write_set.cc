@@ -33,7 +33,8 @@ bool WriteSet::is_healthy(const TargetInfo& target) const {
 // While the disks are the limit, connections cost no time, and a faster drift balances bursts and repairs
 // better.
 bool WriteSet::has_used_quota(const Member& member) const {
-  return member.placed_bytes >= (disk_time_ < kBusyDiskTime ? quota_bytes_ : quota_bytes_ / kBusyDriftFactor);
+  return !options_.is_fixed &&
+         member.placed_bytes >= (disks_.has_short_queues() ? quota_bytes_ : quota_bytes_ / kBusyDriftFactor);
 }
 
 // Nearly full targets must fill evenly, or the last copies find no domain with room.
@@ -90,18 +91,20 @@ Task<> WriteSet::renew_members() {
 
 Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placement) {
   const TimePoint now = get_time();
-  is_resuming_ |= now >= std::exchange(idle_time_, now + kIdleTimeout);
+  is_resuming_ |= !options_.is_fixed && now >= std::exchange(idle_time_, now + kIdleTimeout);
   std::erase_if(members_, [&](const Member& member) { return !is_healthy(get_target(member)); });
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
-  const size_t spare_count = are_disks_busy() ? kBusySpareMemberCount : kSpareMemberCount;
+  const size_t spare_count = disks_.has_long_queues() ? kBusySpareMemberCount : kSpareMemberCount;
+  const size_t min_width =
+      options_.width > 0 ? std::max<size_t>(required_count, options_.width) : required_count + spare_count;
   const size_t width =
-      std::max<size_t>(required_count + spare_count, pending_bytes_ / kPendingBytesPerMember);
+      options_.width > 0 ? min_width : std::max<size_t>(min_width, pending_bytes_ / kPendingBytesPerMember);
   needed_width_ = std::clamp<size_t>(width, needed_width_, kMaxWriteSetWidth);
   // A set that has fewer members than its width has found no more targets, or has just lost some.
   const bool is_too_narrow =
-      std::min<size_t>(required_count + spare_count, kMaxWriteSetWidth) > std::max(width_, members_.size());
+      std::min<size_t>(min_width, kMaxWriteSetWidth) > std::max(width_, members_.size());
   const auto is_due = [&] {
     const auto is_exhausted = [&](const Member& member) {
       return is_filling_up(member) || (now >= next_renewal_time_ && has_used_quota(member));
@@ -162,7 +165,7 @@ void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   const auto member = std::ranges::find(members_, target_id, &Member::target_id);
   const auto available_bytes = static_cast<double>(
       std::max<uint64_t>(get_target(*member).available_bytes, max_available_bytes / 64 + 1));
-  const bool is_turn_long = byte_count < kLargeUnitSize && disk_time_ < kBusyDiskTime;
+  const bool is_turn_long = byte_count < kLargeUnitSize && disks_.has_short_queues();
   double turn_bytes = std::min((is_turn_long ? kLongTurnBytes : kShortTurnBytes) * available_bytes /
                                    static_cast<double>(max_available_bytes),
                                available_bytes / 64);
@@ -180,8 +183,7 @@ void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   insert_member(moved_member);
 }
 
-void WriteSet::record_latency(TargetId target_id, Duration latency, Duration disk_time) {
-  disk_time_ = (15 * disk_time_ + disk_time) / 16;
+void WriteSet::record_latency(TargetId target_id, Duration latency) {
   const auto member = std::ranges::find(members_, target_id, &Member::target_id);
   if (member != members_.end())
     member->latency = member->latency == 0s ? latency : (member->latency + latency) / 2;

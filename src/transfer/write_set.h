@@ -8,6 +8,7 @@
 #include "cluster/connection.h"
 #include "layout/placement.h"
 #include "runtime/task_group.h"
+#include "transfer/disk_monitor.h"
 #include "transfer/target_monitor.h"
 
 namespace ridge {
@@ -17,8 +18,9 @@ namespace ridge {
 // not answer. Members take turns, and one that is fuller or slower gets fewer.
 class WriteSet {
  public:
-  WriteSet(ClusterConnection& connection, const TargetMonitor& monitor)
-      : connection_(connection), monitor_(monitor) {}
+  WriteSet(ClusterConnection& connection, const TargetMonitor& monitor, const DiskMonitor& disks,
+           WriteSetOptions options)
+      : connection_(connection), monitor_(monitor), disks_(disks), options_(options) {}
 
   // Counts `byte_count` bytes as in flight until the result is destroyed. More bytes make the set wider.
   [[nodiscard]] auto track_pending_bytes(uint64_t byte_count) {
@@ -33,17 +35,13 @@ class WriteSet {
   std::vector<const TargetInfo*> list_candidates(size_t unit_count, const ChunkPlacement& placement,
                                                  std::span<const TargetId> excluded_target_ids) const;
   std::vector<TargetId> list_members(size_t max_count) const;
-  bool are_disks_busy() const { return disk_time_ > kBusyDiskTime; }
   bool is_healthy(const TargetInfo& target) const;
   void record_placement(TargetId target_id, uint64_t byte_count);
-  void record_latency(TargetId target_id, Duration latency, Duration disk_time);
+  void record_latency(TargetId target_id, Duration latency);
   // Returns the median of the members' recent put latencies, or zero if there are none.
   Duration get_typical_latency() const;
 
  private:
-  // Disks that take longer for a put have queues.
-  static constexpr Duration kBusyDiskTime = 100ms;
-
   struct Member {
     TargetId target_id{};
     uint64_t placed_bytes = 0;
@@ -63,12 +61,13 @@ class WriteSet {
 
   ClusterConnection& connection_;
   const TargetMonitor& monitor_;
+  const DiskMonitor& disks_;
+  WriteSetOptions options_;
   std::vector<Member> members_;  // The next to be used is first.
   uint64_t quota_bytes_ = UINT64_MAX;
   uint64_t pending_bytes_ = 0;
-  Duration disk_time_ = kBusyDiskTime;  // A moving average of PutBlobReply::disk_time.
-  size_t width_ = 0;                    // Of the last request.
-  size_t needed_width_ = 0;             // The most that a write has needed since.
+  size_t width_ = 0;         // Of the last request.
+  size_t needed_width_ = 0;  // The most that a write has needed since.
   TimePoint next_renewal_time_ = TimePoint::min();
   TimePoint renewal_deadline_ = TimePoint::min();  // Writes wait for the present request until then.
   TimePoint idle_time_ = TimePoint::min();         // A write after this time resumes the set.

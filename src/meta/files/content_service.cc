@@ -78,6 +78,17 @@ void ContentService::add_handlers(RpcService& service) {
 
 Task<> ContentService::refresh_map() { std::ignore = co_await state_.connection.refresh_map(); }
 
+Status ContentService::verify_chunks(InodeId inode_id, FileWrite& write) {
+  for (ChunkWrite& chunk : write.chunks) {
+    const Status status = verifier_.verify_write(inode_id, chunk);
+    if (status.has_error_code(ErrorCode::kConflict) && chunk.redundancy_mode == RedundancyMode::kOptional)
+      chunk.remove_redundancy();
+    else
+      RIDGE_TRY(status);
+  }
+  return {};
+}
+
 Status ContentService::check_targets(std::span<const BlobRef> blobs) {
   const ClusterMap& map = state_.shard.get_map();
   for (const BlobRef& blob : blobs) {
@@ -129,6 +140,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   }
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(blobs));
+  RIDGE_TRY(verify_chunks(inode.id, write));
   RIDGE_TRY(state_.write_holds.check_write(inode.id));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;

@@ -2,6 +2,7 @@
 
 #include "meta/files/resync_scheduler.h"
 #include "meta/files/space_reporter.h"
+#include "meta/files/write_verifier.h"
 #include "protocol/file_messages.h"
 #include "rpc/server.h"
 
@@ -31,6 +32,8 @@ class ContentService {
  private:
   Status check_backpressure(const Inode& inode, const FileWrite& write);
   Status check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent);
+  // Removes background redundancy that does not match, and so leaves it to resync.
+  Status verify_chunks(InodeId inode_id, FileWrite& write);
   Status check_targets(std::span<const BlobRef> blobs);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
@@ -53,6 +56,7 @@ class ContentService {
   PassRunner& pass_runner_;
   ResyncScheduler& scheduler_;
   SpaceReporter& space_reporter_;
+  WriteVerifier verifier_{state_.shard.get_receipts()};
   TaskGroup map_refresh_;
 };
 

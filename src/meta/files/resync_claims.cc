@@ -1,6 +1,7 @@
 #include "meta/files/resync_claims.h"
 
 #include "base/simulation_hooks.h"
+#include "protocol/writer_resync_messages.h"
 
 namespace ridge {
 namespace {
@@ -18,7 +19,8 @@ void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index) {
   FileClaims& claims = entry->second;
   if (claims.indexes.size() < kMaxClaimsPerFile) claims.indexes.push_back(index);
   if (!is_new) return;
-  claims.expiry_time = get_time() + timeout_;
+  claims.start_time = get_time();
+  claims.expiry_time = claims.start_time + timeout_;
   if (expiries_.empty()) file_released_.notify_all();
   expiries_.emplace_back(claims.expiry_time, inode_id);
 }
@@ -26,6 +28,7 @@ void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index) {
 void ResyncClaims::renew_claims(InodeId inode_id) {
   const auto entry = files_.find(inode_id);
   if (entry == files_.end() || expiries_.size() >= kMaxFileCount) return;
+  if (get_time() - entry->second.start_time > kMaxClaimAge) return;
   RIDGE_RECORD_BRANCH("resync claim renewed");
   entry->second.expiry_time = get_time() + timeout_;
   expiries_.emplace_back(entry->second.expiry_time, inode_id);

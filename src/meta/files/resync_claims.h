@@ -34,6 +34,7 @@ class ResyncClaims {
 
  private:
   struct FileClaims {
+    TimePoint start_time;
     TimePoint expiry_time;
     absl::InlinedVector<ChunkIndex, 1> indexes;  // One for each claim, so a chunk may appear twice.
     bool is_postponed = false;

@@ -28,7 +28,7 @@ void WriterResyncService::attach_redundancy(RequestContext& context, Inode& inod
     return !blob.is_missing && state_.shard.get_map().find_target(blob.target_id) != nullptr;
   };
   if (blobs.empty() || !std::ranges::all_of(blobs, is_valid) ||
-      !state_.grants.check_claim(context.session_id, blobs))
+      !state_.grants.check_claim(context.session_id, blobs) || !verifier_.verify_write(inode.id, write))
     return;
   state_.claim_blobs(context.transaction, blobs);
   const uint64_t byte_count = get_redundancy_bytes(inode.contents.layout, count_bytes(write.layer.ranges));

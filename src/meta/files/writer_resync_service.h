@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/files/file_state.h"
+#include "meta/files/write_verifier.h"
 #include "protocol/writer_resync_messages.h"
 #include "rpc/server.h"
 
@@ -19,6 +20,7 @@ class WriterResyncService {
   void attach_redundancy(RequestContext& context, Inode& inode, ChunkWrite write);
 
   FileState& state_;
+  WriteVerifier verifier_{state_.shard.get_receipts()};
 };
 
 }  // namespace ridge

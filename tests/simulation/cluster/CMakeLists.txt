@@ -77,6 +77,8 @@ ridge_add_planted_bug_test(split-from-cached-layout "stale read|two versions|las
 ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read|fsck")
 ridge_add_planted_bug_test(unordered-operator-commands "late command" --fault duplicate-messages)
 ridge_add_planted_bug_test(unverified-snapshot "stale read|wrong names|fsck|no convergence" --fault meta-read-errors)
+ridge_add_planted_bug_test(unverified-writer-copies "corrupt read|wrong mirror|two versions" --fault faulty-writer)
+ridge_add_planted_bug_test(unverified-writer-parity "wrong mirror|data loss" --fault faulty-writer)
 ridge_add_planted_bug_test(unreserved-redundancy "no space for redundancy")
 ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)
 ridge_add_planted_bug_test(wait-ignores-down-servers "unsafe answer")

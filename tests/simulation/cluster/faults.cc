@@ -1,5 +1,6 @@
 #include "simulation/cluster/faults.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/cluster/hooks.h"
@@ -31,6 +32,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"delay-messages", kAny, &FaultInjector::delay_messages},
                                       {"duplicate-messages", kAny, &FaultInjector::duplicate_messages},
                                       {"skew-clock", kAny, &FaultInjector::skew_clock},
+                                      {"faulty-writer", kAny, &FaultInjector::corrupt_writer_redundancy},
                                       {"slow-disk", kAny, &FaultInjector::slow_down_disk},
                                       {"full-disk", kStorage, &FaultInjector::fill_disk},
                                       {"disk-errors", kStorage, &FaultInjector::inject_disk_errors},
@@ -230,6 +232,13 @@ Task<> FaultInjector::duplicate_messages(std::string host_name, Duration duratio
 }
 
 // The wall clock stays wrong for the rest of the run.
+Task<> FaultInjector::corrupt_writer_redundancy(std::string /*host_name*/, Duration duration) {
+  increment_counter("fault: faulty-writer");
+  const auto entry = get_hooks().active_fault_names.insert("faulty-writer");
+  const absl::Cleanup end_fault = [&] { get_hooks().active_fault_names.erase(entry); };
+  co_await sleep_for(duration);
+}
+
 Task<> FaultInjector::skew_clock(std::string host_name, Duration duration) {
   increment_counter("fault: skew-clock");
   SimulatedClock& clock = cluster_.get_host(host_name).get_clock();

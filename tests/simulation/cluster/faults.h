@@ -54,6 +54,7 @@ class FaultInjector {
   Task<> delay_messages(std::string host_name, Duration duration);
   Task<> duplicate_messages(std::string host_name, Duration duration);
   Task<> skew_clock(std::string host_name, Duration duration);
+  Task<> corrupt_writer_redundancy(std::string host_name, Duration duration);
 
   // Disks and operators: disk_faults.cc.
   Task<> apply_disk_conditions(std::string host_name, Duration duration, DiskConditions conditions);

@@ -33,6 +33,10 @@ void record_branch(std::string_view name) {
 
 bool is_bug_planted(std::string_view name) { return name == get_hooks().planted_bug_name; }
 
+bool is_fault_injected(std::string_view name) {
+  return get_hooks().active_fault_names.contains(name) && get_random_index(4) == 0;
+}
+
 void record_outcome(std::string_view operation_name, const Status& status) {
   spdlog::debug("{} ends: {}", operation_name, status ? "ok" : status.error().message);
   if (status) return increment_counter(fmt::format("operation: {}", operation_name));

@@ -3,6 +3,7 @@
 // The simulation's side of base/simulation_hooks.h, and the coverage counters.
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -12,7 +13,8 @@ namespace ridge {
 
 struct SimulationHooks {
   std::string planted_bug_name;
-  bool has_injected_fault = false;  // In the present run.
+  bool has_injected_fault = false;                     // In the present run.
+  std::multiset<std::string_view> active_fault_names;  // For RIDGE_IS_FAULT_INJECTED.
   std::map<std::string, uint64_t, std::less<>> counters;
   // Notified by each RIDGE_RECORD_BRANCH, after it has set the next two.
   Condition branch_reached;

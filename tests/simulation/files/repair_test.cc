@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "protocol/file_messages.h"
 #include "simulation/files/file_cluster.h"
 
@@ -165,15 +166,22 @@ SIMULATION_TEST_F(Repair, ABlobThatIsCommittedAfterItsDiskLostItIsFound) {
   ShardCaller& caller = client->get_shard_caller();
   CO_ASSERT_ASSIGN(const AcquireGrantReply grant,
                    co_await caller.call_read(get_shard_id(file.id), AcquireGrantRequest()));
+  SimulatedDisk& disk = cluster->get_host("storage-0").get_disk();
+  const DiskSnapshot snapshot = disk.take_snapshot();
+  const BlobRef blob{TargetId{1}, make_blob_id(grant.grant_id, 0), compute_checksum("data")};
+  const PutBlobRequest put{
+      .blob_id = blob.blob_id, .checksum = blob.checksum, .data = Bytes::copy_from("data")};
+  CO_ASSERT_ASSIGN(const PutBlobReply reply, co_await get_connection().call_target(blob.target_id, put));
   cluster->get_host("storage-0").crash();
+  disk.restore_snapshot(snapshot);
   cluster->start_node("storage-0");
   CO_ASSERT_OK(co_await cluster->wait_until_ready());
   EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
 
-  const Layer layer{
-      .ranges = {{0, 10}}, .unit_size = 10, .units = {{TargetId{1}, make_blob_id(grant.grant_id, 0)}}};
+  const ChunkWrite write{.layer = {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}},
+                         .receipts = {reply.receipt}};
   CO_ASSERT_OK(co_await caller.call_mutation(
-      get_shard_id(file.id), CommitWriteRequest{.inode_id = file.id, .write = {.chunks = {{0, layer}}}}));
+      get_shard_id(file.id), CommitWriteRequest{.inode_id = file.id, .write = {.chunks = {write}}}));
   EXPECT_TRUE((co_await describe_layout(file)).is_lost);
   co_await sleep_for(20s);
   EXPECT_EQ((co_await get_status()).counts.lost_file_count, 1);

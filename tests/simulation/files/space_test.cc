@@ -20,18 +20,21 @@ class Space : public FileCluster {
     const BlobRef blob{TargetId{1}, blob_id, compute_checksum("data")};
     const PutBlobRequest request{
         .blob_id = blob_id, .checksum = blob.checksum, .data = Bytes::copy_from("data")};
-    EXPECT_OK(co_await get_connection().call_target(blob.target_id, request));
+    receipts[blob_id] = (co_await get_connection().call_target(blob.target_id, request)).value().receipt;
     co_return blob;
   }
 
   Task<Result<ChangeContentsReply>> commit_blobs(const TestFile& file, std::vector<BlobRef> blobs) {
     CommitWriteRequest request{.inode_id = file.id};
     for (const BlobRef& blob : blobs) {
-      request.write.chunks.push_back(
-          {request.write.chunks.size(), {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}}});
+      request.write.chunks.push_back({.index = request.write.chunks.size(),
+                                      .layer = {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}},
+                                      .receipts = {receipts[blob.blob_id]}});
     }
     return client->get_shard_caller().call_mutation(kShard, request);
   }
+
+  std::map<BlobId, BlobReceipt> receipts;
 };
 
 SIMULATION_TEST_F(Space, ACommitAttachesOnlyUnusedIdsOfItsOwnOpenGrant) {

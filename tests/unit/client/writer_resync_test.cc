@@ -2,6 +2,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/file_admin.h"
+#include "base/checksum.h"
 #include "client/stored_chunk.h"
 #include "protocol/writer_resync_messages.h"
 #include "unit/client/client_fixture.h"
@@ -193,10 +194,44 @@ class FaultyWriter : public WriterResync {
     co_return chunk.upload.get_write();
   }
 
+  // Stores `bytes` on the target of `blob`, which then names them.
+  Task<Result<BlobReceipt>> replace_blob(BlobRef& blob, std::string_view bytes, uint64_t unit_set_id = 0) {
+    GrantedBlobIds blob_ids(*grants);
+    RIDGE_CO_ASSIGN(blob.blob_id, co_await blob_ids.allocate_blob_id());
+    blob.checksum = compute_checksum(bytes);
+    last_put = {.blob_id = blob.blob_id,
+                .checksum = blob.checksum,
+                .unit_set_id = unit_set_id,
+                .data = to_chain(bytes),
+                .capability = blob_ids.get_write_capability(blob.blob_id),
+                .needs_fingerprint = unit_set_id != 0};
+    RIDGE_CO_ASSIGN(const PutBlobReply reply,
+                    co_await client->get_connection().call_target(blob.target_id, last_put));
+    co_return reply.receipt;
+  }
+
+  // Returns a write with kNarrowParity whose receipts are all valid.
+  Task<Result<ChunkWrite>> store_with_wrong_parity() {
+    RIDGE_CO_ASSIGN(ChunkWrite write, co_await store_with_redundancy(data, kNarrowParity));
+    Parity& parity = *write.layer.parity;
+    RIDGE_CO_ASSIGN(write.receipts.back(),
+                    co_await replace_blob(parity.units.back(), make_random_data(write.layer.unit_size),
+                                          parity.unit_set_id));
+    co_return write;
+  }
+
   Task<Result<InodeId>> commit_first_copy(ChunkWrite write) {
     write.remove_redundancy();
     write.redundancy_mode = RedundancyMode::kClaimed;
-    CreateRequest request{.directory_id = kRootInode, .name = "a", .contents = FileWrite{.chunks = {write}}};
+    return commit_write(std::move(write));
+  }
+
+  Task<Result<InodeId>> commit_write(ChunkWrite write) {
+    CreateRequest request{.directory_id = kRootInode,
+                          .name = "a",
+                          .create_mode = CreateMode::kOpenExisting,
+                          .open = {.access = kWriteAccess},
+                          .contents = FileWrite{.chunks = {write}}};
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await client->get_namespace().create(std::move(request)));
     co_return reply.attributes.inode_id;
   }
@@ -208,6 +243,7 @@ class FaultyWriter : public WriterResync {
 
   std::optional<ChunkWriter> writer;
   std::optional<GrantPool> grants;
+  PutBlobRequest last_put;
 };
 
 SIMULATION_TEST_F(FaultyWriter, CannotAttachOtherContentsOrTheBlobsOfAnotherFile) {
@@ -221,7 +257,10 @@ SIMULATION_TEST_F(FaultyWriter, CannotAttachOtherContentsOrTheBlobsOfAnotherFile
 
   const CommitRedundancyRequest request{
       .chunks = {{inode_id, wrong_write},
-                 {inode_id, {.layer = write.layer, .extra_layers = {wrong_write.layer}}},
+                 {inode_id,
+                  {.layer = write.layer,
+                   .extra_layers = {wrong_write.layer},
+                   .receipts = {write.receipts[0], wrong_write.receipts[0]}}},
                  {inode_id,
                   {.layer = write.layer, .extra_layers = other_file.chunks.front().copies.front().layers}}}};
   CO_ASSERT_OK(co_await client->get_shard_caller().call_read(get_shard_id(inode_id), request));
@@ -232,22 +271,100 @@ SIMULATION_TEST_F(FaultyWriter, CannotAttachOtherContentsOrTheBlobsOfAnotherFile
   EXPECT_OK(co_await check_consistency());
 }
 
-SIMULATION_TEST_F(FaultyWriter, WrongParityIsFoundAndNeverReturnedAsData) {
+SIMULATION_TEST_F(FaultyWriter, ServersReplaceWrongParityFromBackgroundStores) {
   CO_ASSERT_OK(co_await start(kNarrowParity));
-  CO_ASSERT_ASSIGN(ChunkWrite write, co_await store_with_redundancy(data, kNarrowParity));
-  CO_ASSERT_ASSIGN(const ChunkWrite wrong_write,
-                   co_await store_with_redundancy(make_random_data(data.size()), kNarrowParity));
-  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
-  write.layer.parity->units = wrong_write.layer.parity->units;
-  co_await commit_redundancy(inode_id, write);
-
-  FileAdmin admin(other_client->get_shard_caller(), root_user);
-  CO_ASSERT_ASSIGN(const VerifyReport report, co_await admin.verify_mirrors(inode_id));
-  CO_ASSERT_EQ(report.findings.size(), 1U);
-  EXPECT_EQ(report.findings.front().mirror_id, MirrorId{2});
+  uint64_t task_count = 0;
+  ChunkWrite write;
+  for (const bool is_in_commit : {false, true}) {
+    CO_ASSERT_ASSIGN(write, co_await store_with_wrong_parity());
+    write.redundancy_mode = RedundancyMode::kOptional;
+    Task<Result<InodeId>> commit = is_in_commit ? commit_write(write) : commit_first_copy(write);
+    CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit);
+    if (!is_in_commit) co_await commit_redundancy(inode_id, write);
+    CO_ASSERT_OK(co_await wait_until_protected());
+    co_await check_mirrors(inode_id);
+    EXPECT_EQ(co_await count_server_tasks(), ++task_count);
+  }
   cluster.get_host(get_server_name(*cluster.get_connection().get_map(), write.layer.units[0].target_id))
       .kill();
-  EXPECT_ERROR(co_await other_client->get_file(root_user, "/a"), ErrorCode::kDataUnavailable);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, "/a"), data));
+}
+
+SIMULATION_TEST_F(FaultyWriter, CannotCommitWrongParityThatIsRequired) {
+  CO_ASSERT_OK(co_await start(kNarrowParity));
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_wrong_parity());
+  EXPECT_ERROR(co_await commit_write(write), ErrorCode::kConflict);
+}
+
+SIMULATION_TEST_F(FaultyWriter, CannotCommitABlobUnlessItWasStoredAsDescribed) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  const std::vector<void (*)(ChunkWrite&)> defects = {
+      [](ChunkWrite& faulty) { faulty.receipts.pop_back(); },
+      [](ChunkWrite& faulty) { faulty.receipts.front().back() ^= 1; },
+      [](ChunkWrite& faulty) { faulty.layer.units[0].checksum = ++faulty.extra_layers[0].units[0].checksum; },
+      [](ChunkWrite& faulty) {
+        std::swap(faulty.layer.units[0].target_id, faulty.extra_layers[0].units[0].target_id);
+      },
+      [](ChunkWrite& faulty) {
+        BlobId& blob_id = faulty.extra_layers[0].units[0].blob_id;
+        blob_id = make_blob_id(get_grant_id(blob_id), kBlobsPerGrant - 1);
+      },
+      [](ChunkWrite& faulty) {
+        faulty.remove_redundancy();
+        faulty.layer.ranges.front().end = --faulty.layer.unit_size;
+      }};
+  for (const auto add_defect : defects) {
+    ChunkWrite faulty_write = write;
+    add_defect(faulty_write);
+    EXPECT_ERROR(co_await commit_write(faulty_write), ErrorCode::kInvalidArgument);
+  }
+  EXPECT_OK(co_await commit_write(write));
+}
+
+SIMULATION_TEST_F(FaultyWriter, CopiesThatAreCutDifferentlyMustHaveTheSameBytes) {
+  CO_ASSERT_OK(co_await start());
+  for (const std::string& bytes : {make_random_data(data.size()), data}) {
+    CO_ASSERT_ASSIGN(ChunkWrite write, co_await store_with_redundancy(data, kNarrowParity));
+    CO_ASSERT_ASSIGN(const ChunkWrite copy,
+                     co_await store_with_redundancy(bytes, {.data_mirror_count = 1, .geometry = {3, 1}}));
+    write.extra_layers = {copy.layer};
+    std::ranges::copy(copy.receipts, std::back_inserter(write.receipts));
+    if (bytes == data)
+      EXPECT_OK(co_await commit_write(write));
+    else
+      EXPECT_ERROR(co_await commit_write(write), ErrorCode::kConflict);
+  }
+}
+
+SIMULATION_TEST_F(FaultyWriter, UserKeyCannotPassOtherBytesWithTheSameChecksum) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = cluster.get_connection_options(
+                                                         {.role = Role::kUser, .group_ids = {0}})}));
+  std::string other_data = data;
+  constexpr std::string_view kCrcPolynomial = "\xf1\x76\xec\x05\x01";
+  std::ranges::transform(kCrcPolynomial, other_data, other_data.begin(), std::bit_xor<char>());
+  CO_ASSERT_EQ(compute_checksum(other_data), compute_checksum(data));
+
+  CO_ASSERT_ASSIGN(ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  BlobRef& copy = write.extra_layers[0].units[0];
+  CO_ASSERT_ASSIGN(write.receipts.back(), co_await replace_blob(copy, other_data));
+  EXPECT_ERROR(co_await commit_write(write), ErrorCode::kConflict);
+  last_put.data = to_chain(data);
+  EXPECT_ERROR(co_await client->get_connection().call_target(copy.target_id, last_put),
+               ErrorCode::kAlreadyExists);
+}
+
+SIMULATION_TEST_F(FaultyWriter, CannotRenewItsClaimForEver) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
+  for (const TimePoint end_time = get_time() + 2 * kMaxClaimAge; get_time() < end_time;
+       co_await sleep_for(500ms)) {
+    CO_ASSERT_OK(co_await client->get_shard_caller().call_read(
+        get_shard_id(inode_id), CommitRedundancyRequest{.renewed_inode_ids = {inode_id}}));
+  }
+  co_await check_mirrors(inode_id);
 }
 
 }  // namespace

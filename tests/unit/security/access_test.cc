@@ -26,10 +26,10 @@ PutBlobRequest make_put_request(BlobId blob_id, uint64_t capability) {
           .capability = capability};
 }
 
-FileWrite make_write(const BlobRef& blob) {
+FileWrite make_write(const BlobRef& blob, const BlobReceipt& receipt) {
   Layer layer = make_layer_shape(0, {{0, kPrivateText.size()}}, {});
   layer.units = {blob};
-  return {.chunks = {{.layer = layer}}, .minimum_size = kPrivateText.size()};
+  return {.chunks = {{.layer = layer, .receipts = {receipt}}}, .minimum_size = kPrivateText.size()};
 }
 
 SIMULATION_TEST_F(UserKey, CannotReadAnotherUsersFileWhateverItAsserts) {
@@ -103,9 +103,12 @@ SIMULATION_TEST_F(UserKey, CannotAttachAnotherUsersBlobs) {
                    co_await owner->get_shard_caller().call_read(kShard, AcquireGrantRequest{}));
   const BlobRef uncommitted_blob{TargetId{1}, make_blob_id(grant.grant_id, 0),
                                  compute_checksum(kPrivateText)};
+  CO_ASSERT_ASSIGN(const PutBlobReply put,
+                   co_await owner->get_connection().call_target(
+                       TargetId{1}, make_put_request(uncommitted_blob.blob_id, grant.capability)));
   CreateRequest request{.directory_id = kRootInode, .name = "copy"};
   for (const BlobRef& blob : {get_first_blob(layout), uncommitted_blob}) {
-    request.contents = make_write(blob);
+    request.contents = make_write(blob, put.receipt);
     EXPECT_ERROR(co_await other_user->get_shard_caller().call_mutation(kShard, request),
                  ErrorCode::kGrantClosed);
   }

@@ -203,15 +203,21 @@ class RequestFuzzer {
     co_return reply.has_value();
   }
 
-  // Stores the blobs of a small layer, so that resync can work on it.
-  Task<Layer> store_layer(RangeList ranges, const AcquireGrantReply& grant, uint64_t& blob_count) {
+  // Stores the blobs of a small layer, so that resync can work on it. `chunk` gets their receipts.
+  Task<Layer> store_layer(RangeList ranges, const AcquireGrantReply& grant, uint64_t& blob_count,
+                          ChunkWrite& chunk) {
     Layer layer = make_layer_shape(0, std::move(ranges), draw_boolean(0.5) ? Geometry{} : Geometry{2, 1});
     for (size_t index = 0; index < layer.units.size(); ++index) {
       const ByteChain data = Bytes::take_string(std::string(get_unit_size(layer, index), 'x'));
       const BlobRef blob{TargetId{draw_integer(1, kTargetCount)}, make_blob_id(grant.grant_id, blob_count++),
                          compute_checksum(data)};
-      std::ignore = co_await connection_.call_target(
-          blob.target_id, PutBlobRequest{.blob_id = blob.blob_id, .checksum = blob.checksum, .data = data});
+      const auto reply =
+          co_await connection_.call_target(blob.target_id, PutBlobRequest{.blob_id = blob.blob_id,
+                                                                          .checksum = blob.checksum,
+                                                                          .data = data,
+                                                                          .capability = grant.capability,
+                                                                          .needs_fingerprint = true});
+      if (reply) chunk.receipts.push_back(reply->receipt);
       remember_id(blob.blob_id);
       layer.units[index] = blob;
     }
@@ -230,9 +236,10 @@ class RequestFuzzer {
          ++index) {
       const uint64_t size = draw_value({1, 100, 20'000});
       const auto begin = draw_value<uint64_t>({0, 50, kChunkSize - size});
-      ChunkWrite chunk{index, co_await store_layer({{begin, begin + size}}, *grant, blob_count)};
+      ChunkWrite chunk{index};
+      chunk.layer = co_await store_layer({{begin, begin + size}}, *grant, blob_count, chunk);
       while (draw_boolean(0.2))
-        chunk.extra_layers.push_back(co_await store_layer(chunk.layer.ranges, *grant, blob_count));
+        chunk.extra_layers.push_back(co_await store_layer(chunk.layer.ranges, *grant, blob_count, chunk));
       request.write.chunks.push_back(std::move(chunk));
     }
     if (draw_boolean(0.3))

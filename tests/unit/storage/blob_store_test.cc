@@ -162,6 +162,19 @@ SIMULATION_TEST_F(Requests, AlignedBlobsInParallelBatchesSurviveAPowerLoss) {
   EXPECT_OK(co_await verify_blobs(blobs));
 }
 
+SIMULATION_TEST_F(Requests, SlowDiskGetsOneBatchAtATimeAfterAFewFastOnes) {
+  CO_ASSERT_OK(co_await open_store());
+  std::vector<TestBlob> blobs = {{0, 100}, {1, 3 * kMiB}};
+  for (const TestBlob& blob : blobs) CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
+  get_disk().set_conditions({.bytes_per_second = 4 * kMiB});
+  std::vector<Task<Status>> puts;
+  for (int count = 0; count < 24; ++count)
+    puts.push_back(store->put_blob(blobs.emplace_back(blobs.size(), 512 * kKiB).make_put()));
+  for (const Status& status : co_await when_all(std::move(puts))) CO_ASSERT_OK(status);
+  // Each parallel batch would have its own segment.
+  EXPECT_EQ(store->get_index().get_segments().size(), 1);
+}
+
 SIMULATION_TEST_F(Requests, FailedWriteOrSyncStopsWritesButNotReads) {
   const std::vector<TestBlob> blobs = make_test_blobs(3, 1000);
   for (const DiskConditions conditions :
