@@ -1,6 +1,16 @@
 #include "runtime/task_group.h"
 
+#include <variant>
+
 namespace ridge {
+namespace {
+
+Task<std::monostate> add_empty_value(Task<> task) {
+  co_await task;
+  co_return {};
+}
+
+}  // namespace
 
 // A coroutine that starts at once, is listed in its group while it exists, and frees itself at its end.
 struct TaskGroup::ChildCoroutine {
@@ -38,6 +48,10 @@ void TaskGroup::cancel_all() {
 
 Task<> TaskGroup::join(size_t max_task_count) {
   while (children_.size() > max_task_count) co_await child_finished_.wait();
+}
+
+Task<bool> with_timeout(Duration timeout, Task<> task) {
+  co_return (co_await with_timeout(timeout, add_empty_value(std::move(task)))).has_value();
 }
 
 }  // namespace ridge

@@ -69,4 +69,7 @@ Task<std::optional<T>> with_timeout(Duration timeout, Task<T> task) {
   co_return result;
 }
 
+// The same for a task without a value. Returns false after `timeout`.
+Task<bool> with_timeout(Duration timeout, Task<> task);
+
 }  // namespace ridge
