@@ -170,6 +170,9 @@ Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
     return make_file_error(errno, "lock", path);
   }
   const bool is_direct = options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0;
+  // A read that updates the access time can wait for the file system's journal. Only the file's owner may set
+  // this flag, so a failure is ignored.
+  ::fcntl(descriptor.get(), F_SETFL, O_NOATIME | (is_direct ? O_DIRECT : 0));
   return OpenFile{std::move(descriptor), path, is_read_only, is_direct};
 }
 
