@@ -52,7 +52,7 @@ std::optional<ByteChain> BlobCache::find_range(Key key, ByteRange range, ReadPur
 }
 
 Task<Result<ByteChain>> BlobCache::read_range(Key key, ByteRange range, ReadPurpose purpose,
-                                              Fetcher fetch_range) {
+                                              Fetcher fetch_range, Pins* pins) {
   absl::InlinedVector<std::shared_ptr<Entry>, 2> entries;
   for (uint64_t offset = range.begin; offset < range.end; offset = entries.back()->range.end) {
     Entry* next_entry = find_entry(key, {offset, range.end});
@@ -70,8 +70,20 @@ Task<Result<ByteChain>> BlobCache::read_range(Key key, ByteRange range, ReadPurp
     RIDGE_CO_TRY(*entry->bytes);
     data.append(entry->get_overlap(range));
     record_use(*entry, range, purpose);
+    if (pins != nullptr) pins->push_back(entry);
   }
   co_return data;
+}
+
+uint64_t BlobCache::count_absent_bytes(Key key, ByteRange range) const {
+  uint64_t absent_bytes = range.size();
+  while (range.begin < range.end) {
+    const Entry* entry = find_entry(key, range);
+    if (entry == nullptr) break;
+    absent_bytes -= intersect_range(range, entry->range).size();
+    range.begin = entry->range.end;
+  }
+  return absent_bytes;
 }
 
 Task<> BlobCache::fill_entry(Entry& entry, Task<Result<Bytes>> fetch) {

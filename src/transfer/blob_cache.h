@@ -21,9 +21,11 @@ enum class ReadPurpose : uint8_t {
   kPrefetch,
 };
 
-// Verified ranges of blobs, which all readers of one client share. Blobs are immutable and their ids are
-// never reused, so nothing is ever invalidated: a reader finds only the blobs that its layout names.
+// Verified ranges of blobs, which all readers of one client share. Blobs are immutable, so nothing is ever
+// invalidated: a reader finds only the blobs that its layout names.
 class BlobCache {
+  struct Entry;
+
  public:
   struct Options {
     uint64_t capacity_bytes = 0;
@@ -34,6 +36,8 @@ class BlobCache {
   };
   struct Key {
     BlobId blob_id{};
+    // Metadata that an operator has rolled back can give an id to a second blob.
+    uint32_t checksum = 0;
     // A rebuild from parity must not wait for a read from the blob's own target.
     bool is_rebuilt = false;
 
@@ -41,6 +45,8 @@ class BlobCache {
   };
   // Its task must own its arguments, because it runs for as long as any reader waits for it.
   using Fetcher = absl::FunctionRef<Task<Result<Bytes>>(ByteRange)>;
+  // Keeps ranges available to read_range(), whatever the capacity. It must not outlive the cache.
+  using Pins = std::vector<std::shared_ptr<Entry>>;
 
   explicit BlobCache(Options options) : options_(options) {}
   BlobCache(const BlobCache&) = delete;
@@ -48,7 +54,11 @@ class BlobCache {
   // Returns `range` of the blob if all of it is in memory.
   std::optional<ByteChain> find_range(Key key, ByteRange range, ReadPurpose purpose);
   // Returns `range` of the blob. It fetches only the parts that are neither in memory nor being fetched.
-  Task<Result<ByteChain>> read_range(Key key, ByteRange range, ReadPurpose purpose, Fetcher fetch_range);
+  // Adds the range to `pins`, unless that is null.
+  Task<Result<ByteChain>> read_range(Key key, ByteRange range, ReadPurpose purpose, Fetcher fetch_range,
+                                     Pins* pins = nullptr);
+  // Returns how many bytes of `range` read_range() would fetch.
+  uint64_t count_absent_bytes(Key key, ByteRange range) const;
 
   uint64_t get_used_bytes() const { return used_bytes_; }
 

@@ -110,7 +110,7 @@ std::optional<ByteChain> ChunkReader::find_cached_range(const Chunk& chunk, Byte
       continue;
     }
     const std::optional<ByteChain> part =
-        cache_.find_range({extent.layer->units[extent.unit_index].blob_id},
+        cache_.find_range(make_cache_key(extent.layer->units[extent.unit_index]),
                           {extent.unit_offset, extent.unit_offset + extent.range.size()}, purpose);
     if (!part) return std::nullopt;
     data.append(*part);

@@ -125,7 +125,7 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   const ByteRange hull = get_unit_hull(extents);
   for (const bool is_rebuilt : {false, true}) {
     if (cache_ == nullptr) break;
-    if (const auto bytes = cache_->find_range({blob.blob_id, is_rebuilt}, hull, purpose_))
+    if (const auto bytes = cache_->find_range(make_cache_key(blob, is_rebuilt), hull, purpose_))
       co_return cut_fragments(extents, *bytes, hull.begin);
   }
 
@@ -152,7 +152,8 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
     const Duration latency = get_time() - start_time;
     if (slow_domains != nullptr && slow_domains->try_insert(domain_id, latency)) return true;
     return latency >= get_hedge_delay(byte_count) &&
-           monitor_.take_hedge_budget(copies.size() > 1 ? byte_count : count_bytes(layer.ranges));
+           monitor_.take_hedge_budget(
+               copies.size() > 1 ? byte_count : count_rebuild_bytes(layer, extents.front().unit_index));
   };
   RIDGE_CO_ASSIGN(auto results, co_await race_attempts<Fragments>(1, methods.size(), check_interval,
                                                                   may_hedge, start_attempt));
@@ -163,22 +164,41 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
 Task<Result<SourceReader::Fragments>> SourceReader::read_extents_directly(MirrorId mirror_id,
                                                                           Extents extents) {
   const ByteRange hull = get_unit_hull(extents);
-  const Layer& layer = *extents.front().layer;
-  const size_t unit_index = extents.front().unit_index;
-  const BlobRef& blob = layer.units[unit_index];
-  const auto fetch_range = [&](ByteRange range) {
-    return send_request(connection_, monitor_, blob.target_id, make_request(layer, unit_index, range),
-                        get_unit_size(layer, unit_index));
-  };
-  Result<ByteChain> bytes;
-  if (cache_ != nullptr) {
-    bytes = co_await cache_->read_range({blob.blob_id}, hull, purpose_, fetch_range);
-  } else {
-    const Result<Bytes> unit = co_await read_unit(layer, unit_index, hull);
-    bytes = unit ? Result<ByteChain>(ByteChain(*unit)) : unit.error();
-  }
+  const Result<ByteChain> bytes =
+      co_await read_data_unit(*extents.front().layer, extents.front().unit_index, hull);
   if (!bytes) co_return add_context(bytes.error(), fmt::format("mirror {}", mirror_id));
   co_return cut_fragments(extents, *bytes, hull.begin);
+}
+
+Task<Result<ByteChain>> SourceReader::read_data_unit(const Layer& layer, size_t unit_index, ByteRange range) {
+  if (cache_ == nullptr) {
+    RIDGE_CO_ASSIGN(Bytes bytes, co_await read_unit(layer, unit_index, range));
+    co_return ByteChain(std::move(bytes));
+  }
+  const BlobRef& blob = layer.units[unit_index];
+  const auto fetch_range = [&](ByteRange gap) {
+    return send_request(connection_, monitor_, blob.target_id, make_request(layer, unit_index, gap),
+                        get_unit_size(layer, unit_index));
+  };
+  co_return co_await cache_->read_range(make_cache_key(blob), range, purpose_, fetch_range, &pinned_units_);
+}
+
+Task<Result<Bytes>> SourceReader::read_rebuild_source(const Layer& layer, size_t unit_index) {
+  if (unit_index >= layer.units.size()) co_return co_await read_whole_unit(layer, unit_index);
+  RIDGE_CO_ASSIGN(const ByteChain unit,
+                  co_await read_data_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)}));
+  co_return unit.flatten();
+}
+
+uint64_t SourceReader::count_rebuild_bytes(const Layer& layer, size_t unit_index) const {
+  if (cache_ == nullptr) return count_bytes(layer.ranges);
+  uint64_t byte_count = layer.unit_size;
+  for (size_t index = 0; index < layer.units.size(); ++index) {
+    if (index != unit_index)
+      byte_count +=
+          cache_->count_absent_bytes(make_cache_key(layer.units[index]), {0, get_unit_size(layer, index)});
+  }
+  return byte_count;
 }
 
 // It rebuilds the whole unit, because only a whole unit can be checked against its write-time checksum.
@@ -191,7 +211,7 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents_through_parity(
   ByteChain unit;
   if (cache_ != nullptr) {
     RIDGE_CO_ASSIGN(
-        unit, co_await cache_->read_range({layer.units[unit_index].blob_id, true},
+        unit, co_await cache_->read_range(make_cache_key(layer.units[unit_index], true),
                                           {0, get_unit_size(layer, unit_index)}, purpose_, fetch_range));
   } else {
     RIDGE_CO_ASSIGN(unit, co_await rebuild_from_stripe(layer, unit_index));
@@ -228,7 +248,7 @@ Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t
   auto results = co_await race_attempts<Bytes>(
       layer.units.size(), source_indexes.size(), get_hedge_delay(layer.unit_size),
       [&] { return monitor_.take_hedge_budget(layer.unit_size); },
-      [&](size_t index) { return read_whole_unit(layer, source_indexes[index]); });
+      [&](size_t index) { return read_rebuild_source(layer, source_indexes[index]); });
   if (!results) co_return add_context(results.error(), context + " has too few units to rebuild from");
   std::vector<std::optional<Bytes>> units(get_stripe_width(layer));
   for (size_t index = 0; index < source_indexes.size(); ++index)

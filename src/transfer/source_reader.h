@@ -12,6 +12,10 @@
 
 namespace ridge {
 
+inline BlobCache::Key make_cache_key(const BlobRef& blob, bool is_rebuilt = false) {
+  return {blob.blob_id, blob.checksum, is_rebuilt};
+}
+
 // Reads bytes of a chunk from whichever source has them: the unit itself, another copy, or parity. Every
 // byte is verified by a checksum. One instance serves one operation.
 class SourceReader {
@@ -62,6 +66,11 @@ class SourceReader {
   Task<Result<Fragments>> read_extents_directly(MirrorId mirror_id, Extents extents);
   Task<Result<Fragments>> read_extents_through_parity(Extents extents);
   Task<Result<Bytes>> read_unit(const Layer& layer, size_t unit_index, ByteRange range);
+  // Like read_unit(), but shares the request and its result through `cache_`, if there is one.
+  Task<Result<ByteChain>> read_data_unit(const Layer& layer, size_t unit_index, ByteRange range);
+  Task<Result<Bytes>> read_rebuild_source(const Layer& layer, size_t unit_index);
+  // Returns the bytes that a rebuild of the data unit would add to the reads that have already started.
+  uint64_t count_rebuild_bytes(const Layer& layer, size_t unit_index) const;
   ReadBlobRequest make_request(const Layer& layer, size_t unit_index, ByteRange range) const;
   // These two own their arguments, as BlobCache::Fetcher requires.
   static Task<Result<Bytes>> send_request(ClusterConnection& connection, TargetMonitor& monitor,
@@ -78,6 +87,7 @@ class SourceReader {
   bool should_bypass_cache_ = false;
   std::span<const ReadCapability> capabilities_;
   BlobCache* cache_ = nullptr;
+  BlobCache::Pins pinned_units_;  // For a rebuild of another unit of their stripes.
   SlowDomains* slow_domains_ = nullptr;
   ReadPurpose purpose_ = ReadPurpose::kDemand;
   std::vector<BlobId> missing_blob_ids_;

@@ -33,7 +33,8 @@ std::vector<TargetId> TargetMonitor::list_suspects(size_t max_count) const {
 }
 
 void TargetMonitor::record_read(uint64_t byte_count, Duration latency) {
-  mean_read_latency_ += (latency - mean_read_latency_) / 16;
+  // One stalled read must not delay the hedging of the next ones.
+  mean_read_latency_ += (std::min(latency, 2 * get_hedge_delay(byte_count)) - mean_read_latency_) / 16;
   hedge_debt_bytes_ =
       std::max<int64_t>(0, hedge_debt_bytes_ - static_cast<int64_t>(byte_count) / kReadBytesPerHedgedByte);
 }

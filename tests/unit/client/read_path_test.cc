@@ -89,6 +89,14 @@ SIMULATION_TEST_F(ReadPath, DoesNotReadAroundDisksThatAreAllBusy) {
   EXPECT_LT(to_seconds(co_await read_all_files()), 1.3 * static_cast<double>(max_data_bytes) / kMiB);
 }
 
+SIMULATION_TEST_F(ReadPath, RebuildReusesTheUnitsOfItsRead) {
+  co_await put_protected_files(kParity);
+  cluster.get_host("storage-0").kill();
+  const uint64_t sent_bytes = get_simulator().get_network().get_sent_bytes();
+  co_await read_all_files();
+  EXPECT_LT(get_simulator().get_network().get_sent_bytes() - sent_bytes, (kFileCount + 1) * data.size());
+}
+
 SIMULATION_TEST_F(ReadPath, AvoidsAPausedServer) {
   co_await put_protected_files(kParity);
   co_await read_all_files();
