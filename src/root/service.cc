@@ -151,8 +151,7 @@ class RootService final : public LeaderService {
       live_bytes += monitor_.get_live_bytes(target.info.id);
     }
     RIDGE_CO_ASSIGN(std::vector<TargetId> target_ids, write_sets_.assign_targets(request, targets));
-    co_return AssignWriteSetReply{std::move(target_ids),
-                                  get_member_quota_bytes(live_bytes / std::max<size_t>(targets.size(), 1))};
+    co_return AssignWriteSetReply{std::move(target_ids), get_member_quota_bytes(live_bytes, targets.size())};
   }
 
   Task<Result<MapEpochReply>> set_resync_paused(const Identity& /*caller*/, SetResyncPausedRequest request) {

@@ -17,8 +17,9 @@ constexpr double kMaxCredit = 4;
 constexpr double kMinKeptCredit = -1.5;
 // A connection costs about as much CPU time as sending 300 KB.
 constexpr uint64_t kMinQuotaBytes = 8 * kMiB;
-// A target's blobs come from at least this many sets, so that its repair reads from many other targets.
-constexpr uint64_t kMinMembershipCount = 256;
+// A target's blobs come from this many sets for each target of the cluster, so that its repair reads evenly
+// from all others (journal/301-repair-width.md).
+constexpr uint64_t kMembershipCountPerTarget = 16;
 
 }  // namespace
 
@@ -80,8 +81,9 @@ Result<std::vector<TargetId>> WriteSetAssigner::assign_targets(const AssignWrite
   return member_ids;
 }
 
-uint64_t get_member_quota_bytes(uint64_t mean_live_bytes) {
-  return std::max(kMinQuotaBytes, mean_live_bytes / kMinMembershipCount);
+uint64_t get_member_quota_bytes(uint64_t live_bytes, uint64_t target_count) {
+  if (target_count == 0) return kMinQuotaBytes;
+  return std::max(kMinQuotaBytes, live_bytes / target_count / (kMembershipCountPerTarget * target_count));
 }
 
 }  // namespace ridge

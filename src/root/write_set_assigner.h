@@ -20,7 +20,7 @@ class WriteSetAssigner {
   std::vector<double> credits_;  // Parallel to ClusterMap::targets.
 };
 
-// Returns AssignWriteSetReply::quota_bytes for targets that hold `mean_live_bytes`.
-uint64_t get_member_quota_bytes(uint64_t mean_live_bytes);
+// Returns AssignWriteSetReply::quota_bytes for targets that hold `live_bytes` in total.
+uint64_t get_member_quota_bytes(uint64_t live_bytes, uint64_t target_count);
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 // blobs affects them. Times are virtual, and computation takes none. See docs/scaling.md.
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <set>
 
 #include "admin/cluster_admin.h"
@@ -12,6 +13,8 @@
 
 namespace ridge {
 namespace {
+
+constexpr const char* kLostServerName = "storage-0";
 
 struct Options {
   uint32_t server_count = 64;
@@ -118,6 +121,13 @@ class PlacementRun {
     }
   }
 
+  void add_repair_sources(const std::set<std::string>& names, uint64_t file_size) {
+    repair_read_bytes_ += file_size;
+    for (const std::string& name : names) {
+      if (name != kLostServerName) source_bytes_[name] += file_size / (options_.is_mirrored ? 1 : 8);
+    }
+  }
+
   Task<Status> measure_layouts() {
     FileAdmin admin(writers_.front().client->get_shard_caller(), {});
     size_t pair_count = 0;
@@ -129,6 +139,7 @@ class PlacementRun {
         for (const MirrorReport& mirror : report.mirrors)
           names.insert(mirror.server_names.begin(), mirror.server_names.end());
         add_fatal_sets({names.begin(), names.end()});
+        if (names.contains(kLostServerName)) add_repair_sources(names, report.layout.size);
         writer_servers.merge(names);
       }
       pair_count += writer_servers.size();
@@ -141,12 +152,19 @@ class PlacementRun {
   }
 
   Task<Status> measure_repair() {
-    cluster_.wipe_node("storage-0");
+    cluster_.wipe_node(kLostServerName);
     RIDGE_CO_TRY(co_await send_operator_command(cluster_.get_connection(),
-                                                ChangeServerRequest{"storage-0", ServerAction::kFail}));
+                                                ChangeServerRequest{kLostServerName, ServerAction::kFail}));
     const TimePoint start_time = get_time();
     RIDGE_CO_TRY(co_await wait_for_repair(cluster_.get_connection()));
-    fmt::print(", repair {:.1f} s\n", to_seconds(get_time() - start_time));
+    const auto bytes_per_second = static_cast<double>(options_.disk_mib_per_second * kMiB);
+    uint64_t max_source_bytes = 0;
+    for (const auto& [name, byte_count] : source_bytes_)
+      max_source_bytes = std::max(max_source_bytes, byte_count);
+    fmt::print(", repair {:.1f} s, its reads if evenly spread {:.1f} s, all sources on one server {:.1f} s\n",
+               to_seconds(get_time() - start_time),
+               static_cast<double>(repair_read_bytes_) / (options_.server_count - 1) / bytes_per_second,
+               static_cast<double>(max_source_bytes) / bytes_per_second);
     co_return {};
   }
 
@@ -155,6 +173,8 @@ class PlacementRun {
   Bytes contents_ = Bytes::take_string(std::string(kChunkSize, 'x'));
   std::vector<Writer> writers_;
   std::set<std::string> fatal_sets_;
+  uint64_t repair_read_bytes_ = 0;
+  std::map<std::string, uint64_t> source_bytes_;  // By server, of the files that the repair rebuilds.
 };
 
 Task<> run_placement(const Options& options, Simulator& simulator) {
