@@ -34,6 +34,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     std::vector<BufferedExtent> extents;  // Oldest first.
     uint64_t end_offset = 0;              // Of all buffered bytes, also those outside the range.
     uint64_t barrier_sequence = 0;
+    // Set if it includes buffered appends. It is then valid only on committed contents of this size.
+    std::optional<uint64_t> append_offset;
   };
 
   // Returns the inode's writer, which it creates if there is none.
@@ -73,8 +75,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> flush();
   Task<Status> sync(const Caller& caller);
 
-  // It commits buffered appends, and waits for the changes in flight.
-  Task<Overlay> get_overlay(ByteRange range);
+  // It waits for the changes in flight. It commits the buffered appends unless `caller` wrote all of them,
+  // because only the commit fixes their offset, on which a reader that follows the file depends.
+  Task<Overlay> get_overlay(const Caller& caller, ByteRange range);
   // The same without `end_offset`, for a `range` that does not pass the end of the file. Returns nullopt
   // instead of waiting.
   std::optional<Overlay> find_overlay(ByteRange range) const;

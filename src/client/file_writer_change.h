@@ -9,6 +9,8 @@ namespace ridge {
 // A buffer of bytes, or an operation that is ordered with the buffers.
 struct FileWriter::Change {
   bool is_append() const { return !operation && !chunk_index; }
+  // Adds the buffered bytes in `range` to `extents`. Both have file offsets.
+  void collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
 
   uint64_t sequence = 0;
 

@@ -122,14 +122,18 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   }
   for (int attempt_count = 1;; ++attempt_count) {
     FileWriter::Overlay overlay;
-    if (attempt_count < kMaxOverlayAttemptCount) {
-      overlay = co_await handle.writer->get_overlay(range);
+    if (attempt_count < kMaxOverlayAttemptCount && !handle.has_moved_append) {
+      overlay = co_await handle.writer->get_overlay(handle.caller, range);
     } else {
       co_await handle.writer->flush();
     }
     RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
     Result<FileContents> contents = co_await handle.reader.read(range);
     if (!contents) co_return co_await handle.describe_error(contents.error());
+    if (overlay.append_offset && overlay.append_offset != contents->attributes.size) {
+      handle.has_moved_append |= handle.writer->is_overlay_valid(overlay);
+      continue;
+    }
     if (overlay.end_offset <= offset) co_return std::move(contents->data);
     if (!handle.writer->is_overlay_valid(overlay)) continue;
     const uint64_t end_offset =

@@ -35,6 +35,8 @@ class OpenFile::Handle {
   std::string path;  // Empty unless the file was opened by its path.
   bool is_truncating = false;
   bool is_closed = false;
+  // A read has found the end of the file moved under a buffered append. Later reads there commit first.
+  bool has_moved_append = false;
   // Set for an unnamed file.
   std::optional<Link> destination;
   PutOptions put_options;

@@ -128,13 +128,31 @@ SIMULATION_TEST_F(ReadPath, ReadingDoesNotCommitBufferedWrites) {
   CO_ASSERT_ASSIGN(OpenFile appended, co_await client->open_file(root_user, in_root("1"), O_RDWR));
   CO_ASSERT_OK(co_await appended.append(to_chain("new")));
   EXPECT_TRUE(has_bytes(co_await appended.read(0, 4), data.substr(0, 4)));
+  EXPECT_TRUE(has_bytes(co_await appended.read(data.size() - 1, 9), data.back() + std::string("new")));
+  EXPECT_TRUE(has_bytes(co_await appended.read(data.size() + 3, 9), ""));
   for (const char* name : {"0", "1"})
     EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root(name)), data));
-  // Only the commit gives appended bytes an offset.
-  EXPECT_TRUE(has_bytes(co_await appended.read(data.size(), 4), "new"));
 
   for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
   EXPECT_TRUE(has_bytes(co_await patched.read(1, 3), "new"));
+}
+
+SIMULATION_TEST_F(ReadPath, ReaderOfASharedLogGetsEachAppendAtItsFinalOffset) {
+  co_await put_protected_files(kTwoMirrors, {.write_back_delay = 1h});
+  CO_ASSERT_ASSIGN(OpenFile local, co_await client->open_file(root_user, in_root("0"), O_RDWR | O_TRUNC));
+  CO_ASSERT_ASSIGN(OpenFile reader, co_await client->open_file(root_user, in_root("0"), O_RDONLY));
+  CO_ASSERT_ASSIGN(OpenFile remote, co_await other_client->open_file(root_user, in_root("0"), O_WRONLY));
+  CO_ASSERT_OK(co_await local.append(to_chain("a")));
+  EXPECT_TRUE(has_bytes(co_await reader.read(0, 9), "a"));
+  CO_ASSERT_OK(co_await local.append(to_chain("c")));
+  CO_ASSERT_OK(co_await remote.append(to_chain("b")));
+  CO_ASSERT_OK(co_await remote.sync());
+  EXPECT_TRUE(has_bytes(co_await local.read(0, 9), "abc"));
+  CO_ASSERT_OK(co_await local.append(to_chain("d")));
+  EXPECT_TRUE(has_bytes(co_await local.read(3, 9), "d"));
+  CO_ASSERT_OK(co_await remote.append(to_chain("e")));
+  CO_ASSERT_OK(co_await remote.sync());
+  EXPECT_TRUE(has_bytes(co_await local.read(4, 9), "e"));
 }
 
 }  // namespace
