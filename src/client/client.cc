@@ -13,6 +13,8 @@ namespace {
 constexpr uint32_t kOpenChunkLimit = RIDGE_STEP_SIZE(8);
 constexpr uint32_t kGetChunkLimit = RIDGE_STEP_SIZE(64);
 // How often a get starts again because the file was replaced and deleted while it was being read.
+// The memory of a prefetch's requests in flight.
+constexpr uint64_t kPrefetchOverheadBytes = 8 * kKiB;
 constexpr int kMaxGetAttemptCount = 8;
 
 Result<OpenOptions> get_open_options(int flags) {
@@ -202,6 +204,15 @@ Task<Result<FileContents>> Client::get_file(Credentials credentials, Link link, 
 Task<Result<FileContents>> Client::get_file(Credentials credentials, std::string path, ByteRange range) {
   co_return co_await implementation_->run_on_path<FileContents>(
       credentials, path, [&](Link link) { return get_file(credentials, std::move(link), range); });
+}
+
+Task<> Client::prefetch_file(Credentials credentials, InodeReply reply) {
+  ClientContext& context = implementation_->context;
+  const uint64_t size = reply.attributes.size;
+  if (size == 0 || context.read_ahead_budget.get_available_count() < size + kPrefetchOverheadBytes) co_return;
+  const Semaphore::Permit permit = co_await context.read_ahead_budget.acquire(size + kPrefetchOverheadBytes);
+  FileReader reader(context, std::move(credentials), std::move(reply));
+  co_await reader.prefetch_range({0, size});
 }
 
 Task<Result<Link>> Client::resolve_link(Credentials credentials, std::string path) {

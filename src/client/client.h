@@ -51,6 +51,8 @@ class Client {
   Task<Result<FileContents>> get_file(Credentials credentials, Link link, ByteRange range = kWholeFile);
   Task<Result<FileContents>> get_file(Credentials credentials, std::string path,
                                       ByteRange range = kWholeFile);
+  // Loads a file into the cache, unless the read-ahead budget is used up. `reply` has a layout.
+  Task<> prefetch_file(Credentials credentials, InodeReply reply);
 
   // Returns the directory and last name of `path`, without following a symbolic link at that name. Calls for
   // one directory that start in the same iteration of the event loop share its resolution.

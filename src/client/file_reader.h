@@ -26,6 +26,8 @@ class FileReader {
   // Returns `range` as of one generation. The constructor's `reply` counts as the confirmation.
   Task<Result<FileContents>> read_atomically(ByteRange range);
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
+  // Loads `range` into the cache, and ignores errors.
+  Task<> prefetch_range(ByteRange range);
 
  private:
   struct Snapshot {
@@ -39,7 +41,6 @@ class FileReader {
   Task<Result<ByteChain>> read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
                                     ReadPurpose purpose = ReadPurpose::kDemand);
   ReadPurpose get_demand_purpose() const;
-  Task<> prefetch_range(ByteRange range);
   Duration get_failure_timeout(const LayoutView& view, ByteRange range) const;
 
   ClientContext& context_;

@@ -21,6 +21,7 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                    : request.get_context().page_cache.read_pages(
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
+  if (offset == 0) request.get_context().file_read_times.insert(request.get_thread_id(), get_time());
   co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner != 0);
   co_return {};
 }

@@ -78,7 +78,9 @@ struct MountContext {
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
-  LookupPrefetcher prefetcher{client.get_namespace()};
+  LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
+  // When each thread last read the start of a file.
+  BoundedCache<pid_t, TimePoint> file_read_times;
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;

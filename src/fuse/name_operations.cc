@@ -8,6 +8,8 @@ namespace {
 
 // The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
 constexpr Duration kRetryTime = 2s;
+// A thread that spends longer on a file gains little from a prefetch of the next.
+constexpr Duration kRecentReadTime = 100ms;
 
 Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
   co_await sleep_for(kRetryTime);
@@ -104,6 +106,11 @@ Task<Status> handle_refresh_lookup(Request& request, std::string name) {
   co_return {};
 }
 
+bool is_reading_files(const Request& request) {
+  const TimePoint* read_time = request.get_context().file_read_times.find(request.get_thread_id());
+  return read_time != nullptr && get_time() - *read_time < kRecentReadTime;
+}
+
 Task<Status> handle_lookup(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   request.mark_as_repeatable();
@@ -114,9 +121,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
     co_return co_await handle_repeated_lookup(request, std::move(link));
   }
   const Credentials credentials = request.get_credentials();
-  co_await request.get_context().prefetcher.prefetch_entries(credentials, link);
   Result<InodeReply> reply =
-      co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
+      co_await request.get_context().prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
   if (reply.has_error_code(ErrorCode::kPermissionDenied) && credentials.user_id != ::geteuid()) {
     if (const auto directory_id =
             context.directory_nodes.find_working_directory({request.get_node_id(), link.name}))

@@ -1,6 +1,7 @@
 #include "client/namespace/lookup_prefetcher.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 namespace ridge {
@@ -11,6 +12,16 @@ constexpr size_t kMaxNameCount = 10'000;
 // A lookup of a later name than these does not follow the listing.
 constexpr size_t kMaxSkippedNameCount = 8;
 constexpr size_t kMaxBatchSize = 256;
+// A directory is prefetched once this many lookups in kMissWindow have missed, and at least one for each
+// kEntriesPerMiss of its entries. A lookup costs several times less in a batch.
+constexpr uint32_t kMinMissCount = 16;
+constexpr uint32_t kMaxMissCount = 256;
+constexpr uint32_t kEntriesPerMiss = 8;
+constexpr Duration kMissWindow = 5s;
+constexpr size_t kMaxDirectoryCount = 1024;
+// For a larger file, a wrong guess costs more than a round trip.
+constexpr uint64_t kMaxLoadedFileSize = 256 * kKiB;
+constexpr uint64_t kMaxLoadedBatchBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -46,13 +57,26 @@ void LookupPrefetcher::forget_directory(InodeId directory_id) {
   if (find_listing(directory_id) != nullptr) listings_.pop_front();
 }
 
-Task<> LookupPrefetcher::prefetch_entries(const Credentials& credentials, const Link& link) {
+Task<Result<InodeReply>> LookupPrefetcher::lookup_entry(const Caller& caller, const Link& link) {
+  if (std::vector<std::string> names = follow_listing(link); !names.empty())
+    co_await prefetch_entries(caller, link.directory_id, std::move(names));
+  const ShardId shard_id = names_.get_name_shard(link.directory_id, link.name);
+  const bool is_miss =
+      !names_.get_leases().find_entry(caller.credentials, shard_id, link.directory_id, link.name);
+  Result<InodeReply> reply = co_await names_.lookup_entry(caller.credentials, link.directory_id, link.name);
+  if (!is_miss) co_return reply;
+  // A failed lookup precedes each create, and a directory that is being changed gets no lease.
+  if (!reply || !reply->lease) {
+    misses_.erase(link.directory_id);
+  } else if (reply->attributes.type == FileType::kRegular) {
+    record_miss(caller, link.directory_id);
+  }
+  co_return reply;
+}
+
+std::vector<std::string> LookupPrefetcher::follow_listing(const Link& link) {
   Listing* listing = find_listing(link.directory_id);
-  if (listing == nullptr) co_return;
-  std::vector<Task<Result<InodeReply>>> lookups;
-  const auto add_lookup = [&](const std::string& name) {
-    lookups.push_back(names_.lookup(credentials, link.directory_id, name, {.should_lease_directory = true}));
-  };
+  if (listing == nullptr) return {};
   for (size_t kind = 0; kind < kKindCount; ++kind) {
     NameQueue& queue = listing->queues[kind];
     const auto candidates = std::views::take(queue.names, kMaxSkippedNameCount);
@@ -63,14 +87,58 @@ Task<> LookupPrefetcher::prefetch_entries(const Credentials& credentials, const 
     const size_t earlier_hit_count = hit_counts_[kind]++;
     if (passed_count <= queue.prefetched_count) {
       queue.prefetched_count -= passed_count;
-      co_return;
+      break;
     }
     queue.prefetched_count = std::min({4 * earlier_hit_count, kMaxBatchSize, queue.names.size()});
-    for (size_t index = 0; index < queue.prefetched_count; ++index) add_lookup(queue.names[index]);
-    add_lookup(link.name);
+    std::vector<std::string> names{link.name};
+    std::ranges::copy(std::views::take(queue.names, queue.prefetched_count), std::back_inserter(names));
+    return names;
   }
-  // The caller's own lookup reports any failure.
-  co_await when_all(std::move(lookups));
+  return {};
+}
+
+void LookupPrefetcher::record_miss(const Caller& caller, InodeId directory_id) {
+  if (misses_.size() == kMaxDirectoryCount) misses_.clear();
+  Misses& misses = misses_[directory_id];
+  if (get_time() >= misses.start_time + kMissWindow) misses = {get_time()};
+  const uint32_t count = ++misses.count;
+  if (count >= kMinMissCount && count <= kMaxMissCount && std::has_single_bit(count))
+    tasks_.spawn(prefetch_directory(caller, directory_id, count * kEntriesPerMiss));
+}
+
+Task<> LookupPrefetcher::prefetch_directory(Caller caller, InodeId directory_id, uint32_t max_entry_count) {
+  Result<DirectoryPage> page =
+      co_await names_.read_directory(caller.credentials, directory_id, 0, false, max_entry_count);
+  if (!page || page->next_cursor < kEndCursor) co_return;
+  // Files are most often used in the order of their creation.
+  std::ranges::sort(page->entries, {}, &DirectoryEntry::inode_id);
+  std::vector<std::string> names;
+  for (DirectoryEntry& entry : page->entries) {
+    if (entry.type == FileType::kRegular &&
+        names_.get_leases().find_inode(caller.credentials, entry.inode_id) == nullptr) {
+      names.push_back(std::move(entry.name));
+    }
+  }
+  co_await prefetch_entries(caller, directory_id, std::move(names));
+}
+
+Task<> LookupPrefetcher::prefetch_entries(const Caller& caller, InodeId directory_id,
+                                          std::vector<std::string> names) {
+  std::vector<Task<Result<InodeReply>>> lookups;
+  lookups.reserve(names.size());
+  for (std::string& name : names) {
+    lookups.push_back(
+        names_.lookup(caller.credentials, directory_id, std::move(name), {.should_lease_directory = true}));
+  }
+  uint64_t loaded_bytes = 0;
+  for (Result<InodeReply>& reply : co_await when_all(std::move(lookups))) {
+    // The caller's own lookup reports any failure.
+    if (!caller.is_reading_files || !reply || !reply->layout || reply->attributes.size > kMaxLoadedFileSize)
+      continue;
+    loaded_bytes += reply->attributes.size;
+    if (loaded_bytes > kMaxLoadedBatchBytes) break;
+    tasks_.spawn(load_contents_(caller.credentials, std::move(*reply)));
+  }
 }
 
 }  // namespace ridge

@@ -1,25 +1,39 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <deque>
+#include <functional>
 #include <list>
 
 #include "client/namespace/namespace_client.h"
 
 namespace ridge {
 
-// Programs such as `ls -l`, du and tar look up each entry of a listing in turn. Once lookups follow a
-// listing, this leases the next entries in one batch, so that their lookups need no round trip each.
+// Leases the files that a program will look up next in one batch, so that they need no round trip each. It
+// recognizes two patterns:
+// - lookups that follow a listing, as those of `ls -l`, du and tar;
+// - lookups, in any order, of a large part of a directory's files.
 class LookupPrefetcher {
  public:
-  explicit LookupPrefetcher(NamespaceClient& names) : names_(names) {}
+  // Loads a file's contents into the client's cache. The reply has a layout.
+  using ContentLoader = std::function<Task<>(Credentials, InodeReply)>;
+
+  struct Caller {
+    Credentials credentials;
+    bool is_reading_files = false;  // The contents of small files are then prefetched too.
+  };
+
+  LookupPrefetcher(NamespaceClient& names, ContentLoader load_contents)
+      : names_(names), load_contents_(std::move(load_contents)) {}
 
   // `entry` was returned to the kernel.
   void add_entry(InodeId directory_id, const DirectoryEntry& entry);
   // Call it when a listing starts again.
   void forget_directory(InodeId directory_id);
-  // Call it before looking up `link`. The arguments must outlive the task.
-  Task<> prefetch_entries(const Credentials& credentials, const Link& link);
+  // Returns the result of NamespaceClient::lookup_entry(). The arguments must outlive the task.
+  Task<Result<InodeReply>> lookup_entry(const Caller& caller, const Link& link);
 
  private:
   // Programs such as find look up only the subdirectories, so those are tracked apart from the other entries.
@@ -34,15 +48,28 @@ class LookupPrefetcher {
     std::array<NameQueue, kKindCount> queues;
     DirectoryCursor end_cursor = 0;
   };
+  // The recent lookups of a directory's files that needed a round trip.
+  struct Misses {
+    TimePoint start_time = TimePoint::min();
+    uint32_t count = 0;
+  };
 
   // Returns null if there is none.
   Listing* find_listing(InodeId directory_id);
+  // Returns the names to lease before the lookup of `link`.
+  std::vector<std::string> follow_listing(const Link& link);
+  void record_miss(const Caller& caller, InodeId directory_id);
+  Task<> prefetch_directory(Caller caller, InodeId directory_id, uint32_t max_entry_count);
+  Task<> prefetch_entries(const Caller& caller, InodeId directory_id, std::vector<std::string> names);
 
   NamespaceClient& names_;
+  const ContentLoader load_contents_;
   std::list<Listing> listings_;  // The most recently used is first.
   // The lookups that have followed a listing since a prefetched name was last left unused. It spans listings,
   // so that each directory of a tree needs one batch.
   std::array<size_t, kKindCount> hit_counts_{};
+  absl::flat_hash_map<InodeId, Misses> misses_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ridge

@@ -13,11 +13,12 @@ class LookupPrefetching : public ClientFixture {
   Task<Status> create_and_list_files() {
     RIDGE_CO_TRY(co_await start(kTwoMirrors, {.uses_leases = true}));
     for (size_t index = 0; index < kFileCount; ++index) {
-      RIDGE_CO_TRY(co_await other_client->put_file(root_user, in_root(std::to_string(index)), ByteChain()));
+      const std::string name = std::to_string(index);
+      RIDGE_CO_TRY(co_await other_client->put_file(root_user, in_root(name), to_chain(name)));
     }
     // A shard does not lease what has just changed.
     co_await sleep_for(30s);
-    prefetcher.emplace(client->get_namespace());
+    prefetcher.emplace(client->get_namespace(), std::bind_front(&Client::prefetch_file, client.get()));
     for (DirectoryCursor cursor = 0; cursor < kEndCursor;) {
       RIDGE_CO_ASSIGN(const DirectoryPage page,
                       co_await client->get_namespace().read_directory(root_user, kRootInode, cursor, false));
@@ -32,9 +33,8 @@ class LookupPrefetching : public ClientFixture {
     return client->get_namespace().get_leases().find_inode(root_user, entry.inode_id) != nullptr;
   }
 
-  Task<Result<InodeReply>> look_up_entry(const DirectoryEntry& entry) {
-    co_await prefetcher->prefetch_entries(root_user, in_root(entry.name));
-    co_return co_await client->get_namespace().lookup(root_user, kRootInode, entry.name);
+  Task<Result<InodeReply>> look_up_entry(const DirectoryEntry& entry, bool is_reading_files = false) {
+    co_return co_await prefetcher->lookup_entry({root_user, is_reading_files}, in_root(entry.name));
   }
 
   std::vector<DirectoryEntry> entries;
@@ -63,7 +63,7 @@ SIMULATION_TEST_F(LookupPrefetching, LaterDirectoryOfAWalkNeedsOneBatch) {
   CO_ASSERT_ASSIGN(const DirectoryPage page,
                    co_await client->get_namespace().read_directory(root_user, directory_id, 0, false));
   for (const DirectoryEntry& entry : page.entries) prefetcher->add_entry(directory_id, entry);
-  co_await prefetcher->prefetch_entries(root_user, {directory_id, page.entries.front().name});
+  CO_ASSERT_OK(co_await prefetcher->lookup_entry({root_user}, {directory_id, page.entries.front().name}));
   EXPECT_EQ(std::ranges::count_if(page.entries, std::bind_front(&LookupPrefetching::is_leased, this)),
             kFileCount);
 }
@@ -72,6 +72,26 @@ SIMULATION_TEST_F(LookupPrefetching, OtherLookupsLeaseOnlyTheirOwnFiles) {
   CO_ASSERT_OK(co_await create_and_list_files());
   for (const size_t index : {0, 50, 30}) CO_ASSERT_OK(co_await look_up_entry(entries[index]));
   EXPECT_EQ(std::ranges::count_if(entries, std::bind_front(&LookupPrefetching::is_leased, this)), 3);
+}
+
+SIMULATION_TEST_F(LookupPrefetching, ManyLookupsInAnyOrderLeaseTheDirectory) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  for (size_t index = 99; index > 80; --index) CO_ASSERT_OK(co_await look_up_entry(entries[index]));
+  co_await sleep_for(100ms);
+  EXPECT_TRUE(std::ranges::all_of(entries, std::bind_front(&LookupPrefetching::is_leased, this)));
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  EXPECT_ERROR(co_await client->get_file(root_user, in_root(entries[0].name)), ErrorCode::kDataUnavailable);
+}
+
+SIMULATION_TEST_F(LookupPrefetching, LoadsContentsForAReaderButNeverServesOldOnes) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  for (size_t index = 99; index > 80; --index)
+    CO_ASSERT_OK(co_await look_up_entry(entries[index], /*is_reading_files=*/true));
+  co_await sleep_for(100ms);
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, in_root(entries[1].name), to_chain("new")));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root(entries[1].name)), "new"));
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root(entries[0].name)), entries[0].name));
 }
 
 }  // namespace
