@@ -14,8 +14,10 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kMaxTimeOffsetNs = 999'999;
-// A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink.
-constexpr Duration kMaxWriteDelay = 100ms;
+// A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink. So
+// a write is delayed for longer than the minimum only if the refresh has proved to be slow.
+constexpr Duration kMinWriteDelay = 100ms;
+constexpr Duration kMaxWriteDelay = 2s;
 constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
@@ -77,7 +79,8 @@ Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_re
     attempts_.erase(name);
     attempt_finished_.notify_all();
   };
-  for (;; attempt->is_repeated = true) {
+  const TimePoint start_time = get_time();
+  for (;; attempt->write_delay = std::clamp(4 * (get_time() - start_time), kMinWriteDelay, kMaxWriteDelay)) {
     attempt->reply.reset();
     const auto resize = resizes_.find(inode_id);
     const bool is_deferred = resize != resizes_.end();
@@ -181,11 +184,12 @@ std::optional<uint64_t> InodeRefresher::find_reported_size(InodeId inode_id) con
 }
 
 Task<> InodeRefresher::wait_for_repeated_refresh(InodeId inode_id) {
-  const auto is_repeated_refresh = [inode_id](const auto& entry) {
-    return entry.second->inode_id == inode_id && entry.second->is_repeated;
-  };
-  const TimePoint deadline = get_time() + kMaxWriteDelay;
-  while (std::ranges::any_of(attempts_, is_repeated_refresh) && get_time() < deadline) {
+  for (const TimePoint start_time = get_time();;) {
+    TimePoint deadline = start_time;
+    for (const auto& [name, attempt] : attempts_) {
+      if (attempt->inode_id == inode_id) deadline = std::max(deadline, start_time + attempt->write_delay);
+    }
+    if (get_time() >= deadline) co_return;
     co_await attempt_finished_.wait_until(deadline);
   }
 }

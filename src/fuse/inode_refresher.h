@@ -76,7 +76,7 @@ class InodeRefresher {
   struct Attempt {
     InodeId inode_id{};
     bool is_drop = false;
-    bool is_repeated = false;
+    Duration write_delay{};                   // Zero until it is repeated.
     std::optional<pid_t> thread_id;           // Of the last lookup.
     std::optional<Result<Attributes>> reply;  // The last one.
   };
