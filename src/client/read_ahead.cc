@@ -36,8 +36,11 @@ bool ReadAhead::follow_stream(ByteRange range, uint64_t file_size) {
   });
   if (match == streams_.end()) {
     if (streams_.size() == kMaxStreamCount) streams_.pop_back();
-    streams_.emplace_front(range, range);
-    return false;
+    Stream& stream = streams_.emplace_front(range, range);
+    // A program that starts with a large read nearly always continues.
+    if (range.begin != 0 || range.size() < kBlockSize / 2) return false;
+    load_window(stream, {range.end, std::min(round_up(4 * range.end, kBlockSize), file_size)}, true);
+    return true;
   }
   streams_.splice(streams_.begin(), streams_, match);
   Stream& stream = *match;
