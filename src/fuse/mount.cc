@@ -90,6 +90,8 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       allows_other_users = name == "allow_other";
     } else if (name == "leases" || name == "noleases") {
       options.client.uses_leases = name == "leases";
+    } else if (name == "nopolling") {
+      options.uses_polling = false;
     } else if (name == "parallel_renames") {
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
@@ -100,7 +102,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
                !name.starts_with("comment=") && !name.starts_with("user=")) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
-                        "noleases, parallel_renames, {}",
+                        "noleases, nopolling, parallel_renames, {}",
                         name, fmt::join(kFuseOptions, ", "));
     }
   }

@@ -1,48 +1,49 @@
 #pragma once
 
 #include <linux/fuse.h>
-#include <sched.h>
 
-#include <chrono>
-#include <optional>
+#include <deque>
 
 #include "base/units.h"
+#include "fuse/reply_thread.h"
+#include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
 
-// Decides whether the mount polls for its next request instead of sleeping. A program that makes many small
-// reads and writes otherwise waits mostly for the mount's CPU to wake up (journal/222-small-calls.md).
+// A thread that makes many small calls waits mostly for two CPUs to wake up: the mount's, and then its own.
+// While there is such a thread and the host has idle CPUs, the mount therefore polls for the next request,
+// and replies through a ReplyThread (journal/341-fuse-round-trips.md).
 class RequestSpinner {
  public:
-  void record_request(uint32_t opcode) {
-    const bool is_transfer = opcode == FUSE_READ || opcode == FUSE_WRITE;
-    const bool is_prompt = !idle_start_time_ || Clock::now() - *idle_start_time_ < kMaxPromptGap;
-    score_ = !is_transfer ? 0 : is_prompt ? std::min(score_ + 1, 2 * kMinScore) : score_ / 2;
-    idle_start_time_.reset();
-  }
+  // `descriptor` is /dev/fuse, and must outlive this object.
+  explicit RequestSpinner(int descriptor);
 
-  // Call it when there is no request. Returns true if the caller should look again.
-  bool spin_once() {
-    if (score_ == 0) return false;
-    const Clock::time_point now = Clock::now();
-    if (!idle_start_time_) idle_start_time_ = now;
-    if (score_ < kMinScore || now - *idle_start_time_ >= kMaxSpinTime) return false;
-    // The program may be waiting for this CPU.
-    ::sched_yield();
-    return true;
-  }
+  void record_request(const fuse_in_header& header);
+  // Returns false if the session must write the reply itself.
+  bool offer_reply(std::span<const iovec> vectors);
+  // Returns false if the session may sleep until the next request. Otherwise call it again without sleeping.
+  bool continue_spinning();
 
  private:
-  using Clock = std::chrono::steady_clock;
+  struct Caller {
+    explicit Caller(int descriptor) : reply_thread(descriptor) {}
 
-  static constexpr Duration kMaxSpinTime = 50us;
-  // It includes the time that the mount takes to wake up.
-  static constexpr Duration kMaxPromptGap = 200us;
-  // It spins only after this many prompt reads and writes in a row.
-  static constexpr int kMinScore = 16;
+    pid_t thread_id = 0;
+    int score = 0;                    // Rises with each request that closely follows the last.
+    uint64_t pending_request_id = 0;  // Zero after the reply.
+    TimePoint request_time;
+    TimePoint reply_time;
+    ReplyThread reply_thread;
+  };
 
-  int score_ = 0;
-  std::optional<Clock::time_point> idle_start_time_;
+  bool has_idle_cpu(TimePoint now);
+
+  std::deque<Caller> callers_;
+  bool is_spinning_ = false;
+  const UniqueDescriptor load_file_;
+  const int cpu_count_;
+  TimePoint next_load_check_time_;
+  bool has_idle_cpu_ = false;
 };
 
 }  // namespace ridge

@@ -58,7 +58,7 @@ struct FuseSession::Callbacks {
   // libfuse 3.14 omits several flags that `want` has, and lacks others, so they are set in its reply to
   // FUSE_INIT.
   static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
-    const FuseSession& self = static_cast<MountContext*>(context)->session;
+    FuseSession& self = static_cast<MountContext*>(context)->session;
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
       const uint64_t flags = self.offered_flags_ & kRequestedFlags;
@@ -67,6 +67,9 @@ struct FuseSession::Callbacks {
       spdlog::debug("FUSE_INIT: offered={:#x} flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}",
                     self.offered_flags_, reply.flags, reply.flags2, reply.max_write, reply.max_pages);
     }
+    if (self.spinner_ && std::this_thread::get_id() == self.loop_thread_id_ &&
+        self.spinner_->offer_reply({vectors, vectors + count}))
+      return static_cast<fuse_out_header*>(vectors[0].iov_base)->len;
     return ::writev(descriptor, vectors, count);
   }
 
@@ -76,6 +79,7 @@ struct FuseSession::Callbacks {
 };
 
 FuseSession::~FuseSession() {
+  spinner_.reset();
   if (is_mounted_) fuse_session_unmount(session_);
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
@@ -99,6 +103,7 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
                       "fusermount3 and write permission on the directory",
                       options.mount_point);
   }
+  if (options.uses_polling) spinner_.emplace(fuse_session_fd(session_));
   const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};
   const int status = fuse_session_custom_io(session_, &io, fuse_session_fd(session_));
   if (status != 0) return make_system_error(-status, "fuse_session_custom_io");
@@ -111,7 +116,12 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   TaskGroup readers;
   while (!exit_status_) {
     co_await readers.join(kMaxReaderCount - 1);
-    co_await watcher.wait_readable();
+    if (spinner_ && spinner_->continue_spinning()) {
+      get_real_runtime().get_poller().poll_descriptors(/*should_block=*/false);
+      co_await yield_now();
+    } else {
+      co_await watcher.wait_readable();
+    }
     readers.spawn(read_requests());
   }
   co_return *exit_status_;
@@ -141,10 +151,6 @@ Task<> FuseSession::read_requests() {
       buffer = dispatch_request(buffer, length);
       continue;
     }
-    if (error_number == EAGAIN && spinner_.spin_once()) {
-      --count;
-      continue;
-    }
     // ENOENT: the request was interrupted before it was read.
     if (error_number == EAGAIN || error_number == EINTR || error_number == ENOENT) break;
     exit_status_ =
@@ -155,7 +161,7 @@ Task<> FuseSession::read_requests() {
 
 Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
-  spinner_.record_request(header.opcode);
+  if (spinner_) spinner_->record_request(header);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
   request_node_id_ = header.nodeid;
   if (is_initializing_) offered_flags_ = parse_offered_flags({buffer.data(), length});

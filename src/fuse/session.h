@@ -51,7 +51,8 @@ class FuseSession {
   Buffer request_buffer_;
   std::vector<Buffer> free_buffers_;
   StreamDetector write_streams_;
-  RequestSpinner spinner_;
+  const std::thread::id loop_thread_id_ = std::this_thread::get_id();
+  std::optional<RequestSpinner> spinner_;
   bool is_initializing_ = true;
   uint64_t offered_flags_ = 0;
   fuse_ino_t request_node_id_ = 0;

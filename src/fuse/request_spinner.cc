@@ -1,0 +1,88 @@
+#include "fuse/request_spinner.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxCallerCount = 8;
+// On a virtual machine, the two wake-ups between a reply and the next request can take most of this time.
+constexpr Duration kMaxSpinTime = 1ms;
+// It spins only after this many prompt requests of one thread.
+constexpr int kMinScore = 16;
+constexpr int kMaxScore = 16 * kMinScore;
+constexpr Duration kMaxReplyDelay = 30us;
+constexpr Duration kLoadCheckInterval = 2ms;
+
+int count_usable_cpus() {
+  cpu_set_t cpus{};
+  ::sched_getaffinity(0, sizeof(cpus), &cpus);
+  return CPU_COUNT(&cpus);
+}
+
+}  // namespace
+
+RequestSpinner::RequestSpinner(int descriptor)
+    : load_file_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)), cpu_count_(count_usable_cpus()) {
+  while (callers_.size() < kMaxCallerCount) callers_.emplace_back(descriptor);
+}
+
+void RequestSpinner::record_request(const fuse_in_header& header) {
+  const TimePoint now = get_time();
+  const auto thread_id = static_cast<pid_t>(header.pid);
+  if (thread_id == 0 || header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR) return;
+  auto caller = std::ranges::find(callers_, thread_id, &Caller::thread_id);
+  if (caller == callers_.end()) {
+    caller = std::ranges::min_element(callers_, {}, &Caller::request_time);
+    caller->thread_id = thread_id;
+    caller->score = 0;
+  }
+  const bool is_prompt = now - std::exchange(caller->request_time, now) < kMaxSpinTime;
+  caller->score = is_prompt ? std::min(caller->score + 1, kMaxScore) : caller->score / 2;
+  caller->pending_request_id = header.unique;
+}
+
+bool RequestSpinner::offer_reply(std::span<const iovec> vectors) {
+  const uint64_t request_id = static_cast<const fuse_out_header*>(vectors.front().iov_base)->unique;
+  const auto caller = std::ranges::find(callers_, request_id, &Caller::pending_request_id);
+  // A notification has the id zero.
+  if (request_id == 0 || caller == callers_.end()) return false;
+  caller->pending_request_id = 0;
+  caller->reply_time = get_time();
+  return is_spinning_ && caller->score >= kMinScore &&
+         caller->reply_thread.offer_reply(caller->thread_id, vectors);
+}
+
+bool RequestSpinner::continue_spinning() {
+  const TimePoint now = get_time();
+  const auto is_active = [now](const Caller& caller) {
+    return caller.score >= kMinScore && caller.reply_thread.get_cpu() != ::sched_getcpu() &&
+           now - caller.request_time < kMaxSpinTime;
+  };
+  is_spinning_ = std::ranges::any_of(callers_, is_active) && has_idle_cpu(now);
+  for (Caller& caller : callers_) {
+    if (!is_spinning_ || now - caller.reply_time >= kMaxReplyDelay) caller.reply_thread.flush_reply();
+  }
+  return is_spinning_;
+}
+
+// The format is that of proc_loadavg(5).
+bool RequestSpinner::has_idle_cpu(TimePoint now) {
+  if (now < next_load_check_time_) return has_idle_cpu_;
+  next_load_check_time_ = now + kLoadCheckInterval;
+  std::array<char, 128> text{};
+  std::ignore = ::pread(load_file_.get(), text.data(), text.size() - 1, 0);
+  int runnable_count = cpu_count_;
+  std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count);
+  const auto is_polling = [](const Caller& caller) { return caller.reply_thread.get_cpu() >= 0; };
+  has_idle_cpu_ = runnable_count - std::ranges::count_if(callers_, is_polling) < cpu_count_;
+  return has_idle_cpu_;
+}
+
+}  // namespace ridge
