@@ -9,7 +9,7 @@ from history import Recorder
 from library_client import LibraryClient
 from namespace_worker import MOVING_DIRECTORY_COUNT, PARENTS, get_marker_path
 from worker import Worker
-from workload import LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
+from workload import BURST, LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
 
 _READER_COUNT = 32
 # An unlinked file exists for 9 s after its last close, and a killed client's files close after 30 s.
@@ -23,7 +23,7 @@ def prepare_files(deployment: Deployment) -> None:
     for name, policy in POLICIES.items():
         deployment.run_checked("mkdir", f"ridge:{ROOT}/{name}")
         deployment.run_checked("policy", "set", f"ridge:{ROOT}/{name}", *policy.options)
-        families = (WHOLE, SHARED, LOG, TEMPORARY)
+        families = (WHOLE, SHARED, LOG, BURST, TEMPORARY)
         deployment.run_checked("mkdir", paths=[f"{ROOT}/{name}/{family}" for family in families])
     markers = [get_marker_path(index, 0) for index in range(MOVING_DIRECTORY_COUNT)]
     deployment.run_checked("mkdir", "-p", paths=PARENTS + markers)
@@ -50,6 +50,10 @@ class Audit:
             lost_keys = [key for key in map(parse_key, lost_paths) if key]
             with ThreadPoolExecutor(_READER_COUNT) as executor:
                 list(executor.map(lambda key: Worker(self._client, self._recorder).read_file(key), keys))
+        with self._recorder.record("requirement", name="status counts the lost files"):
+            status = self._deployment.run("status").objects[0]
+            if status["lost_file_count"] + status["unavailable_file_count"] < len(lost_keys):
+                raise OSError(f"{len(lost_keys)} files are listed as lost, but the status is {status}")
         with self._recorder.record("requirement", name="lost files can be replaced"):
             self._clear_losses(lost_keys)
             self._wait_for_empty_lost_list()
@@ -79,8 +83,8 @@ class Audit:
         if temporary_paths := [path for path in paths if parse_key(path) is None]:
             self._deployment.run_checked("rm", paths=temporary_paths)
         workload = self._deployment.workload
-        logs = [key for key in map(parse_key, paths) if key and key.family == LOG]
-        return [*workload.list_keys(WHOLE), *workload.list_keys(SHARED), *logs]
+        found_keys = [key for key in map(parse_key, paths) if key and key.family in (LOG, BURST)]
+        return [*workload.list_keys(WHOLE), *workload.list_keys(SHARED), *found_keys]
 
     def _clear_losses(self, keys: list[Key]) -> None:
         """Restores what can be restored and reads it, then empties or removes every lost file."""

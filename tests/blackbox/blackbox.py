@@ -22,6 +22,7 @@ from client_pool import ClientPool, PoolOptions
 from deployment import Deployment
 from history import Recorder, load_history
 from local_faults import LocalFaultInjector
+from restore_audit import audit_restore, create_backup, read_files
 from supervisor import run_supervised
 from workload import Workload
 
@@ -48,7 +49,9 @@ def run_clients(arguments: argparse.Namespace, duration_s: float | None) -> None
         name=arguments.name,
         library_count=arguments.libraries,
         mount_count=arguments.mounts,
+        burst_writer_count=arguments.burst_writers,
         administrator_count=arguments.administrators,
+        mount_options=arguments.mount_options,
         requests_per_second=arguments.rate,
         fault_interval_s=arguments.client_fault_interval,
         seed=arguments.seed,
@@ -88,6 +91,7 @@ def run_local_test(arguments: argparse.Namespace) -> int:
     arguments.output.mkdir(parents=True)
     deployment = make_deployment(arguments)
     directory = deployment.config_path.parent
+    backup_path = deployment.output_directory / "metadata.backup"
     up_options = (
         "--storage",
         arguments.storage,
@@ -105,7 +109,8 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         injector = LocalFaultInjector(deployment, arguments.hold, arguments.seed)
         pool.start()
         try:
-            injector.run(arguments.duration)
+            back_up = functools.partial(create_backup, deployment, backup_path)
+            injector.run(arguments.duration, back_up if arguments.restore else None)
         finally:
             pool.terminate()
             pool.join()
@@ -114,6 +119,10 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         # This is within the stated fault tolerance of some files, and beyond that of others.
         injector.destroy_servers(max(2, arguments.storage // 20))
         audit.run()
+        if arguments.restore:
+            files = read_files(deployment)
+            injector.restore_metadata(backup_path)
+            audit_restore(deployment, backup_path, files)
     finally:
         deployment.run("local", "down", directory)
     return check_output(arguments.output, 0) or pool.exitcode or 0
@@ -159,15 +168,18 @@ def parse_arguments() -> argparse.Namespace:
     add_option("run work", "--name", "prefix of the clients' names; unique for each host", default="local")
     add_option("run work", "--libraries", "clients of the C API", type=int, default=6)
     add_option("run work", "--mounts", "clients with a mount each", type=int, default=2)
+    add_option("run work", "--mount-options", "values of 'ridge mount -o'", nargs="+", default=[])
+    add_option("run work", "--burst-writers", "clients that write checkpoints", type=int, default=0)
     add_option("run work", "--administrators", "clients that change mirrors", type=int, default=2)
     add_option("run work", "--rate", "most requests a second, of all clients", type=float, default=400)
     add_option("run work", "--client-fault-interval", "mean seconds between faults", type=float, default=1)
     add_option("run inject", "--hold", "mean seconds of a node's fault", type=float, default=0.5)
-    add_option("run", "--storage", "storage servers; at least 10", type=int, default=12)
+    add_option("run", "--storage", "storage servers; at least 12", type=int, default=12)
     add_option("run", "--meta", "metadata nodes; at least 3", type=int, default=3)
     add_option("run", "--capacity", "capacity of each storage server", default="1G")
     add_option("run", "--tls", "use TLS between all processes", action="store_true")
     add_option("run", "--cut-off-clients", "also drop clients' packets; needs root", action="store_true")
+    add_option("run", "--restore", "back up under load, and restore at the end", action="store_true")
     add_option("check", "--clock-skew", "most seconds between two hosts' clocks", type=float, default=0)
     add_option("record-fault", "--fault", "name of the fault", required=True)
     add_option("record-fault", "--start", "Unix time", type=float, required=True)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from check_contents import READ_KINDS, WRITE_KINDS
 from history import Operation
 from library_client import UNAVAILABLE_TIMEOUT_MS
-from workload import OPERATED, POLICIES, WHOLE, Key
+from workload import BURST, OPERATED, POLICIES, WHOLE, Key
 
 # A fault is recorded until the cluster has recovered. Clients then need this long to get the new map.
 DETECTION_S = 1
@@ -58,14 +58,17 @@ class FaultModel:
             for fault in self._client_faults
         )
 
-    def _get_protection_time(self, key: Key, write: Operation) -> float:
+    def _get_protection_time(self, key: Key, operations: list[Operation], write: Operation) -> float:
         """Returns a time by which the system had stated that `write` is protected."""
         if key.policy == OPERATED:
             return math.inf
         if write.succeeded and POLICIES[key.policy].is_immediate:
             return write.end
         end = write.end if write.succeeded else write.start + 2 * REQUEST_TIMEOUT_S
-        return self._earliest_wait_ends[bisect.bisect_left(self._wait_starts, end + self._clock_skew_s)]
+        times = [self._earliest_wait_ends[bisect.bisect_left(self._wait_starts, end + self._clock_skew_s)]]
+        if key.family == BURST:
+            times += (other.end for other in operations if other.start >= end and _is_protected(key, other))
+        return min(times)
 
     def may_be_unreadable(self, key: Key, operations: list[Operation], read: Operation) -> bool:
         """Whether the faults can explain that `read` found bytes of `key` without a source."""
@@ -83,7 +86,7 @@ class FaultModel:
         faults = active_faults + [fault for fault in self._destructive_faults if fault.start <= read.end]
         return any(
             write.start <= fault.end + self._clock_skew_s
-            and fault.start <= self._get_protection_time(key, write) + self._clock_skew_s
+            and fault.start <= self._get_protection_time(key, operations, write) + self._clock_skew_s
             for write in reversed(writes)
             for fault in faults
         )
@@ -101,6 +104,12 @@ class FaultModel:
         destroyed = {server for fault in faults for server in fault.fields["storage"]}
         used = {server for mirror in layout.fields["mirrors"] for server in mirror["servers"]}
         return bool(len(destroyed & used) > layout.fields["fault_tolerance"])
+
+
+def _is_protected(key: Key, report: Operation) -> bool:
+    """Whether `report` states that `key` has the fault tolerance of its policy."""
+    tolerance = report.fields.get("fault_tolerance", 0)
+    return report.kind == "file_wait" or tolerance >= POLICIES[key.policy].fault_tolerance
 
 
 def check_error(

@@ -29,7 +29,7 @@ def _check_audit(history: list[Operation], files: OperationsByPath, audit: Opera
     listed_paths = {file["path"] for step in steps for file in step.fields.get("files", [])}
     reads = {read.path: read for read in steps if read.kind in READ_KINDS}
     for path, operations in files.items():
-        writes = [write for write in operations if write.kind in WRITE_KINDS and write.end < audit.start]
+        writes = [write for write in operations if write.kind in WRITE_KINDS and write.start < audit.start]
         if path not in reads and any(write.succeeded for write in writes) and writes[-1].kind != "remove":
             yield f"P1 missing: the audit at {audit.start:.3f} did not find {path}"
     for path, read in reads.items():

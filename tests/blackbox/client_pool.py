@@ -1,5 +1,6 @@
 """Runs the client processes of one host, and kills, pauses, cuts off and restarts them."""
 
+import functools
 import multiprocessing
 import os
 import random
@@ -11,8 +12,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from administrator import MirrorAdministrator, list_lost_files, wait_for_work
+from burst_worker import BurstWorker
 from client_network import ClientNetwork
 from deployment import Deployment
 from history import Recorder
@@ -26,6 +29,11 @@ STOP_TIMEOUT_S = 180
 # Longer than a session (30 s) and a grant (25 s), so that both expire.
 LONG_PAUSE_S = 35
 NAMESPACE_INTERVAL_S = 0.03
+BURST_INTERVAL_S = 1
+BURST_READ_INTERVAL_S = 0.1
+MOUNTING_ROLES = ("mount", "burst-mount")
+
+Connected = TypeVar("Connected")
 
 
 @dataclass(frozen=True)
@@ -33,7 +41,9 @@ class PoolOptions:
     name: str
     library_count: int
     mount_count: int
+    burst_writer_count: int
     administrator_count: int
+    mount_options: list[str]
     requests_per_second: float
     # The mean time between two faults of clients.
     fault_interval_s: float
@@ -61,16 +71,22 @@ class ClientPool:
         counts = {"library": options.library_count, "mount": options.mount_count}
         workers = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
         administrators = [f"administrator-{index}" for index in range(options.administrator_count)]
+        burst_writers = [f"burst-mount-{index}" for index in range(options.burst_writer_count)]
+        writers = workers + burst_writers
         if options.cuts_off_clients:
-            self._networks = {client: ClientNetwork(index) for index, client in enumerate(workers)}
+            self._networks = {client: ClientNetwork(index) for index, client in enumerate(writers)}
         try:
-            for client in workers + administrators + (["monitor-0"] if administrators else []):
+            for client in writers + administrators + (["monitor-0"] if administrators else []):
                 self._start_client(client)
             start = time.monotonic()
             while not stop_event.wait(self._generator.uniform(0.5, 1.5) * options.fault_interval_s):
                 self._resume_clients(time.monotonic())
                 # Pauses are long only in a run that is longer.
-                self._inject_fault(workers, min(LONG_PAUSE_S, (time.monotonic() - start) / 4))
+                max_pause_s = min(LONG_PAUSE_S, (time.monotonic() - start) / 4)
+                self._inject_fault(workers, max_pause_s)
+                # Each burst writer has the fault rate of a worker.
+                if burst_writers and self._generator.random() < len(burst_writers) / len(workers):
+                    self._inject_fault(burst_writers, max_pause_s)
         finally:
             self._stop_clients()
 
@@ -138,7 +154,7 @@ class ClientPool:
             error = f"{self._get_name(client)} exited with {process.exitcode}"
             self._recorder.record_operation("requirement", "", time.time(), name="no crash", error=error)
         mount_point = self._mount_directory / client
-        if client.startswith("mount"):
+        if client.startswith(MOUNTING_ROLES):
             unmount(mount_point)
             if mount_point.exists():
                 mount_point.rmdir()
@@ -152,17 +168,36 @@ class ClientPool:
         log_path = self._deployment.output_directory / f"{name}.log"
         os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), 2)
         generator = random.Random(seed)
-        worker = None
-        while worker is None and not self._is_stopping.value:
-            with recorder.record("connect"):
-                worker = Worker(self._connect(client), recorder)
+        worker = self._retry_connection(recorder, lambda: Worker(self._connect(client), recorder))
         if worker is None:
+            return
+        if client.startswith("burst"):
+            self._run_bursts(client, worker, recorder, seed)
             return
         # A second thread, so that the kernel sees these calls during the worker's own renames.
         with ThreadPoolExecutor(1) as executor:
             namespace_steps = executor.submit(self._run_namespace_steps, client, recorder, seed + 1)
             self._repeat_step(*self._make_step(client, worker, recorder, generator), generator)
             namespace_steps.result()
+
+    def _retry_connection(self, recorder: Recorder, connect: Callable[[], Connected]) -> Connected | None:
+        """Returns None if the pool stops first."""
+        while not self._is_stopping.value:
+            with recorder.record("connect"):
+                return connect()
+        return None
+
+    def _run_bursts(self, client: str, reader: Worker, recorder: Recorder, seed: int) -> None:
+        arguments = (self._deployment, str(self._mount_directory / client), reader, recorder)
+        worker = self._retry_connection(recorder, lambda: BurstWorker(*arguments))
+        if worker is None:
+            return
+        write_generator, read_generator = random.Random(seed), random.Random(seed + 1)
+        read_files = functools.partial(worker.read_files, read_generator)
+        with ThreadPoolExecutor(1) as executor:
+            reads = executor.submit(self._repeat_step, read_files, BURST_READ_INTERVAL_S, read_generator)
+            self._repeat_step(lambda: worker.run_burst(write_generator), BURST_INTERVAL_S, write_generator)
+            reads.result()
 
     def _run_namespace_steps(self, client: str, recorder: Recorder, seed: int) -> None:
         if client.startswith("mount"):
@@ -177,10 +212,11 @@ class ClientPool:
             time.sleep(max(0, next_start - time.monotonic()))
 
     def _connect(self, client: str) -> LibraryClient | MountClient:
-        if not client.startswith("mount"):
+        if not client.startswith(MOUNTING_ROLES):
             return LibraryClient(self._deployment)
         (self._mount_directory / client).mkdir(exist_ok=True)
-        return MountClient(self._deployment, self._mount_directory / client)
+        options = (f"-o{option}" for option in self._options.mount_options)
+        return MountClient(self._deployment, self._mount_directory / client, *options)
 
     def _make_step(
         self, client: str, worker: Worker, recorder: Recorder, generator: random.Random

@@ -48,6 +48,14 @@ def decode_blocks(path: str, data: bytes, first_index: int | None) -> list[int |
     return versions
 
 
+def decode_new_file(path: str, data: bytes) -> int | None:
+    """Decodes a file that is written once, in place. One that is right but incomplete has EMPTY_VERSION."""
+    if len(data) < _HEADER.size:
+        return None if data else EMPTY_VERSION
+    version = decode_file_range(path, data, 0, reached_end=False)
+    return EMPTY_VERSION if version and len(data) < _HEADER.unpack_from(data)[3] else version
+
+
 def decode_file_range(path: str, data: bytes, offset: int, reached_end: bool) -> int | None:
     """Returns the version of `make_file` that has exactly `data` at the block boundary `offset`, or None."""
     if len(data) < _HEADER.size:

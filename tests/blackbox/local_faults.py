@@ -6,6 +6,7 @@ of the metadata nodes at once, and ends when the cluster reports that it has rec
 """
 
 import contextlib
+import dataclasses
 import os
 import random
 import shutil
@@ -47,13 +48,17 @@ class LocalFaultInjector:
         self._storage_nodes = [node["name"] for node in nodes if node["role"] == "storage"]
         self._meta_nodes = [node["name"] for node in nodes if node["role"] == "meta"]
 
-    def run(self, duration_s: float) -> None:
+    def run(self, duration_s: float, midpoint_action: Callable[[], None] | None = None) -> None:
         """Runs for at least `duration_s`, and until every kind of fault was injected."""
         deadline = time.monotonic() + duration_s
         meta_faults = self._cycle_shuffled(META_FAULTS)
         for round_index, storage_fault in enumerate(self._cycle_shuffled(STORAGE_FAULTS)):
             if round_index >= len(STORAGE_FAULTS) and time.monotonic() >= deadline:
                 break
+            is_past_midpoint = time.monotonic() >= deadline - duration_s / 2
+            if midpoint_action and is_past_midpoint and round_index >= len(STORAGE_FAULTS) // 2:
+                midpoint_action()
+                midpoint_action = None
             time.sleep(self._hold_s)
             with self._recorder.record("requirement", name=f"recovery from {storage_fault}") as reply:
                 self._run_round(storage_fault, meta_faults)
@@ -67,6 +72,16 @@ class LocalFaultInjector:
         with self._record_fault("wipe storage", storage=nodes, is_destructive=True):
             self._run_local("wipe", nodes)
             self._run_local("start", nodes)
+
+    def restore_metadata(self, backup_path: Path) -> None:
+        """Wipes every metadata node, and restarts the cluster from `backup_path`."""
+        self._run_local("wipe", self._meta_nodes)
+        self._run_local("down", [])
+        nodes = dataclasses.replace(self._deployment, config_path=self._directory / "node.toml")
+        for name in self._meta_nodes:
+            options = ("--name", name, "--data", self._directory / name)
+            nodes.run_checked("backup", "restore", backup_path, *options)
+        self._run_local("up", [])
 
     def _cycle_shuffled(self, faults: tuple[str, ...]) -> Iterator[str]:
         while True:

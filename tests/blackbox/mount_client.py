@@ -26,9 +26,9 @@ def unmount(mount_point: Path) -> None:
 class MountClient:
     """The mount's process is a child, so a signal to the process group reaches both."""
 
-    def __init__(self, deployment: Deployment, mount_point: Path) -> None:
+    def __init__(self, deployment: Deployment, mount_point: Path, *options: str) -> None:
         self._root = str(mount_point)
-        process = subprocess.Popen(deployment.make_command("mount", "--foreground", mount_point))
+        process = subprocess.Popen(deployment.make_command("mount", "--foreground", *options, mount_point))
         while not os.path.ismount(mount_point):
             if process.poll() is not None:
                 raise OSError(f"ridge mount exited with {process.returncode}")

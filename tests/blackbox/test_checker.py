@@ -9,13 +9,15 @@ from typing import Any
 import pytest
 from check_contents import check_file_contents
 from checker import check_history
-from contents import BLOCK_BYTES, decode_blocks, decode_file_range, make_block, make_file
+from contents import BLOCK_BYTES, decode_blocks, decode_file_range, decode_new_file, make_block, make_file
 from history import JsonObject, Operation, Recorder, load_history
+from restore_audit import FileState, find_restore_violations
 
 WHOLE = "/blackbox/mirrored/whole/2"
 IMMEDIATE = "/blackbox/immediate-mirrored/whole/0"
 SHARED = "/blackbox/operated/shared/0"
 LOG = "/blackbox/parity/log/7"
+BURST = "/blackbox/wide-parity/burst/0/7"
 EIO = "[Errno 5] unavailable"
 
 
@@ -106,6 +108,7 @@ def make_count(kind: str, start: float, value: int, **fields: Any) -> Operation:
 
 MOVE = make_count("move_directory", 2, 0)
 INCREMENT = make_count("increment", 2, 5)
+LOST_BURST_FILE = [make("put", 0, 1, BURST, version=1), WIPE, make("get", 20, 21, BURST, EIO)]
 
 # The expected violation, a legal history, and a minimally different one that has the violation.
 CASES = {
@@ -306,6 +309,16 @@ CASES = {
         [FINAL_LAYOUT],
         [make("final_layout", 6, 7, **IN_SYNC, fault_tolerance=0)],
     ),
+    "file is lost after a wait for its path": (
+        "P1 unreadable",
+        [*LOST_BURST_FILE, make("file_wait", 0.5, 3, BURST)],
+        [*LOST_BURST_FILE, make("file_wait", 2, 3, BURST)],
+    ),
+    "file is lost within the fault tolerance of its layout": (
+        "P1 unreadable",
+        [*LOST_BURST_FILE, make("layout", 2, 3, BURST, **IN_SYNC, fault_tolerance=0)],
+        [*LOST_BURST_FILE, make("layout", 2, 3, BURST, **IN_SYNC, fault_tolerance=2)],
+    ),
     "fsck fails": (
         "P5 requirement",
         [make("requirement", 0, 1, "")],
@@ -324,6 +337,27 @@ def test_only_the_altered_history_is_reported(name: str) -> None:
 @pytest.mark.parametrize("history", [[], [PUT_1]])
 def test_history_without_writes_or_audit_is_reported(history: list[Operation]) -> None:
     assert [violation.split(":")[0] for violation in check_history(history)] == ["incomplete history"]
+
+
+def test_new_file_may_be_incomplete_but_not_wrong() -> None:
+    data = make_file(BURST, 7, 9000)
+    files = (data, data[:5000], b"", data[:5000] + bytes(4000), data + b"x")
+    assert [decode_new_file(BURST, file) for file in files] == [7, 0, 0, None, None]
+
+
+@pytest.mark.parametrize("after, changed_paths, lost_paths", [
+    ({}, {"/a"}, set()),
+    ({1: FileState("/a", 6)}, {"/a"}, set()),
+    ({1: FileState("/b", 5)}, {"/b"}, set()),
+    ({1: FileState("/a", 5), 2: FileState("/b", None)}, {"/b"}, {"/b"}),
+])
+def test_restore_must_be_as_reported(
+    after: dict[int, FileState], changed_paths: set[str], lost_paths: set[str]
+) -> None:
+    before = {1: FileState("/a", 5)}
+    assert not any(find_restore_violations(before, after, changed_paths, lost_paths))
+    assert any(find_restore_violations(before, after, set(), lost_paths))
+    assert any(find_restore_violations(before, after, changed_paths, lost_paths ^ {"/a", "/b"}))
 
 
 def test_clock_skew_widens_intervals() -> None:

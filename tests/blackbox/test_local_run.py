@@ -20,8 +20,9 @@ BUILD_DIRECTORY = os.environ.get("RIDGE_BUILD_DIRECTORY", DIRECTORY.parents[1] /
 def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     directory = tmp_path_factory.mktemp("blackbox") / "output"
     command = [DIRECTORY / "blackbox.py", "run", "--build", BUILD_DIRECTORY, "--output", directory]
+    options = ("--duration", "0", "--burst-writers", "1", "--restore")
     try:
-        subprocess.run([sys.executable, *map(str, command), "--duration", "0"], check=True)
+        subprocess.run([sys.executable, *map(str, command), *options], check=True)
         yield directory
     finally:
         for data_directory in (*directory.glob("cluster/meta-*"), *directory.glob("cluster/storage-*")):
@@ -39,7 +40,7 @@ def test_history_has_every_fault_and_no_violation(history: list[Operation]) -> N
     assert faults >= {f"{fault} meta" for fault in META_FAULTS}
     assert {fault.removesuffix(" storage") for fault in faults} >= set(STORAGE_FAULTS)
     roles = {put.client.split("-")[1] for put in history if put.kind == "put" and put.succeeded}
-    assert roles == {"library", "mount"}
+    assert roles == {"library", "mount", "burst"}
     for kind in ("move_directory", "increment"):
         changes = [change for change in history if change.kind == kind and "result" not in change.fields]
         assert len({change.client for change in changes if change.succeeded}) == 2

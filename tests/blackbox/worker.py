@@ -9,11 +9,19 @@ import os
 import random
 from collections.abc import Iterator
 
-from contents import BLOCK_BYTES, EMPTY_VERSION, decode_blocks, make_block, make_file, make_version
+from contents import (
+    BLOCK_BYTES,
+    EMPTY_VERSION,
+    decode_blocks,
+    decode_new_file,
+    make_block,
+    make_file,
+    make_version,
+)
 from history import Recorder
 from library_client import LibraryClient
 from mount_client import MountClient
-from workload import LOG, SHARED, SHARED_BLOCK_COUNT, WHOLE, Key, Workload, choose_file_size
+from workload import BURST, LOG, SHARED, SHARED_BLOCK_COUNT, WHOLE, Key, Workload, choose_file_size
 
 MAX_OPEN_FILE_COUNT = 8
 MAX_RANGE_BLOCK_COUNT = 6
@@ -61,21 +69,24 @@ class Worker:
             except FileNotFoundError:
                 reply["versions"] = [EMPTY_VERSION]
 
-    def read_file(self, key: Key, **fields: bool) -> None:
-        """Reads all of a file of any family, with a new handle. `fields` are recorded with the request."""
+    def read_file(self, key: Key, **fields: bool) -> bool:
+        """Reads all of a file with a new handle, and records `fields`. Returns whether it succeeded."""
         blocks = range(SHARED_BLOCK_COUNT)
         if key.family == SHARED:
             with self._recorder.record("read", key.path, blocks=[0, len(blocks)], **fields) as reply:
                 reply["versions"] = self.read_block_versions(key, blocks, key.path, should_close=True)
-            return
-        with self._recorder.record("get" if key.family == WHOLE else "read_log", key.path, **fields) as reply:
+            return "versions" in reply
+        with self._recorder.record("read_log" if key.family == LOG else "get", key.path, **fields) as reply:
             try:
                 if key.family == WHOLE:
                     reply["versions"] = self._client.read_file_versions(key.path)
+                elif key.family == BURST:
+                    reply["versions"] = [decode_new_file(key.path, self._client.get_file(key.path))]
                 else:
                     reply["versions"] = decode_blocks(key.path, self._client.get_file(key.path), None)
             except FileNotFoundError:
-                reply["versions"] = [EMPTY_VERSION] if key.family == WHOLE else []
+                reply["versions"] = [] if key.family == LOG else [EMPTY_VERSION]
+        return "versions" in reply
 
     def clear_file(self, key: Key) -> None:
         """Removes the file, or replaces it with an empty one if it is a shared file."""

@@ -10,6 +10,9 @@ from contents import BLOCK_BYTES
 ROOT = "/blackbox"
 # Families: files that are replaced whole, written in ranges of blocks, and appended to.
 WHOLE, SHARED, LOG = "whole", "shared", "log"
+# Files that are written once. Their path ends in INDEX // BURST_FILE_COUNT / INDEX.
+BURST = "burst"
+BURST_FILE_COUNT = 32
 # Holds files until they are renamed.
 TEMPORARY = "temporary"
 SHARED_BLOCK_COUNT = 48
@@ -27,6 +30,8 @@ class Policy:
 
 # Mirror commands run on these files, and may leave them with one mirror.
 OPERATED = "operated"
+# Only bursts use this policy.
+WIDE_PARITY = "wide-parity"
 POLICIES = {
     "mirrored": Policy(("-N", "2"), 1),
     "parity": Policy(("--ec", "4+2"), 2),
@@ -34,6 +39,7 @@ POLICIES = {
     "immediate-mirrored": Policy(("-N", "2", "--sync", "immediate"), 1, is_immediate=True),
     "immediate-parity": Policy(("--ec", "4+2", "--sync", "immediate"), 2, is_immediate=True),
     OPERATED: Policy(("-N", "2"), 0),
+    WIDE_PARITY: Policy(("--ec", "8+2"), 2),
 }
 
 
@@ -45,7 +51,8 @@ class Key:
 
     @property
     def path(self) -> str:
-        return f"{ROOT}/{self.policy}/{self.family}/{self.index}"
+        subdirectory = f"{self.index // BURST_FILE_COUNT}/" if self.family == BURST else ""
+        return f"{ROOT}/{self.policy}/{self.family}/{subdirectory}{self.index}"
 
     @property
     def is_erasable(self) -> bool:
@@ -62,7 +69,7 @@ def parse_key(path: str) -> Key | None:
     """Returns None for temporary files, for those that a split created, and for those without a name."""
     if not path.startswith(f"{ROOT}/"):
         return None
-    policy, family, name = path.split("/")[2:]
+    policy, family, *_, name = path.split("/")[2:]
     return Key(policy, family, int(name)) if family != TEMPORARY and name.isdigit() else None
 
 
@@ -76,7 +83,8 @@ class Workload:
         return self.file_count if family == WHOLE else max(4, self.file_count // 16)
 
     def list_policies(self, family: str) -> list[str]:
-        return [policy for policy in POLICIES if family == SHARED or policy != OPERATED]
+        only_families = {OPERATED: SHARED, WIDE_PARITY: BURST}
+        return [policy for policy in POLICIES if only_families.get(policy, family) == family]
 
     def list_keys(self, family: str) -> Iterator[Key]:
         for policy in self.list_policies(family):
