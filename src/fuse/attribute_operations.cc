@@ -15,7 +15,7 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
-Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
   InodeRefresher& refresher = request.get_context().refresher;
@@ -27,30 +27,39 @@ Task<Status> reply_with_current_attributes(Request& request, InodeId inode_id, b
   if (!refresher.is_refresh_thread(request.get_thread_id()))
     co_await refresher.wait_for_repeated_refresh(inode_id);
   request.get_client().apply_buffered_writes(reply.attributes);
-  co_await request.get_context().page_cache.prepare_size_reply(inode_id, reply.attributes.size);
-  reply_with_attributes(request, reply.attributes);
-  co_return {};
+  co_return reply.attributes;
 }
 
 Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
-  if (!context.refresher.is_drop_thread(request.get_thread_id()))
-    co_return co_await reply_with_current_attributes(request, inode_id, is_inode_locked);
-  const struct stat status = to_stat(context.page_cache.prepare_placeholder_reply(inode_id));
-  request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
+  if (context.refresher.is_drop_thread(request.get_thread_id())) {
+    const struct stat status = to_stat(context.page_cache.prepare_placeholder_reply(inode_id));
+    request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
+    co_return {};
+  }
+  RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_attributes(request, inode_id, is_inode_locked));
+  co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
+  reply_with_attributes(request, attributes);
   co_return {};
 }
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
-  const InodeRefresher::ResizeScope scope(request.get_context().refresher, inode_id);
-  if (change.size) request.get_context().refresher.record_resize(inode_id);
-  RIDGE_CO_ASSIGN(const Attributes attributes,
+  MountContext& context = request.get_context();
+  const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
+  if (change.size) context.refresher.record_resize(inode_id);
+  RIDGE_CO_ASSIGN(Attributes attributes,
                   co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
-  if (scope.has_deferred_refresh() && co_await reply_with_current_attributes(request, inode_id, true))
-    co_return {};
-  co_await request.get_context().page_cache.prepare_size_reply(inode_id, attributes.size);
+  if (scope.has_deferred_refresh()) {
+    if (const auto current = co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true))
+      attributes = *current;
+  }
+  if (change.size) {
+    co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
+  } else {
+    co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
+  }
   reply_with_attributes(request, attributes);
   co_return {};
 }

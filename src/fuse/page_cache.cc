@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kDropTimeout = 150ms;
 constexpr size_t kMaxThreadCount = 64;
 constexpr Duration kTruncationTimeout = 3s;
+constexpr Duration kBlockedDropTimeout = 1500ms;
 
 }  // namespace
 
@@ -81,6 +82,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
       continue;
     }
     state->has_pages = true;
+    state->has_writable_reader |= file.is_writable();
     state->size_bounds = {std::max(state->size_bounds.minimum, bounds.minimum),
                           std::min(state->size_bounds.maximum, bounds.maximum)};
     state->add_thread(thread_id);
@@ -88,15 +90,32 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
   }
 }
 
-Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
-  const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) co_return;
-  for (PageRead& read : file->reads) {
+bool PageCache::File::record_replied_size(uint64_t size) {
+  for (PageRead& read : reads) {
     read.min_replied_size = std::min(read.min_replied_size, size);
     read.max_replied_size = std::max(read.max_replied_size, size);
   }
-  if (!file->size_bounds.contains(size) || !file->dropping_size_bounds.contains(size))
-    co_await drop_pages(inode_id);
+  return !size_bounds.contains(size) || !dropping_size_bounds.contains(size);
+}
+
+Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && file->record_replied_size(size)) co_await drop_pages(inode_id);
+}
+
+// A drop writes dirty pages back, and the kernel holds such writes until the reply to the truncation.
+Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || !file->record_replied_size(size) || file->has_writable_reader) co_return;
+  // A writable mapping can also dirty the pages that another handle has read.
+  const auto dropped = std::make_shared<Event>();
+  tasks_.spawn(drop_pages_and_notify(inode_id, dropped));
+  co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
+}
+
+Task<> PageCache::drop_pages_and_notify(InodeId inode_id, std::shared_ptr<Event> dropped) {
+  co_await drop_pages(inode_id);
+  dropped->set();
 }
 
 // The kernel discards the attributes of a request that started before a notification. One without pages does

@@ -34,6 +34,8 @@ class PageCache final : private ExternalCache {
   Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id);
   // Call it before a reply after which the kernel's size of the file may be `size`.
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
+  // The same for the reply to a truncation. It does not wait for dirty pages.
+  Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
   // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
   Attributes prepare_placeholder_reply(InodeId inode_id);
 
@@ -55,9 +57,12 @@ class PageCache final : private ExternalCache {
   };
   struct File {
     void add_thread(pid_t thread_id);
+    // Returns true if some cached pages disagree with `size`.
+    bool record_replied_size(uint64_t size);
 
     uint32_t handle_count = 0;
-    bool has_pages = false;  // That no drop has started on.
+    bool has_pages = false;            // That no drop has started on.
+    bool has_writable_reader = false;  // Pages were read through a writable handle, so they may be dirty.
     SizeBounds size_bounds;
     SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
     std::list<PageRead> reads;
@@ -69,6 +74,7 @@ class PageCache final : private ExternalCache {
   Task<> refresh_size(InodeId inode_id) override { return refresher_.refresh_inode(inode_id); }
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
+  Task<> drop_pages_and_notify(InodeId inode_id, std::shared_ptr<Event> dropped);
   Task<bool> drop_unlocked_pages(InodeId inode_id, File& file);
 
   FuseSession& session_;

@@ -1,0 +1,62 @@
+"""Truncations of a file whose shared mapping has dirty pages, which the kernel cannot write back meanwhile."""
+
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from mount_support import KERNEL_VERSION, PYTHON
+
+pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
+
+DEADLOCK_TIMEOUT_S = 60
+TRUNCATING_PROGRAM = """
+import mmap, os, sys
+path, offset, size, first_access = sys.argv[1], int(sys.argv[2]), int(sys.argv[3]), sys.argv[4]
+if first_access == "read-only":
+    reader = mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+descriptor = os.open(path, os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+(reader if first_access == "read-only" else mapping)[:]
+mapping[offset] = ord("z")
+print(flush=True)
+input()
+os.ftruncate(descriptor, size)
+os.fsync(descriptor)
+"""
+
+
+@pytest.fixture
+def paths(shared_cluster: Cluster, store_directory: str) -> Iterator[list[Path]]:
+    """One file through two mounts of their own, which a deadlock would leave unusable."""
+    shared_cluster.write_file(f"{store_directory}/file", b"a" * 10000)
+    mount_points = [shared_cluster.mount() for _ in range(2)]
+    yield [Path(f"{mount_point}{store_directory}/file") for mount_point in mount_points]
+    subprocess.run(["umount", "--force", *mount_points], capture_output=True)
+
+
+def truncate_at_once(paths: list[Path], sizes: list[int], first_access: str = "writable") -> None:
+    """Program i dirties page i."""
+    programs = [subprocess.Popen([PYTHON, "-c", TRUNCATING_PROGRAM, path, str(4096 * index), str(size),
+                                  first_access], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+                for index, (path, size) in enumerate(zip(paths, sizes))]
+    for program in programs:
+        assert program.stdout.readline()
+    for program in programs:
+        program.stdin.write(b"\n")
+    assert [program.wait(DEADLOCK_TIMEOUT_S) for program in programs] == [0] * len(programs)
+
+
+@pytest.mark.parametrize(("size", "first_access"),
+                         [(5000, "writable"), (20000, "writable"), (5000, "read-only")])
+def test_truncation_keeps_the_stores(paths: list[Path], size: int, first_access: str) -> None:
+    truncate_at_once(paths, [size], first_access)
+    assert paths[1].read_bytes() == (b"z" + b"a" * 9999).ljust(size, b"\0")[:size]
+
+
+def test_truncations_on_two_mounts_keep_the_stores(paths: list[Path]) -> None:
+    truncate_at_once(paths, [5000, 6000])
+    contents = paths[0].read_bytes()
+    assert len(contents) in (5000, 6000)
+    assert contents[:5000] == b"z" + b"a" * 4095 + b"z" + b"a" * 903
