@@ -13,9 +13,9 @@ namespace {
 constexpr uint32_t kOpenChunkLimit = RIDGE_STEP_SIZE(8);
 constexpr uint32_t kGetChunkLimit = RIDGE_STEP_SIZE(64);
 // How often a get starts again because the file was replaced and deleted while it was being read.
+constexpr int kMaxGetAttemptCount = 8;
 // The memory of a prefetch's requests in flight.
 constexpr uint64_t kPrefetchOverheadBytes = 8 * kKiB;
-constexpr int kMaxGetAttemptCount = 8;
 
 Result<OpenOptions> get_open_options(int flags) {
   const int access_mode = flags & O_ACCMODE;

@@ -12,6 +12,8 @@ constexpr uint64_t kBlockSize = 1 * kMiB;
 // Transferring this many bytes costs about as much as one more request.
 constexpr uint64_t kMaxStreamGapBytes = 128 * kKiB;
 constexpr uint64_t kMinStreamBytes = 32 * kKiB;
+// A read at offset 0 is usually followed by the rest of a header or of the file.
+constexpr uint64_t kMinFirstWindowBytes = 256 * kKiB;
 constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
 constexpr size_t kMaxStreamCount = 8;
 constexpr uint32_t kMaxStridePrefetchCount = 64;
@@ -37,9 +39,9 @@ bool ReadAhead::follow_stream(ByteRange range, uint64_t file_size) {
   if (match == streams_.end()) {
     if (streams_.size() == kMaxStreamCount) streams_.pop_back();
     Stream& stream = streams_.emplace_front(range, range);
-    // A program that starts with a large read nearly always continues.
-    if (range.begin != 0 || range.size() < kBlockSize / 2) return false;
-    load_window(stream, {range.end, std::min(round_up(4 * range.end, kBlockSize), file_size)}, true);
+    if (range.begin != 0) return false;
+    const uint64_t window_size = std::clamp(3 * range.size(), kMinFirstWindowBytes, kMaxWindowBytes);
+    load_window(stream, {range.end, std::min(range.end + window_size, file_size)}, /*is_forward=*/true);
     return true;
   }
   streams_.splice(streams_.begin(), streams_, match);

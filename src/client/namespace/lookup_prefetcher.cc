@@ -8,7 +8,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxListingCount = 16;
-constexpr size_t kMaxNameCount = 10'000;
+constexpr size_t kMaxNameCount = 50'000;
 // A lookup of a later name than these does not follow the listing.
 constexpr size_t kMaxSkippedNameCount = 8;
 constexpr size_t kMaxBatchSize = 256;
@@ -49,7 +49,7 @@ void LookupPrefetcher::add_entry(InodeId directory_id, const DirectoryEntry& ent
   NameQueue& queue = listing->queues[entry.type == FileType::kDirectory];
   // The program is not looking up names as it lists them.
   if (queue.names.size() == kMaxNameCount) queue = {};
-  queue.names.push_back(entry.name);
+  queue.names.push_back({entry.name, entry.inode_id});
   listing->end_cursor = entry.next_cursor;
 }
 
@@ -69,6 +69,7 @@ Task<Result<InodeReply>> LookupPrefetcher::lookup_entry(const Caller& caller, co
   if (!reply || !reply->lease) {
     misses_.erase(link.directory_id);
   } else if (reply->attributes.type == FileType::kRegular) {
+    reorder_listing(link);
     record_miss(caller, link.directory_id);
   }
   co_return reply;
@@ -80,7 +81,7 @@ std::vector<std::string> LookupPrefetcher::follow_listing(const Link& link) {
   for (size_t kind = 0; kind < kKindCount; ++kind) {
     NameQueue& queue = listing->queues[kind];
     const auto candidates = std::views::take(queue.names, kMaxSkippedNameCount);
-    const auto match = std::ranges::find(candidates, link.name);
+    const auto match = std::ranges::find(candidates, link.name, &ListedName::name);
     if (match == candidates.end()) continue;
     const auto passed_count = static_cast<size_t>(match - candidates.begin()) + 1;
     queue.names.erase(queue.names.begin(), match + 1);
@@ -91,10 +92,25 @@ std::vector<std::string> LookupPrefetcher::follow_listing(const Link& link) {
     }
     queue.prefetched_count = std::min({4 * earlier_hit_count, kMaxBatchSize, queue.names.size()});
     std::vector<std::string> names{link.name};
-    std::ranges::copy(std::views::take(queue.names, queue.prefetched_count), std::back_inserter(names));
+    for (const ListedName& entry : std::views::take(queue.names, queue.prefetched_count))
+      names.push_back(entry.name);
     return names;
   }
   return {};
+}
+
+// Tries the two sorted orders in turn, at doubling intervals.
+void LookupPrefetcher::reorder_listing(const Link& missed_link) {
+  Listing* listing = find_listing(missed_link.directory_id);
+  if (listing == nullptr || !std::has_single_bit(++listing->miss_count)) return;
+  NameQueue& queue = listing->queues.front();
+  if (std::countr_zero(listing->miss_count) % 2 == 0) {
+    std::ranges::sort(queue.names, {}, &ListedName::name);
+  } else {
+    std::ranges::sort(queue.names, {}, &ListedName::inode_id);
+  }
+  std::ranges::rotate(queue.names, std::ranges::find(queue.names, missed_link.name, &ListedName::name));
+  queue.prefetched_count = hit_counts_.front() = 0;
 }
 
 void LookupPrefetcher::record_miss(const Caller& caller, InodeId directory_id) {

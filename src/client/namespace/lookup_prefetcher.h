@@ -13,7 +13,8 @@ namespace ridge {
 
 // Leases the files that a program will look up next in one batch, so that they need no round trip each. It
 // recognizes two patterns:
-// - lookups that follow a listing, as those of `ls -l`, du and tar;
+// - lookups that follow a listing, as it was returned or sorted by name or inode, as those of tar, rsync and
+// du;
 // - lookups, in any order, of a large part of a directory's files.
 class LookupPrefetcher {
  public:
@@ -39,14 +40,19 @@ class LookupPrefetcher {
   // Programs such as find look up only the subdirectories, so those are tracked apart from the other entries.
   static constexpr size_t kKindCount = 2;
 
+  struct ListedName {
+    std::string name;
+    InodeId inode_id{};
+  };
   struct NameQueue {
-    std::deque<std::string> names;  // Those after the last one that was looked up.
-    size_t prefetched_count = 0;    // Of the first of `names`.
+    std::deque<ListedName> names;  // Those after the last one that was looked up.
+    size_t prefetched_count = 0;   // Of the first of `names`.
   };
   struct Listing {
     InodeId directory_id{};
     std::array<NameQueue, kKindCount> queues;
     DirectoryCursor end_cursor = 0;
+    uint64_t miss_count = 0;
   };
   // The recent lookups of a directory's files that needed a round trip.
   struct Misses {
@@ -58,6 +64,7 @@ class LookupPrefetcher {
   Listing* find_listing(InodeId directory_id);
   // Returns the names to lease before the lookup of `link`.
   std::vector<std::string> follow_listing(const Link& link);
+  void reorder_listing(const Link& missed_link);
   void record_miss(const Caller& caller, InodeId directory_id);
   Task<> prefetch_directory(Caller caller, InodeId directory_id, uint32_t max_entry_count);
   Task<> prefetch_entries(const Caller& caller, InodeId directory_id, std::vector<std::string> names);

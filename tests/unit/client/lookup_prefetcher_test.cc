@@ -37,18 +37,34 @@ class LookupPrefetching : public ClientFixture {
     co_return co_await prefetcher->lookup_entry({root_user, is_reading_files}, in_root(entry.name));
   }
 
+  Task<> expect_mostly_leased_lookups() {
+    size_t leased_count = 0;
+    for (const DirectoryEntry& entry : entries) {
+      leased_count += is_leased(entry) ? 1 : 0;
+      CO_ASSERT_OK(co_await look_up_entry(entry));
+    }
+    EXPECT_GE(leased_count, kFileCount - 10);
+  }
+
   std::vector<DirectoryEntry> entries;
   std::optional<LookupPrefetcher> prefetcher;
 };
 
 SIMULATION_TEST_F(LookupPrefetching, LookupsInListingOrderAreMostlyLeased) {
   CO_ASSERT_OK(co_await create_and_list_files());
-  size_t leased_count = 0;
-  for (const DirectoryEntry& entry : entries) {
-    leased_count += is_leased(entry) ? 1 : 0;
-    CO_ASSERT_OK(co_await look_up_entry(entry));
-  }
-  EXPECT_GE(leased_count, kFileCount - 10);
+  co_await expect_mostly_leased_lookups();
+}
+
+SIMULATION_TEST_F(LookupPrefetching, LookupsInNameOrderAreMostlyLeased) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  co_await expect_mostly_leased_lookups();
+}
+
+SIMULATION_TEST_F(LookupPrefetching, LookupsInInodeOrderAreMostlyLeased) {
+  CO_ASSERT_OK(co_await create_and_list_files());
+  std::ranges::sort(entries, {}, &DirectoryEntry::inode_id);
+  co_await expect_mostly_leased_lookups();
 }
 
 SIMULATION_TEST_F(LookupPrefetching, LaterDirectoryOfAWalkNeedsOneBatch) {
