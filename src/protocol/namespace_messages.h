@@ -51,6 +51,7 @@ struct InodeReply {
   bool is_invalidation_pending = false;  // See RequestHeader::defers_invalidation_wait.
   std::optional<LeaseGrant> lease;
   InodeId first_reserved_id{};  // After CreateRequest::should_reserve_ids, if a file was created.
+  bool has_no_xattrs = false;   // Set only with a lease.
 };
 
 // A read.

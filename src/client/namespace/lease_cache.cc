@@ -12,6 +12,7 @@ constexpr uint64_t kInodeBytes = 512;
 constexpr uint64_t kLayerBytes = 256;
 constexpr uint64_t kNameBytes = 128;
 constexpr uint64_t kHashBytes = 16;
+constexpr size_t kMaxUserCount = 64;
 
 // Leasing a name set costs the shard a listing, so it takes this many failed lookups.
 constexpr uint32_t kNameSetMissCount = RIDGE_STEP_SIZE(3);
@@ -89,7 +90,8 @@ std::optional<LeaseCache::Entry> LeaseCache::find_entry(const Credentials& crede
                                                         InodeId directory_id, const std::string& name) {
   ShardLeases& shard = get_shard(shard_id);
   const auto names = shard.present_names.find(directory_id);
-  if (names == shard.present_names.end() || names->second.credentials != credentials) return std::nullopt;
+  if (names == shard.present_names.end() || std::ranges::count(names->second.users, credentials) == 0)
+    return std::nullopt;
   const auto entry = names->second.entries.find(name);
   if (entry == names->second.entries.end() || !use_lease(shard, names->second.end_time)) return std::nullopt;
   return entry->second;
@@ -199,7 +201,8 @@ void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& cred
   reserve_memory(shard, kNameBytes + link->name.size());
   PresentNames& names = shard.present_names[link->directory_id];
   // The grant extends the lease of the other names only if that has not ended in between.
-  if (names.credentials != credentials || get_time() >= names.end_time) names = {*end_time, credentials};
+  if (names.users.size() == kMaxUserCount || get_time() >= names.end_time) names = {*end_time};
+  if (std::ranges::count(names.users, credentials) == 0) names.users.push_back(credentials);
   names.end_time = std::max(names.end_time, *end_time);
   names.entries[link->name] = {reply.attributes.inode_id, reply.attributes.type};
 }

@@ -127,7 +127,7 @@ class LeaseCache {
   };
   struct PresentNames {
     TimePoint end_time = TimePoint::min();
-    Credentials credentials;
+    absl::InlinedVector<Credentials, 1> users;  // Each has searched the directory during this lease.
     absl::flat_hash_map<std::string, Entry> entries;
   };
   struct NameSet {

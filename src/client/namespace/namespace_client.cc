@@ -296,6 +296,8 @@ Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, In
 
 Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials credentials,
                                                                     InodeId inode_id) {
+  const InodeReply* inode = leases_.find_inode(credentials, inode_id);
+  if (inode != nullptr && inode->has_no_xattrs) co_return std::vector<std::string>();
   RIDGE_CO_ASSIGN(ListXattrsReply reply,
                   co_await caller_.call_read(get_shard_id(inode_id),
                                              ListXattrsRequest{{std::move(credentials)}, inode_id}));

@@ -60,6 +60,35 @@ SIMULATION_TEST_F(Leases, AnswerLookupOpenAndEndOfFileWithoutRequests) {
   EXPECT_EQ(get_time(), start_time);
 }
 
+SIMULATION_TEST_F(Leases, AnswerAnEmptyListOfExtendedAttributes) {
+  CO_ASSERT_OK(co_await start_with_file());
+  for (Client* writer : {client.get(), other_client.get()}) {
+    CO_ASSERT_OK(co_await lease_name(in_root("a")));
+    const TimePoint start_time = get_time();
+    CO_ASSERT_ASSIGN(auto names, co_await get_names().list_xattrs(root_user, file_id));
+    EXPECT_TRUE(names.empty());
+    EXPECT_EQ(get_time(), start_time);
+    CO_ASSERT_OK(co_await writer->get_namespace().set_xattr(root_user, file_id, "user.a", "value"));
+    CO_ASSERT_ASSIGN(names, co_await get_names().list_xattrs(root_user, file_id));
+    EXPECT_EQ(names.size(), 1);
+    CO_ASSERT_OK(co_await writer->get_namespace().set_xattr(root_user, file_id, "user.a", std::nullopt));
+  }
+}
+
+SIMULATION_TEST_F(Leases, ShareNamesBetweenTheUsersThatMaySearchTheDirectory) {
+  const Credentials denied_user{.user_id = 1001, .group_id = 1001};
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await other_client->get_namespace().make_directory(root_user, kRootInode, "d", 0755));
+  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, kRootInode,
+                                                     {.mode = 0750, .group_id = kUser.group_id}));
+  for (const Credentials& user : {kUser, root_user}) CO_ASSERT_OK(co_await lease_name(in_root("d"), user));
+  EXPECT_TRUE(co_await is_lookup_cached(in_root("d"), kUser));
+  EXPECT_ERROR(co_await get_names().lookup_entry(denied_user, kRootInode, "d"), ErrorCode::kPermissionDenied);
+  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, kRootInode, {.mode = 0700}));
+  CO_ASSERT_OK(co_await lease_name(in_root("d")));
+  EXPECT_ERROR(co_await get_names().lookup_entry(kUser, kRootInode, "d"), ErrorCode::kPermissionDenied);
+}
+
 SIMULATION_TEST_F(Leases, StayValidWhileTheyAreUsed) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_OK(co_await lease_name(in_root("a")));
