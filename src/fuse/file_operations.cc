@@ -152,6 +152,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
 Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset, SeekTarget target) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
+  co_await request.get_context().page_cache.write_back_pages(handle->file.get_inode_id());
   RIDGE_CO_ASSIGN(const std::optional<uint64_t> found_offset, co_await handle->file.seek(offset, target));
   if (found_offset) {
     request.reply(fuse_reply_lseek, static_cast<off_t>(*found_offset));

@@ -71,8 +71,7 @@ Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
   co_await with_timeout(kResizeTimeout, run_refresh(inode_id, /*should_wait_for_resize=*/true));
 }
 
-// Returns true, because with_timeout() needs a value.
-Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
+Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
   const absl::Cleanup finish_attempt = [&] {
@@ -105,7 +104,6 @@ Task<bool> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_re
       break;
     }
   }
-  co_return true;
 }
 
 Task<bool> InodeRefresher::drop_pages(InodeId inode_id) {

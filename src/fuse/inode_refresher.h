@@ -86,7 +86,7 @@ class InodeRefresher {
     bool has_deferred_refresh = false;
   };
 
-  Task<bool> run_refresh(InodeId inode_id, bool should_wait_for_resize);
+  Task<> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<bool> open_file(InodeId inode_id);
 
   Client& client_;

@@ -32,6 +32,7 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   std::shared_ptr<File>& state = files_[file.get_inode_id()];
   if (!state) state = std::make_shared<File>();
   ++state->handle_count;
+  state->has_writable_handle |= file.is_writable();
   state->add_thread(thread_id);
   co_return has_changed;
 }
@@ -111,6 +112,11 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   const auto dropped = std::make_shared<Event>();
   tasks_.spawn(drop_pages_and_notify(inode_id, dropped));
   co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
+}
+
+Task<> PageCache::write_back_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && file->has_writable_handle) co_await drop_pages(inode_id);
 }
 
 Task<> PageCache::drop_pages_and_notify(InodeId inode_id, std::shared_ptr<Event> dropped) {

@@ -36,6 +36,8 @@ class PageCache final : private ExternalCache {
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
+  Task<> write_back_pages(InodeId inode_id);
   // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
   Attributes prepare_placeholder_reply(InodeId inode_id);
 
@@ -62,7 +64,8 @@ class PageCache final : private ExternalCache {
 
     uint32_t handle_count = 0;
     bool has_pages = false;            // That no drop has started on.
-    bool has_writable_reader = false;  // Pages were read through a writable handle, so they may be dirty.
+    bool has_writable_handle = false;  // It had one, so its pages may be dirty.
+    bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
     SizeBounds size_bounds;
     SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
     std::list<PageRead> reads;

@@ -1,12 +1,14 @@
-"""Truncations of a file whose shared mapping has dirty pages, which the kernel cannot write back meanwhile."""
+"""Calls on a file whose shared mapping has dirty pages, which the kernel does not write back first."""
 
+import mmap
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from harness import Cluster
-from mount_support import KERNEL_VERSION, PYTHON
+from mount_support import KERNEL_VERSION, PYTHON, Directories, open_descriptor
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -60,3 +62,13 @@ def test_truncations_on_two_mounts_keep_the_stores(paths: list[Path]) -> None:
     contents = paths[0].read_bytes()
     assert len(contents) in (5000, 6000)
     assert contents[:5000] == b"z" + b"a" * 4095 + b"z" + b"a" * 903
+
+
+def test_seek_finds_a_store_into_a_hole(directories: Directories) -> None:
+    with open_descriptor(directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, 1 << 20)
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[5000] = 1
+            assert os.lseek(descriptor, 0, os.SEEK_DATA) == 4096
+            mapping[9000] = 1
+            assert os.lseek(descriptor, 4096, os.SEEK_HOLE) == 12288
