@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("RIDGE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
 RIDGE = BUILD_DIRECTORY / "ridge"
+IS_SANITIZED = Path(sys.executable).name == "sanitized_python"
 # Only detects hangs, so it is far above the duration of any command.
 COMMAND_TIMEOUT_S = 300
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, Cluster, JsonObject, wait_until
+from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, Cluster, JsonObject, wait_until
 
 CONTENTS = os.urandom(300_000)
 
@@ -52,6 +52,7 @@ def test_replace_disk_and_retire_server(start_cluster: Callable[..., Cluster]) -
         assert cluster.read_file(f"/{index}") == CONTENTS
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="UBSan's check of virtual calls needs free descriptors")
 def test_target_takes_writes_after_a_lack_of_descriptors(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(storage_count=1)
     pid = cluster.list_nodes()["storage-0"]["pid"]

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from file_trees import MIB
-from harness import Cluster
+from harness import IS_SANITIZED, Cluster
 from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor
 
 
@@ -104,4 +104,4 @@ def test_memory_is_bounded_for_a_file_larger_than_the_buffers(start_cluster: Cal
         assert all(file.read(MIB) == index.to_bytes(8) + block for index in range(block_count))
     growth_bytes = get_peak_memory_bytes(process.pid) - initial_peak_bytes
     print(f"the peak grew by {growth_bytes // MIB} MiB")
-    assert growth_bytes < 128 * MIB
+    assert IS_SANITIZED or growth_bytes < 128 * MIB  # Sanitizers keep freed memory.
