@@ -18,7 +18,7 @@ Bytes TestBlob::make_contents() const {
 
 PutBlobRequest TestBlob::make_put(IoClass io_class) const {
   const Bytes contents = make_contents();
-  return {get_id(), compute_checksum(contents.view()), 0, io_class, 0, contents};
+  return {get_id(), compute_checksum(contents.view()), 0, io_class, false, 0, contents};
 }
 
 ReadBlobRequest TestBlob::make_read(IoClass io_class) const {

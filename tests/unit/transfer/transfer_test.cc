@@ -148,7 +148,7 @@ SIMULATION_TEST_F(Transfer, DetectsParityFromAFaultyEncoder) {
   parity = {parity.target_id, BlobId{next_blob_id++}, compute_checksum(wrong_bytes.view())};
   CO_ASSERT_OK(co_await cluster->get_connection().call_target(
       parity.target_id, PutBlobRequest{parity.blob_id, parity.checksum, get_unit_set_id(get_layer(1)),
-                                       IoClass::kClient, 0, wrong_bytes}));
+                                       IoClass::kClient, false, 0, wrong_bytes}));
 
   const std::vector<MirrorFault> faults = co_await reader->verify_chunk(get_chunk());
   CO_ASSERT_EQ(faults.size(), 1);
