@@ -13,8 +13,17 @@ from pathlib import Path
 import pytest
 from file_trees import CHUNK_SIZE
 from harness import Cluster
-from mount_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, describe_tree
+from mount_support import (
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    KERNEL_VERSION,
+    PYTHON,
+    allocate_range,
+    describe_tree,
+    run_program,
+)
 
+SEEDS = range(int(os.environ.get("RIDGE_SEED_COUNT", 4)))
 OPERATION_COUNT = 600
 MAX_OPEN_FILE_COUNT = 6
 PUNCH_MODE = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
@@ -128,7 +137,7 @@ class RandomWorkload:
                 os.close(descriptor)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("RIDGE_SEED_COUNT", 4))))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_mounts_behave_like_a_local_directory(shared_cluster: Cluster, directories: tuple[Path, Path],
                                               tmp_path: Path, seed: int) -> None:
     workload = RandomWorkload(seed, directories, tmp_path)
@@ -142,3 +151,11 @@ def test_mounts_behave_like_a_local_directory(shared_cluster: Cluster, directori
     assert describe_tree(directories[0]) == expected_tree
     shared_cluster.wait_for_resync()
     assert describe_tree(directories[1]) == expected_tree
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+@pytest.mark.parametrize("seed", SEEDS)
+def test_mappings_and_kernel_copies_match_a_local_file(directories: tuple[Path, Path], tmp_path: Path,
+                                                       seed: int) -> None:
+    program = Path(__file__).with_name("file_exerciser.py")
+    run_program(PYTHON, program, seed, OPERATION_COUNT // 2, tmp_path, *directories[:1 + seed % 2])
