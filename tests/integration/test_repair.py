@@ -172,6 +172,32 @@ def test_fsck_reports_corrupt_only_copy(start_cluster: Callable[..., Cluster]) -
     assert cluster.run_json("fsck", exit_code=1)[0]["violations"]
 
 
+def test_corrupt_file_stays_lost_after_a_restart(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=2)
+    contents = make_bytes(MIB)
+    cluster.write_file("/file", contents)
+    cluster.wait_for_resync()
+
+    def restart_and_corrupt(pattern: bytes) -> None:
+        cluster.run_local("down")
+        assert all(corrupt_stored_bytes(path, pattern) for path in cluster.directory.glob("storage-*"))
+        cluster.run_local("up")
+
+    cluster.run_local("down")
+    cluster.run_local("up")  # Seals the segments, whose blobs a later start does not read.
+    restart_and_corrupt(contents[9000:9032])
+    cluster.run("scrub", "start")
+    cluster.run("scrub", "wait", "--timeout", "2m", exit_code=3)
+    cluster.run_local("down")
+    cluster.run_local("up")
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
+    assert [file["path"] for file in cluster.run_json("lost", "list")] == ["/file"]
+
+    restart_and_corrupt(bytes([contents[9000] ^ 0xFF]) + contents[9001:9032])  # Restores the byte.
+    cluster.run("repair", "wait", "--timeout", "2m")
+    assert cluster.read_file("/file") == contents
+
+
 def test_drained_server_can_be_removed(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=8)
     contents = upload_protected_files(cluster, tmp_path, 50, MIB)

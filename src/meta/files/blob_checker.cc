@@ -12,8 +12,8 @@ constexpr size_t kMaxLookupCount = 16384;
 constexpr size_t kMaxReadCount = 64;
 constexpr Duration kReadTimeout = 5min;
 
-Task<> check_target_blobs(ClusterConnection& connection, TargetId target_id, std::span<const BlobId> blob_ids,
-                          bool should_read, BlobCheck& check) {
+Task<> check_blob_ids(ClusterConnection& connection, TargetId target_id, std::span<const BlobId> blob_ids,
+                      bool should_read, BlobCheck& check) {
   const TargetInfo* target = connection.get_map()->find_target(target_id);
   bool is_reachable = target != nullptr && target->state == TargetState::kUp;
   while (is_reachable && !blob_ids.empty()) {
@@ -29,15 +29,31 @@ Task<> check_target_blobs(ClusterConnection& connection, TargetId target_id, std
   if (!is_reachable) check.unreachable_target_ids.insert(target_id);
 }
 
+// A target forgets at a restart which blobs are corrupt, so only a read shows that a missing blob is back.
+Task<> check_target(ClusterConnection& connection, TargetId target_id, std::span<const BlobRef> blobs,
+                    bool should_read, BlobCheck& check) {
+  std::vector<BlobId> blob_ids;
+  for (const BlobRef& blob : blobs) blob_ids.push_back(blob.blob_id);
+  co_await check_blob_ids(connection, target_id, blob_ids, should_read, check);
+  if (should_read || check.unreachable_target_ids.contains(target_id)) co_return;
+  std::vector<BlobId> returned_blob_ids;
+  for (const BlobRef& blob : blobs) {
+    if (blob.is_missing && !check.missing_blob_ids.contains(blob.blob_id))
+      returned_blob_ids.push_back(blob.blob_id);
+  }
+  if (!returned_blob_ids.empty())
+    co_await check_blob_ids(connection, target_id, returned_blob_ids, /*should_read=*/true, check);
+}
+
 }  // namespace
 
 Task<BlobCheck> check_blobs(ClusterConnection& connection, std::span<const BlobRef> blobs, bool should_read) {
-  absl::btree_map<TargetId, std::vector<BlobId>> blob_ids_by_target;
-  for (const BlobRef& blob : blobs) blob_ids_by_target[blob.target_id].push_back(blob.blob_id);
+  absl::btree_map<TargetId, std::vector<BlobRef>> blobs_by_target;
+  for (const BlobRef& blob : blobs) blobs_by_target[blob.target_id].push_back(blob);
   BlobCheck check;
   TaskGroup tasks;
-  for (const auto& [target_id, blob_ids] : blob_ids_by_target) {
-    tasks.spawn(check_target_blobs(connection, target_id, blob_ids, should_read, check));
+  for (const auto& [target_id, target_blobs] : blobs_by_target) {
+    tasks.spawn(check_target(connection, target_id, target_blobs, should_read, check));
   }
   co_await tasks.join();
   co_return check;

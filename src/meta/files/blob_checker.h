@@ -15,7 +15,8 @@ struct BlobCheck {
       unreachable_target_ids;  // They are not up or did not answer. Their blobs are not in the set above.
 };
 
-// Asks all targets at once whether they have `blobs`. With `should_read`, they verify the contents.
+// Asks all targets at once whether they have `blobs`. They verify the contents of those that are marked as
+// missing, and with `should_read` of all.
 Task<BlobCheck> check_blobs(ClusterConnection& connection, std::span<const BlobRef> blobs,
                             bool should_read = false);
 
