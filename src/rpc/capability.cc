@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/assertion.h"
+#include "rpc/fork_lock.h"
 
 namespace ridge {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr int kBlockSize = 16;
 
 std::shared_ptr<EVP_CIPHER_CTX> create_cipher(const Secret& key) {
+  const std::shared_lock fork_lock = block_fork();
   std::shared_ptr<EVP_CIPHER_CTX> cipher(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   const int result = EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ecb(), nullptr,
                                         reinterpret_cast<const unsigned char*>(key.data()), nullptr);

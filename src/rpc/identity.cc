@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/key_encoding.h"
+#include "rpc/fork_lock.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -50,6 +51,7 @@ std::string_view get_role_name(Role role) {
 Secret compute_hmac(const Secret& secret, std::string_view purpose, std::string_view data) {
   const std::string input = make_key(purpose, '\0', data);
   Secret output{};
+  const std::shared_lock fork_lock = block_fork();
   const unsigned char* result = HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                                      reinterpret_cast<const unsigned char*>(input.data()), input.size(),
                                      reinterpret_cast<unsigned char*>(output.data()), nullptr);

@@ -8,6 +8,7 @@
 
 #include "base/assertion.h"
 #include "rpc/aes_gcm_provider.h"
+#include "rpc/fork_lock.h"
 
 namespace ridge {
 namespace {
@@ -109,9 +110,9 @@ struct TlsSession::Callbacks {
 };
 
 TlsSession::TlsSession(TlsRole role, const Secret& pre_shared_key, uint64_t records_per_key)
-    : pre_shared_key_(pre_shared_key),
-      session_(SSL_new(Callbacks::get_context())),
-      records_per_key_(records_per_key) {
+    : pre_shared_key_(pre_shared_key), records_per_key_(records_per_key) {
+  const std::shared_lock fork_lock = block_fork();
+  session_ = SSL_new(Callbacks::get_context());
   BIO* bio = BIO_new(Callbacks::get_bio_method());
   RIDGE_ASSERT(session_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -126,9 +127,13 @@ TlsSession::TlsSession(TlsRole role, const Secret& pre_shared_key, uint64_t reco
   }
 }
 
-TlsSession::~TlsSession() { SSL_free(session_); }
+TlsSession::~TlsSession() {
+  const std::shared_lock fork_lock = block_fork();
+  SSL_free(session_);
+}
 
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
+  const std::shared_lock fork_lock = block_fork();
   const std::unique_lock lock = begin_call(&input, &output);
   ERR_clear_error();
   const int status = SSL_get_error(session_, SSL_do_handshake(session_));

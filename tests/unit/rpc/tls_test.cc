@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 #include <rapidcheck/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
 
 #include "rpc/aes_gcm_provider.h"
 #include "rpc/tls_session.h"
@@ -41,6 +45,30 @@ struct SessionPair {
 TEST(TlsSession, RefusesAnotherKey) {
   EXPECT_FALSE(SessionPair(kRecordsPerTlsKey, {2}).run_handshake().has_value());
 }
+
+// The allocators of the sanitizers deadlock in the child of a process with several threads.
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+TEST(TlsSession, WorksInAChildForkedDuringHandshakes) {
+  constexpr unsigned kChildTimeoutSeconds = 30;
+  const auto run_handshake = [] {
+    compute_hmac({1}, "purpose", "data");
+    return SessionPair().run_handshake().has_value();
+  };
+  const std::jthread thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) run_handshake();
+  });
+  for (int fork_count = 0; fork_count < 300; ++fork_count) {
+    const pid_t child_id = ::fork();
+    if (child_id == 0) {
+      ::alarm(kChildTimeoutSeconds);
+      ::_exit(run_handshake() ? 0 : 1);
+    }
+    int status = 0;
+    ASSERT_EQ(::waitpid(child_id, &status, 0), child_id);
+    ASSERT_EQ(status, 0) << "after " << fork_count << " forks";
+  }
+}
+#endif
 
 TEST(TlsSession, UpdatesItsKeyAtTheRecordLimit) {
   SessionPair sessions(3);
