@@ -29,6 +29,11 @@ struct ClientOptions {
   // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). The mount and the
   // C library turn it on. A client that visits each file once, like a CLI command, gains nothing from it.
   bool uses_leases = false;
+  // Takes exclusive leases for Client::defer_create(), which saves a new file one of its three durable steps
+  // (journal/333-exclusive-directory-leases.md). It is off because a create is then not durable when it
+  // returns. Turn it on for many small files in directories that only this client uses. It needs
+  // `uses_leases`.
+  bool defers_creates = false;
 };
 
 struct PutOptions {

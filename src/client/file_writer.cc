@@ -24,9 +24,16 @@ Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, Set
       .is_invalidation_pending = reply.is_invalidation_pending && request.change.size};
 }
 
+// `inode_id` is read when the operation runs.
 template <typename Request>
-auto bind_mutation(ShardCaller& caller, Request request) {
-  return [&caller, request] { return caller.call_mutation(get_shard_id(request.inode_id), request); };
+auto bind_mutation(ShardCaller& caller, const InodeId& inode_id, Request request) {
+  return [&caller, &inode_id, request]() mutable {
+    request.inode_id = inode_id;
+    if constexpr (std::same_as<Request, SetAttributesRequest>)
+      return send_attribute_change(caller, request);
+    else
+      return caller.call_mutation(get_shard_id(inode_id), request);
+  };
 }
 
 }  // namespace
@@ -45,7 +52,7 @@ std::shared_ptr<FileWriter> FileWriter::attach_file(ClientContext& context, cons
 
 FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, const FileLayout& layout)
     : context_(context),
-      inode_id_(attributes.inode_id),
+      initial_inode_id_(attributes.inode_id),
       attributes_(attributes),
       layout_(std::make_shared<FileLayout>(layout)) {
   context_.file_writers.emplace(inode_id_, this);
@@ -54,7 +61,10 @@ FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, con
 
 FileWriter::~FileWriter() {
   context_.caller.remove_open_reference(inode_id_);
-  context_.file_writers.erase(inode_id_);
+  for (const InodeId inode_id : {initial_inode_id_, inode_id_}) {
+    const auto entry = context_.file_writers.find(inode_id);
+    if (entry != context_.file_writers.end() && entry->second == this) context_.file_writers.erase(entry);
+  }
 }
 
 Task<> FileWriter::wait_for_buffer_space() {
@@ -190,26 +200,24 @@ Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
 Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
   if (change.size) mark_unsaved_bytes();
   return run_in_order(
-      std::bind_front(send_attribute_change, std::ref(context_.caller),
-                      SetAttributesRequest{make_header(std::move(credentials)), inode_id_, change}));
+      bind_mutation(context_.caller, inode_id_,
+                    SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change}));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
   mark_unsaved_bytes();
-  return run_in_order(bind_mutation(
-      context_.caller,
-      PunchHoleRequest{
-          .header = make_header(std::move(credentials)), .inode_id = inode_id_, .range = range}));
+  return run_in_order(
+      bind_mutation(context_.caller, inode_id_,
+                    PunchHoleRequest{.header = make_header(std::move(credentials)), .range = range}));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
   mark_unsaved_bytes();
   ++truncating_handle_count_;
-  return run_in_order(
-      bind_mutation(context_.caller, CommitWriteRequest{.header = make_header(std::move(credentials)),
-                                                        .inode_id = inode_id_,
-                                                        .write = {.should_truncate = true},
-                                                        .should_keep_snapshot = true}));
+  return run_in_order(bind_mutation(context_.caller, inode_id_,
+                                    CommitWriteRequest{.header = make_header(std::move(credentials)),
+                                                       .write = {.should_truncate = true},
+                                                       .should_keep_snapshot = true}));
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {
@@ -220,9 +228,9 @@ void FileWriter::end_truncation(const Credentials& credentials) {
     return;
   }
   // If this fails, the snapshot is only kept longer: until the session ends.
-  enqueue_operation(bind_mutation(
-      context_.caller,
-      CommitWriteRequest{.header = make_header(credentials), .inode_id = inode_id_, .is_closing = true}));
+  enqueue_operation(
+      bind_mutation(context_.caller, inode_id_,
+                    CommitWriteRequest{.header = make_header(credentials), .is_closing = true}));
 }
 
 Task<> FileWriter::wait_for_sequence(uint64_t sequence) {
@@ -235,6 +243,7 @@ Task<> FileWriter::flush() {
   seal_buffers();
   flushed_sequence_ = queued_sequence_;
   co_await wait_for_sequence(flushed_sequence_);
+  if (deferred_create_) co_await finish_create();
 }
 
 Task<Status> FileWriter::wait_for_invalidation() {

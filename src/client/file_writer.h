@@ -45,6 +45,13 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   FileWriter(const FileWriter&) = delete;
   ~FileWriter();
 
+  // The file does not exist yet. `request`, which has its reserved id, is sent with the first commit.
+  void defer_create(CreateRequest request);
+  bool is_create_deferred() const { return deferred_create_ != nullptr; }
+  // Sends a deferred create now. If that finds the name taken or the reserved id void, the writer continues
+  // with the file that has the name, and get_committed_attributes() returns another id.
+  Task<> finish_create();
+
   // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
   // is removed first, the bytes are marked as lost in the layout. Removing a caller again has no effect.
   Caller add_caller(Credentials credentials);
@@ -127,13 +134,22 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Waits until no other mount caches contents from before the finished commits.
   Task<Status> wait_for_invalidation();
 
+  // Deferred creates, in file_writer_create.cc.
+  void expedite_create();
+  Task<> send_deferred_create();
+  Task<Result<InodeReply>> create_with_first_change();
+  Task<Result<InodeReply>> open_by_name();
+
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
   Task<Result<ChangeContentsReply>> send_unsaved_write(Credentials credentials, UnsavedWrite write);
   Task<> resend_unsaved_write(std::shared_ptr<FileWriter> self, Credentials credentials, UnsavedWrite write);
 
   ClientContext& context_;
-  const InodeId inode_id_;
+  const InodeId initial_inode_id_;
+  InodeId inode_id_ = initial_inode_id_;
+  std::unique_ptr<CreateRequest> deferred_create_;
+  TimePoint create_deadline_ = TimePoint::max();
   Attributes attributes_;                     // The newest seen. They never include the commit in flight.
   std::shared_ptr<const FileLayout> layout_;  // The newest seen. It decides the shape of new blobs.
   WallTime last_write_time_;

@@ -59,6 +59,7 @@ void FileWriter::wake_committer() {
 Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> self) {
   // Lets the caller of wake_committer() finish its changes to the queue.
   co_await yield_now();
+  if (deferred_create_) co_await send_deferred_create();
   while (!queue_.empty() || write_back_deadline_ != TimePoint::max()) {
     if (get_time() >= write_back_deadline_) seal_idle_buffers();
     if (queue_.empty()) {

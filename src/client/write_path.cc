@@ -84,9 +84,9 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
   co_return reply;
 }
 
-Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks) {
+Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks, bool is_deferred) {
   PendingCommit pending(std::move(chunks), *request.contents);
-  Result<InodeReply> reply = co_await names_.create(std::move(request));
+  Result<InodeReply> reply = co_await names_.create(std::move(request), is_deferred);
   if (!reply)
     pending.record_failure(reply.error().code);
   else if (reply->is_written)

@@ -142,6 +142,12 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    // Stream libraries call fstat(2) before their first write.
+    if (const auto attributes = get_context(request).client.find_deferred_attributes(InodeId{node})) {
+      const struct stat status = to_stat(*attributes);
+      fuse_reply_attr(request, &status, kCacheTimeoutS);
+      return;
+    }
     // stat(2) names no handle, and lseek(2) does.
     start_request(request, handle_getattr, to_inode_id(request, node), file != nullptr);
   };

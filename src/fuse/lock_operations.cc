@@ -22,7 +22,7 @@ Task<Status> save_and_unlock(Client& client, OpenFile& file, FileLock lock) {
 }
 
 Task<Status> acquire_lock(MountContext& context, OpenFile& file, FileLock lock, bool should_wait) {
-  const InodeId inode_id = file.get_inode_id();
+  const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
   co_await wait_for_lock_releases(context, inode_id);
   NamespaceClient& names = context.client.get_namespace();
   // It may replace an exclusive lock, and so admit readers.

@@ -67,6 +67,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
                        .refresher = refresher,
                        .notification_threads = notification_threads};
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
+  context.defers_creates = options.client.defers_creates;
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;
@@ -92,6 +93,8 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       options.client.uses_leases = name == "leases";
     } else if (name == "nopolling") {
       options.uses_polling = false;
+    } else if (name == "deferred_creates") {
+      options.client.defers_creates = true;
     } else if (name == "parallel_renames") {
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
@@ -102,7 +105,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
                !name.starts_with("comment=") && !name.starts_with("user=")) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
-                        "noleases, nopolling, parallel_renames, {}",
+                        "noleases, nopolling, deferred_creates, parallel_renames, {}",
                         name, fmt::join(kFuseOptions, ", "));
     }
   }

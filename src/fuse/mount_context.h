@@ -75,6 +75,7 @@ struct MountContext {
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
   PendingCreates pending_creates;
+  bool defers_creates = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;

@@ -97,10 +97,24 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
   co_return file;
 }
 
+// Only the shard can decide O_EXCL, and a readable file needs a content lease.
+std::optional<OpenFile> defer_create(const Request& request, const Link& link, int flags, mode_t mode) {
+  if (!request.get_context().defers_creates || (flags & (O_ACCMODE | O_EXCL)) != O_WRONLY)
+    return std::nullopt;
+  return request.get_client().defer_create(request.get_credentials(), link, mode & ALLPERMS);
+}
+
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
   MountContext& context = request.get_context();
+  if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
+    const fuse_entry_param entry = to_entry(file->get_cached_attributes());
+    register_file(context, std::move(*file), info);
+    context.pending_creates.record_deferred_create();
+    finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
+    co_return {};
+  }
   const InodeId directory_id = link.directory_id;
-  if (context.pending_creates.record_create(directory_id, request.get_thread_id()) &&
+  if (context.pending_creates.record_create(directory_id, request.get_thread_id(), context.defers_creates) &&
       (co_await inspect_create_call(request.get_thread_id())).open_flags) {
     context.pending_creates.enable();
     request.reply(fuse_reply_err, ENOSYS);
@@ -129,8 +143,10 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   const bool may_be_retry = context.stale_error_times.find(thread_id) != nullptr;
   // All threads of other PID namespaces have the id 0.
   if (thread_id != 0) context.stale_error_times.erase(thread_id);
-  if (const auto inode_id =
-          flags && !may_be_retry ? request.get_namespace().take_reserved_id(link) : std::nullopt) {
+  std::optional<OpenFile> deferred_file = flags ? defer_create(request, link, *flags, mode) : std::nullopt;
+  if (const auto inode_id = flags && !may_be_retry && !deferred_file
+                                ? request.get_namespace().take_reserved_id(link)
+                                : std::nullopt) {
     const Credentials credentials = request.get_credentials();
     const fuse_entry_param entry = to_entry({.inode_id = *inode_id,
                                              .mode = mode & ALLPERMS,
@@ -143,8 +159,9 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
     request.reply(fuse_reply_entry, &entry);
     co_return {};
   }
-  Result<OpenFile> file =
-      co_await create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode);
+  auto create = deferred_file ? return_file(std::move(*deferred_file))
+                              : create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode);
+  Result<OpenFile> file = co_await create;
   // The repeated lookup finds the file, and the kernel knows whether that is an error.
   if (!flags && file.has_error_code(ErrorCode::kAlreadyExists))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};

@@ -27,7 +27,8 @@ class PendingCreates {
   };
 
   // Returns true once several threads have created files in one directory at the same time.
-  bool record_create(InodeId directory_id, pid_t thread_id);
+  bool record_create(InodeId directory_id, pid_t thread_id, bool may_defer_creates);
+  void record_deferred_create() { concurrent_create_count_ = 0; }
   // Call it when the FUSE_CREATE of record_create() has opened `handle`.
   void record_handle(InodeId directory_id, pid_t thread_id, std::weak_ptr<void> handle);
 

@@ -1,14 +1,19 @@
 #include "meta/intent_locks.h"
 
 namespace ridge {
+namespace {
 
-Error IntentLocks::request_wait() {
+constexpr const char* kLockedReason = "the inode or name is locked by an undecided cross-shard transaction";
+
+}  // namespace
+
+Error IntentLocks::request_wait(std::string reason) {
   has_wait_request_ = true;
-  return {ErrorCode::kBusy, "the inode or name is locked by an undecided cross-shard transaction"};
+  return {ErrorCode::kBusy, std::move(reason)};
 }
 
 Status IntentLocks::check_inode(InodeId inode_id) {
-  if (inode_ids_.contains(inode_id)) return request_wait();
+  if (inode_ids_.contains(inode_id)) return request_wait(kLockedReason);
   return {};
 }
 
@@ -21,13 +26,13 @@ Task<Status> IntentLocks::wait_for_inode(InodeId inode_id, TimePoint deadline) {
 }
 
 Status IntentLocks::check_entry(const std::string& key) {
-  if (entry_keys_.contains(key)) return request_wait();
+  if (entry_keys_.contains(key)) return request_wait(kLockedReason);
   return {};
 }
 
 Status IntentLocks::check_entry_range(const std::string& begin_key, const std::string& end_key) {
   const auto first = entry_keys_.lower_bound(begin_key);
-  if (first != entry_keys_.end() && *first < end_key) return request_wait();
+  if (first != entry_keys_.end() && *first < end_key) return request_wait(kLockedReason);
   return {};
 }
 

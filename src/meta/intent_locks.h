@@ -28,6 +28,9 @@ class IntentLocks {
   bool has_inode_locks() const { return !inode_ids_.empty(); }
   // Returns once the inode is not locked, or kBusy at `deadline`. Call it outside any transaction.
   Task<Status> wait_for_inode(InodeId inode_id, TimePoint deadline);
+  // These two let a request wait in the same way for something other than a lock.
+  Error request_wait(std::string reason);
+  void wake_waiters() { released_.notify_all(); }
   bool take_wait_request() { return std::exchange(has_wait_request_, false); }
 
   // Locks are not counted.
@@ -37,8 +40,6 @@ class IntentLocks {
   Condition::Awaiter wait_for_release(TimePoint deadline) { return released_.wait_until(deadline); }
 
  private:
-  Error request_wait();
-
   absl::flat_hash_set<InodeId> inode_ids_;
   absl::btree_set<std::string> entry_keys_;
   bool has_wait_request_ = false;

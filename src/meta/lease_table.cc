@@ -51,6 +51,7 @@ Duration LeaseTable::get_wait_period() const {
 
 bool LeaseTable::can_grant(LeaseKey key) const {
   if (std::max(lease_count_, keys_.size()) >= kMaxLeaseCount || !has_passed(failover_barrier_)) return false;
+  if (key.kind == LeaseKind::kInode && exclusive_leases_.contains(key.inode_id)) return false;
   const auto state = keys_.find(key);
   return state == keys_.end() || get_time() >= state->second.next_grant_time;
 }
@@ -320,6 +321,9 @@ void LeaseTable::expire_leases() {
   }
   absl::erase_if(inode_barriers_, [this](const auto& entry) { return has_passed(entry.second); });
   absl::erase_if(invalidations_, [](const auto& entry) { return !entry.second.is_pending(); });
+  absl::erase_if(exclusive_leases_, [now](const auto& entry) {
+    return !entry.second.is_recalled && now >= entry.second.end_time;
+  });
   absl::erase_if(holders_, [&](const auto& entry) {
     Holder& holder = *entry.second;
     const TimePoint stored_until = holder.contents_valid_until +

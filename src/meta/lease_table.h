@@ -73,6 +73,14 @@ class LeaseTable {
   bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const;
   Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
 
+  // Runs when a recalled exclusive lease has ended.
+  void set_exclusive_release_hook(std::function<void()> hook) { exclusive_release_hook_ = std::move(hook); }
+  // Adds LeaseKind::kExclusive to the name set that the request has just leased, unless that conflicts.
+  bool grant_exclusive_lease(InodeId directory_id);
+  // Returns true until the directory's exclusive lease has ended. If `is_for_one_name`, it ignores the lease
+  // of the request's session, and all leases outside a request.
+  bool recall_exclusive_lease(InodeId directory_id, bool is_for_one_name);
+
   // These two enclose the transaction of a request.
   void begin_request(const RequestHeader& header);
   Dependencies finish_request(bool is_replay);
@@ -102,7 +110,7 @@ class LeaseTable {
     std::vector<ContentRecall> unfinished_recalls;  // Of the latest PollRecallsRequest.
     uint64_t request_number = 0;
   };
-  // A recalled content lease.
+  // A recalled content lease or exclusive lease.
   struct Invalidation {
     bool is_acknowledged() const;
     bool is_pending() const;
@@ -110,6 +118,11 @@ class LeaseTable {
     std::shared_ptr<Holder> holder;
     ContentRecall recall;
     TimePoint deadline;
+  };
+  struct ExclusiveLease {
+    std::shared_ptr<Holder> holder;
+    TimePoint end_time;
+    bool is_recalled = false;
   };
   struct Lease {
     std::shared_ptr<Holder> holder;
@@ -146,11 +159,13 @@ class LeaseTable {
   static void erase_content_holder(Transaction& transaction, HolderKey key, Holder& holder);
   void recall_contents(SessionId session_id, InodeId inode_id);
   std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
+  Task<> end_exclusive_lease(Invalidation invalidation);
 
   Leadership& leadership_;
   const ShardOptions& options_;
   const OpenTable& opens_;
   InodeReleaseHook inode_release_hook_;
+  std::function<void()> exclusive_release_hook_;
 
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
@@ -173,6 +188,7 @@ class LeaseTable {
 
   // The last one of each file and holder. Those of kAllFiles apply to every file.
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
+  absl::flat_hash_map<InodeId, ExclusiveLease> exclusive_leases_;
 
   // Of the present request.
   const RequestHeader* header_ = nullptr;  // Null outside a request.

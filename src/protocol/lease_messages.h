@@ -8,6 +8,10 @@
 //
 // A content lease covers what a mount's kernel caches of an open file. It has a longer validity period, and
 // ending it takes time and further reads. So it delays only the reply to the change, and not other readers.
+//
+// An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
+// holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create
+// is checked like any other.
 
 #include <optional>
 #include <vector>
@@ -22,6 +26,10 @@ inline constexpr int kLeaseLifetimePeriodCount = 25;
 // Content leases are valid for this many validity periods after a renewal. The shard waits for one more, in
 // which a client that is cut off drops its pages.
 inline constexpr int kContentValidityPeriodCount = 5;
+// A deferred create is sent within this many validity periods, even without a recall.
+inline constexpr int kCreateDeferralPeriodCount = 2;
+// The shard waits for the holder of an exclusive lease until this many periods after its validity has ended.
+inline constexpr int kExclusiveWaitPeriodCount = 5;
 // In a recall of LeaseKind::kContents: the shard does not know the holder's open files, so any of them may
 // have changed. The holder drops its LeaseKind::kInode leases, and opens its files again.
 inline constexpr InodeId kAllFiles{};
@@ -31,6 +39,8 @@ enum class LeaseKind : uint8_t {
   kPresentNames,  // No name is removed from the directory or replaced, and its permissions do not change.
   kAbsentNames,   // The directory gets no name outside the holder's name set, and keeps its permissions.
   kContents,      // No other session changes the contents of a file that the session has open.
+  kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
+                  // removes it.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -58,7 +68,7 @@ struct PollRecallsReply {
   std::vector<LeaseKey> keys;  // The recalls that follow `acknowledged_sequence`, in order.
 };
 
-// A recall of LeaseKind::kContents. Recalls are numbered from 1 for each holder.
+// A recall of LeaseKind::kContents or kExclusive. Recalls are numbered from 1 for each holder.
 struct ContentRecall {
   InodeId inode_id{};
   uint64_t sequence = 0;
@@ -105,8 +115,9 @@ struct WaitForInvalidationRequest {
 };
 
 struct LeaseNameSetReply {
-  std::optional<LeaseGrant> lease;           // Absent if the directory is too large or is being changed.
-  std::vector<DirectoryCursor> name_hashes;  // Empty if an existing lease was extended.
+  std::optional<LeaseGrant> lease;                // Absent if the directory is too large or is being changed.
+  std::vector<DirectoryCursor> name_hashes;       // Empty if an existing lease was extended.
+  std::optional<Attributes> exclusive_directory;  // Set if `lease` includes LeaseKind::kExclusive.
 };
 
 // A read that takes a LeaseKind::kAbsentNames lease on a directory that is not partitioned. The name set has
@@ -119,6 +130,7 @@ struct LeaseNameSetRequest {
   RequestHeader header;  // `name_set_id` is not zero, and rises with each new name set of the session.
   InodeId directory_id{};
   bool is_extension = false;  // The client has the hashes of an earlier reply for this name set.
+  bool should_be_exclusive = false;
 };
 
 }  // namespace ridge

@@ -112,6 +112,15 @@ bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId director
   return true;
 }
 
+const Attributes* LeaseCache::find_exclusive_directory(const Credentials& credentials, const Link& link) {
+  if (!should_lease_exclusively_ || deferred_creates_.has_name(link.directory_id, link.name) ||
+      !is_name_absent(credentials, link.directory_id, link.name)) {
+    return nullptr;
+  }
+  const NameSet& name_set = get_shard(get_shard_id(link.directory_id)).name_sets.at(link.directory_id);
+  return name_set.exclusive_directory ? &*name_set.exclusive_directory : nullptr;
+}
+
 LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
   ShardLeases& shard = get_shard(shard_id);
   if (is_enabled_ && shard.renewal.size() == 0) {
@@ -238,8 +247,10 @@ uint64_t LeaseCache::add_to_name_set(InodeId directory_id, std::string_view name
 
 void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension) {
   name_set.next_request_time = TimePoint::max();
-  name_set_requests_.spawn(lease_name_set(
-      {{.credentials = name_set.credentials, .name_set_id = name_set.id}, directory_id, is_extension}));
+  name_set_requests_.spawn(lease_name_set({{.credentials = name_set.credentials, .name_set_id = name_set.id},
+                                           directory_id,
+                                           is_extension,
+                                           should_lease_exclusively_}));
 }
 
 Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
@@ -260,6 +271,7 @@ Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   }
   name_set.hashes.insert(reply->name_hashes.begin(), reply->name_hashes.end());
   name_set.end_time = *end_time;
+  name_set.exclusive_directory = reply->exclusive_directory;
   name_set.next_request_time = stamp.send_time + (*end_time - stamp.send_time) / 2;
 }
 
@@ -285,6 +297,8 @@ void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
   if (shard.holder_id != 0 || holder_id == 0) drop_entries(shard);
   shard.holder_id = holder_id;
   ++shard.holder_change_count;
+  shard.exclusive_releases.cancel_all();
+  shard.exclusive_recalls.clear();
   shard.valid_until = shard.last_end_time = TimePoint::min();
   shard.recalls_received.notify_all();
   if (content_handler_ == nullptr) return;
@@ -302,6 +316,9 @@ Task<Result<PollRecallsReply>> LeaseCache::acknowledge_recalls(ShardLeases& shar
                              .should_wait = should_wait};
   if (content_handler_ != nullptr)
     request.unfinished_recalls = content_handler_->list_unfinished_recalls(shard.shard_id);
+  for (const auto& [directory_id, sequence] : shard.exclusive_recalls)
+    request.unfinished_recalls.push_back({directory_id, sequence});
+  std::ranges::sort(request.unfinished_recalls);
   shard.has_finished_recalls = false;
   return caller_.get_connection().call_shard(shard.shard_id, request);
 }
@@ -318,11 +335,27 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
     case LeaseKind::kAbsentNames:
       shard.name_sets.erase(key.inode_id);
       break;
+    case LeaseKind::kExclusive:
+      shard.exclusive_releases.spawn(release_exclusive_lease(shard, key.inode_id));
+      break;
     case LeaseKind::kContents:
       if (key.inode_id == kAllFiles) shard.inodes.clear();
       if (content_handler_ != nullptr)
         content_handler_->handle_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
   }
+}
+
+Task<> LeaseCache::release_exclusive_lease(ShardLeases& shard, InodeId directory_id) {
+  if (const auto entry = shard.name_sets.find(directory_id); entry != shard.name_sets.end())
+    entry->second.exclusive_directory.reset();
+  if (!deferred_creates_.has_directory(directory_id) ||
+      RIDGE_IS_BUG_PLANTED("release-before-deferred-create"))
+    co_return;
+  RIDGE_RECORD_BRANCH("recall waited for a deferred create");
+  shard.exclusive_recalls.try_emplace(directory_id, shard.recall_sequence);
+  co_await deferred_creates_.finish_directory(directory_id);
+  shard.exclusive_recalls.erase(directory_id);
+  report_finished_recalls(shard.shard_id);
 }
 
 void LeaseCache::report_finished_recalls(ShardId shard_id) {

@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "client/namespace/deferred_creates.h"
 #include "client/namespace/own_changes.h"
 #include "client/namespace/shard_caller.h"
 #include "protocol/namespace_messages.h"
@@ -105,6 +106,13 @@ class LeaseCache {
   // Call it before creating the name. Returns the value for RequestHeader::name_set_id.
   uint64_t add_to_name_set(InodeId directory_id, std::string_view name);
 
+  // From then on it asks for an exclusive lease with each name set.
+  void enable_exclusive_leases() { should_lease_exclusively_ = true; }
+  // Returns the directory's attributes if the name is absent, and `credentials` may defer its create.
+  const Attributes* find_exclusive_directory(const Credentials& credentials, const Link& link);
+  Duration get_validity_period(ShardId shard_id) { return get_shard(shard_id).validity_period; }
+  DeferredCreates& get_deferred_creates() { return deferred_creates_; }
+
   // The client's content leases on a shard are valid for kContentValidityPeriodCount periods from
   // `start_time`.
   struct ContentValidity {
@@ -137,6 +145,7 @@ class LeaseCache {
     absl::flat_hash_set<DirectoryCursor> hashes;
     uint32_t miss_count = 0;
     TimePoint next_request_time = TimePoint::min();
+    std::optional<Attributes> exclusive_directory;
   };
   struct ShardLeases {
     bool is_valid_for(Duration duration) const;
@@ -163,6 +172,9 @@ class LeaseCache {
     Condition recalls_received;         // Also when the holder changes.
     bool has_finished_recalls = false;  // They are not reported yet.
     TaskGroup reporting;
+    // The sequence numbers of the recalls that wait for deferred creates, by directory.
+    absl::btree_map<InodeId, uint64_t> exclusive_recalls;
+    TaskGroup exclusive_releases;
   };
 
   ShardLeases& get_shard(ShardId shard_id);
@@ -178,6 +190,7 @@ class LeaseCache {
   void set_holder(ShardLeases& shard, uint64_t holder_id);
   Task<Result<PollRecallsReply>> acknowledge_recalls(ShardLeases& shard, bool should_wait);
   void process_recall(ShardLeases& shard, LeaseKey key);
+  Task<> release_exclusive_lease(ShardLeases& shard, InodeId directory_id);
   Task<> poll_recalls(ShardLeases& shard);
   Task<> send_finished_recalls(ShardLeases& shard);
   Task<> renew_leases(ShardLeases& shard);
@@ -186,7 +199,9 @@ class LeaseCache {
 
   ShardCaller& caller_;
   bool is_enabled_ = false;
+  bool should_lease_exclusively_ = false;
   ContentRecallHandler* content_handler_ = nullptr;
+  DeferredCreates deferred_creates_;
   OwnChanges own_changes_;
   uint64_t last_request_number_ = 0;
   uint64_t last_name_set_id_ = 0;

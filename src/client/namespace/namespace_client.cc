@@ -41,6 +41,9 @@ void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOpt
 
 template <typename Request>
 Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& request) {
+  co_await deferred_creates_.finish_name(request.directory_id, request.name);
+  if constexpr (std::same_as<Request, RenameRequest>)
+    co_await deferred_creates_.finish_name(request.new_directory_id, request.new_name);
   while (true) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     LeaseCache::ChangeScope scope(leases_, shard_id, request.header);
@@ -59,6 +62,8 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
 Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
                                                        std::string name, OpenOptions open) {
   RIDGE_CO_TRY(validate_name(name));
+  if (deferred_creates_.has_name(directory_id, name))
+    co_await deferred_creates_.finish_name(directory_id, name);
   LookupRequest request{{std::move(credentials)}, directory_id, std::move(name), open};
   while (true) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
@@ -125,8 +130,10 @@ Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials
   co_return reply;
 }
 
-Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
+Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_deferred) {
   RIDGE_CO_TRY(validate_name(request.name));
+  if (!is_deferred && deferred_creates_.has_name(request.directory_id, request.name))
+    co_await deferred_creates_.finish_name(request.directory_id, request.name);
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);

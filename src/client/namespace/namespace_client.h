@@ -48,7 +48,8 @@ class NamespaceClient {
   // Creates or opens an inode of any type. Set `request.header.credentials`. With `contents`, kGrantClosed
   // also means that get_name_shard() has changed. If the reply then lacks `is_written`, the name is an
   // existing symbolic link, special file or file on another shard, and nothing was changed.
-  Task<Result<InodeReply>> create(CreateRequest request);
+  // `is_deferred` is for the owner of the name's entry in DeferredCreates.
+  Task<Result<InodeReply>> create(CreateRequest request, bool is_deferred = false);
   // Returns a value for CreateRequest::reserved_id. If there is none, the next create on that shard reserves
   // some.
   std::optional<InodeId> take_reserved_id(const Link& link);
@@ -118,6 +119,7 @@ class NamespaceClient {
   absl::btree_set<std::tuple<InodeId, LockKind, uint64_t>> lock_owners_;  // That may hold a lock.
   absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};
+  DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
 };
 
 }  // namespace ridge

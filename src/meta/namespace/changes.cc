@@ -109,6 +109,7 @@ Status check_change(Namespace& services, RequestContext& context, const Director
     return make_conflict_error(directory->id);
   }
   if (removal.requires_ownership) RIDGE_TRY(check_owner(context.caller, *directory));
+  RIDGE_TRY(check_exclusive_lease(services.shard, directory->id));
   RIDGE_TRY(check_entries_unlocked(services.shard, directory->id));
   if (directory->directory->entry_count == 0) return {};
   // The count is in the leader's memory, and may include entries that are not committed yet.

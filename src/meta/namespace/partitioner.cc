@@ -83,7 +83,11 @@ Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
 
 Task<Status> Partitioner::partition_directory(InodeId directory_id) {
   IntentLocks& locks = shard_.get_intent_locks();
-  RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
+  while (true) {
+    RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
+    if (!shard_.get_leases().recall_exclusive_lease(directory_id, /*is_for_one_name=*/false)) break;
+    co_await locks.wait_for_release(TimePoint::max());
+  }
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);
   const Status status = co_await partition_locked_directory(directory_id);

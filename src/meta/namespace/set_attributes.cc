@@ -1,5 +1,6 @@
 #include "meta/audit_scope.h"
 #include "meta/namespace/changes.h"
+#include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
 #include "meta/records.h"
@@ -28,6 +29,7 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
+  RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
   return inode;
 }
 

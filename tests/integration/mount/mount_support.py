@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import signal
 import stat
 import subprocess
 from collections.abc import Iterator
@@ -79,6 +80,15 @@ def start_python(source: str, *arguments: Argument) -> Iterator[subprocess.Popen
             yield process
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def pause_processes(*pids: int) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        yield
 
 
 def describe_tree(root: Path, includes_times: bool = False) -> dict[str, tuple[object, ...]]:

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -13,7 +12,7 @@ from pathlib import Path
 
 from harness import Cluster
 from lease_registers import REGISTERS, MountReader, read_register, read_register_with_library
-from mount_support import mount_in_foreground
+from mount_support import mount_in_foreground, pause_processes
 
 # A recalled lease is not granted again for 2 s.
 LEASE_ACQUISITION_S = 2.5
@@ -72,15 +71,6 @@ class RegisterWorkload:
                 stop_event.set()
             for read in reads:
                 read.result()
-
-
-@contextlib.contextmanager
-def pause_processes(*pids: int) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-            stack.callback(os.kill, pid, signal.SIGCONT)
-        yield
 
 
 @contextlib.contextmanager

@@ -47,10 +47,16 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
 
   FileWorkload files(scenario);
-  const std::array others = {
-      make_mirror_workload(scenario, files), make_append_workload(scenario), make_rename_workload(),
-      make_lock_workload(scenario),          make_lease_workload(scenario),  make_unsynced_workload(scenario),
-      make_page_cache_workload(scenario),    make_open_file_workload(),      make_create_workload()};
+  const std::array others = {make_mirror_workload(scenario, files),
+                             make_append_workload(scenario),
+                             make_rename_workload(),
+                             make_lock_workload(scenario),
+                             make_lease_workload(scenario),
+                             make_unsynced_workload(scenario),
+                             make_page_cache_workload(scenario),
+                             make_open_file_workload(),
+                             make_create_workload(),
+                             make_deferred_create_workload(scenario)};
   std::vector<Workload*> workloads = {&files};
   std::vector<Workload*> weighted_workloads(4, &files);
   for (const std::unique_ptr<Workload>& workload : others) {

@@ -38,6 +38,8 @@ std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_open_file_workload();
 // Creates files exclusively, with reserved inode ids.
 std::unique_ptr<Workload> make_create_workload();
+// Creates files under exclusive leases, while other clients access their names.
+std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

@@ -1,0 +1,94 @@
+"""Creates under exclusive leases, with `-o deferred_creates`."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import stat
+import uuid
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor, pause_processes
+
+CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+
+
+@pytest.fixture(scope="module")
+def deferring_mount(shared_cluster: Cluster) -> Path:
+    return shared_cluster.mount("-o", "deferred_creates")
+
+
+@contextlib.contextmanager
+def defer_create(mount_point: Path, other_mount_point: Path) -> Iterator[tuple[int, Path, Path]]:
+    """Yields the descriptor of the only file of a new directory, and its path on both mounts."""
+    directory = mount_point / uuid.uuid4().hex
+    directory.mkdir()
+    for index in range(100):
+        path = directory / str(index)
+        modification_time = directory.stat().st_mtime_ns
+        with open_descriptor(path, CREATE_FLAGS) as descriptor:
+            os.write(descriptor, b"first")
+            assert os.fstat(descriptor).st_size == 5
+            if directory.stat().st_mtime_ns == modification_time:
+                yield descriptor, path, other_mount_point / directory.name / path.name
+                return
+        path.unlink()
+    pytest.fail("no create was deferred")
+
+
+def create_exclusively(path: Path) -> None:
+    with open(path, "x") as file:
+        file.write("other bytes")
+
+
+def is_refused(function: Callable[[Path], object], error_number: int, path: Path) -> bool:
+    with expect_error(error_number):
+        function(path)
+    return True
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize("sees_file", [
+    Path.exists,
+    lambda path: os.listdir(path.parent) == [path.name],
+    lambda path: is_refused(create_exclusively, errno.EEXIST, path),
+    lambda path: is_refused(Path.rmdir, errno.ENOTEMPTY, path.parent),
+], ids=["stat", "listdir", "create", "rmdir"])
+def test_deferred_file_is_visible(deferring_mount: Path, shared_mounts: Directories, is_remote: bool,
+                                  sees_file: Callable[[Path], bool]) -> None:
+    with defer_create(deferring_mount, shared_mounts[0]) as (descriptor, path, remote_path):
+        status = os.fstat(descriptor)
+        assert sees_file(remote_path if is_remote else path)
+    assert remote_path.read_bytes() == b"first" and remote_path.stat()[:2] == status[:2]
+
+
+def test_calls_on_the_descriptor_send_the_create(deferring_mount: Path, shared_mounts: Directories) -> None:
+    with defer_create(deferring_mount, shared_mounts[0]) as (descriptor, _, remote_path):
+        os.fchmod(descriptor, 0o600)
+        assert stat.S_IMODE(remote_path.stat().st_mode) == 0o600
+    with defer_create(deferring_mount, shared_mounts[0]) as (descriptor, _, remote_path):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with open(remote_path) as file, expect_error(errno.EAGAIN):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with defer_create(deferring_mount, shared_mounts[0]) as (descriptor, _, remote_path):
+        os.posix_fallocate(descriptor, 0, 6)
+        assert remote_path.read_bytes() == b"first\0"
+
+
+def test_create_of_a_paused_mount_loses_its_lease(shared_cluster: Cluster, shared_mounts: Directories,
+                                                  mount_point: Path) -> None:
+    mount_pid = mount_in_foreground(shared_cluster, mount_point, "-o", "deferred_creates").pid
+    with defer_create(mount_point, shared_mounts[0]) as (descriptor, path, remote_path):
+        with pause_processes(mount_pid):
+            remote_path.write_text("other bytes")
+        os.fchmod(descriptor, 0o600)
+        assert os.fstat(descriptor)[:2] == remote_path.stat()[:2]
+    assert path.read_text() == remote_path.read_text() == "first bytes"
+
+    with expect_error(errno.ENOENT), defer_create(mount_point, shared_mounts[0]) as (_, _, remote_path):
+        with pause_processes(mount_pid):
+            remote_path.unlink(missing_ok=True)
+            remote_path.parent.rmdir()
