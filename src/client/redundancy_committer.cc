@@ -9,12 +9,17 @@ namespace {
 constexpr Duration kCloseTimeout = 250ms;
 // A claim that expires while its blobs wait for a busy disk makes the servers write them a second time.
 constexpr Duration kRenewalInterval = 1s;
+// A writer's next mutation usually follows within this multiple of the duration of its last commit.
+constexpr int kSendDelayFactor = 3;
+constexpr Duration kMaxSendDelay = 100ms;
 // Keeps a request far below kMaxMessageSize.
 constexpr size_t kMaxRequestRangeCount = 65536;
 
 }  // namespace
 
-void RedundancyCommitter::add_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk) {
+void RedundancyCommitter::add_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk,
+                                    Duration commit_duration) {
+  send_delay_ = std::min(kSendDelayFactor * commit_duration, kMaxSendDelay);
   tasks_.spawn(finish_chunk(inode_id, std::move(chunk)));
 }
 
@@ -52,9 +57,9 @@ Task<> RedundancyCommitter::send_renewal(ShardId shard_id, std::vector<InodeId> 
 }
 
 Task<> RedundancyCommitter::send_chunks(ShardId shard_id) {
-  // Lets the other chunks of this iteration of the event loop join.
-  co_await yield_now();
   while (!finished_chunks_[shard_id].empty()) {
+    if (finished_chunks_[shard_id].size() < kMaxRedundancyChunkCount)
+      co_await caller_.get_mutation_condition(shard_id).wait_for(send_delay_);
     CommitRedundancyRequest request;
     StoredChunks sent_chunks;  // They keep their grants open.
     size_t range_count = 0;
@@ -79,6 +84,9 @@ Task<bool> RedundancyCommitter::wait_until_idle() {
 }
 
 Task<> RedundancyCommitter::close() {
+  send_delay_ = 0s;
+  for (const auto& [shard_id, chunks] : finished_chunks_)
+    caller_.get_mutation_condition(shard_id).notify_all();
   renewal_task_.cancel_all();
   if (co_await with_timeout(kCloseTimeout, wait_until_idle())) co_return;
   for (const RunningUpload& running : running_uploads_) running.upload->abandon_redundancy();

@@ -10,13 +10,14 @@
 namespace ridge {
 
 // Commits the copies and parity that were still being stored when their chunk was committed. One request
-// covers all chunks of a shard that finished during the previous one.
+// covers all chunks of a shard that have finished, and goes out with the client's next mutation if there is
+// one soon.
 class RedundancyCommitter {
  public:
   explicit RedundancyCommitter(ShardCaller& caller) : caller_(caller) {}
 
-  // `chunk` was committed with RedundancyMode::kClaimed.
-  void add_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk);
+  // `chunk` was committed with RedundancyMode::kClaimed, which took `commit_duration`.
+  void add_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk, Duration commit_duration);
   // Waits briefly for the stores in progress, and leaves the unfinished ones to their shards.
   Task<> close();
 
@@ -40,6 +41,7 @@ class RedundancyCommitter {
   Task<bool> wait_until_idle();
 
   ShardCaller& caller_;
+  Duration send_delay_{};
   // Has an entry for each shard whose send_chunks() is running.
   absl::btree_map<ShardId, std::deque<FinishedChunk>> finished_chunks_;
   std::list<RunningUpload> running_uploads_;

@@ -32,7 +32,7 @@ class PendingCommit {
 
   void record_success(InodeId inode_id, RedundancyCommitter& committer) {
     for (size_t index = 0; index < claimed_count_; ++index)
-      committer.add_chunk(inode_id, std::move(chunks_[index]));
+      committer.add_chunk(inode_id, std::move(chunks_[index]), get_time() - start_time_);
   }
 
   void record_failure(ErrorCode code) {
@@ -43,6 +43,7 @@ class PendingCommit {
  private:
   StoredChunks chunks_;  // The claimed ones first.
   size_t claimed_count_ = 0;
+  TimePoint start_time_ = get_time();
 };
 
 // Returns true, because when_all() needs a value.

@@ -36,6 +36,7 @@ class ShardCaller {
                                                       bool is_fenced = true) {
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
+    session.mutation_started.notify_all();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
     if constexpr (requires { request.inode_id; }) {
@@ -56,6 +57,9 @@ class ShardCaller {
     request.header.session_id = session_id_;
     return connection_.call_shard(shard_id, request);
   }
+
+  // Each mutation notifies it. A request that a waiter then sends shares that mutation's log write.
+  Condition& get_mutation_condition(ShardId shard_id) { return get_shard_session(shard_id).mutation_started; }
 
   // Keep the result from before a request that may open a file is sent, until add_open_reference() or its
   // failure. The shard keeps the file for that long, however late the reply is.
@@ -81,6 +85,7 @@ class ShardCaller {
     std::deque<bool> is_finished;  // For each later sequence number that was issued.
     uint64_t minimum_issue_time_s = 0;
     Condition window_advanced;
+    Condition mutation_started;
 
     // `received_timestamp` becomes `complete_until` once the opens that began before its arrival have ended.
     LeaderTimestamp complete_until;
