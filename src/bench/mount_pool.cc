@@ -30,8 +30,8 @@ Status MountPool::start_mounts(const std::string& config_path, uint32_t count) {
     if (pid == 0) {
       ::prctl(PR_SET_PDEATHSIG, SIGTERM);
       ::setsid();
-      ::execl("/proc/self/exe", "ridge", "mount", "--foreground", "--cache", "0", "--config",
-              config_path.c_str(), path.c_str(), nullptr);
+      ::execl("/proc/self/exe", "ridge", "mount", "--foreground", "--config", config_path.c_str(),
+              path.c_str(), nullptr);
       ::_exit(1);
     }
     pids_.push_back(pid);
