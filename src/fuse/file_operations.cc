@@ -8,6 +8,8 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
+// The messages of a larger file cost little beside its bytes.
+constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
@@ -51,6 +53,8 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   const auto handle = get_handle(request, info.fh);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   const size_t size = data.size();
+  if (offset + size > kMaxBatchedFileSize && std::exchange(handle->is_save_batched, false))
+    request.get_context().save_batcher.remove_thread(request.get_thread_id());
   // For O_APPEND the kernel's offset is only the size that this host saw last.
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
     RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));
@@ -98,9 +102,19 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   co_return {};
 }
 
+Task<> save_in_batch(const Request& request, FileHandle& handle) {
+  StepBatcher& batcher = request.get_context().save_batcher;
+  handle.is_save_batched = false;
+  co_await batcher.wait_for_batch(request.get_thread_id());
+  co_await handle.file.flush();
+  (handle.is_create_deferred ? batcher : request.get_context().create_batcher)
+      .expect_thread(request.get_thread_id());
+}
+
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
+  if (handle->is_save_batched) co_await save_in_batch(request, *handle);
   co_return co_await handle->file.sync();
 }
 
@@ -110,6 +124,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   const auto handle = get_handle(request, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
+  if (handle->is_save_batched) co_await save_in_batch(request, *handle);
   Status sync_status;
   if (handle->file.is_writable()) {
     if (co_await handle->file.flush() && co_await is_closing_implicitly(request.get_thread_id()))

@@ -13,6 +13,7 @@
 #include "fuse/inode_refresher.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
+#include "fuse/step_batcher.h"
 #include "fuse/stream_detector.h"
 #include "runtime/task_group.h"
 
@@ -46,6 +47,9 @@ struct FileHandle {
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
   bool is_leased = false;
+  // The file is new and small, and has had no fsync or close.
+  bool is_save_batched = false;
+  bool is_create_deferred = false;
   TaskGroup initial_refresh;
 };
 
@@ -74,6 +78,9 @@ struct MountContext {
   DirectoryNodes directory_nodes;
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
+  std::pair<pid_t, TimePoint> last_not_found_reply;
+  StepBatcher create_batcher;
+  StepBatcher save_batcher;
   PendingCreates pending_creates;
   bool defers_creates = false;
   StreamDetector read_streams;

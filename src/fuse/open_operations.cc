@@ -35,6 +35,20 @@ void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delive
   }
 }
 
+// A create follows the failed lookup of its name.
+void measure_round_trip(const Request& request) {
+  MountContext& context = request.get_context();
+  const auto [thread_id, reply_time] = std::exchange(context.last_not_found_reply, {});
+  if (thread_id == 0 || thread_id != request.get_thread_id()) return;
+  for (StepBatcher* batcher : {&context.create_batcher, &context.save_batcher})
+    batcher->record_round_trip(get_time() - reply_time);
+}
+
+void expect_save(const Request& request, const fuse_file_info& info) {
+  request.get_context().files.get(info.fh)->is_save_batched = true;
+  request.get_context().save_batcher.expect_thread(request.get_thread_id());
+}
+
 Task<Status> open_created_file(Request& request, PendingCreates::Create& create, fuse_file_info info) {
   Result<OpenFile>& file = *create.file;
   // The shard did not know the reserved id, or another client has taken the name. ESTALE repeats the lookup.
@@ -47,6 +61,7 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, create.recall_count));
   register_file(request.get_context(), std::move(*file), info);
+  expect_save(request, info);
   finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), has_changed);
   co_return {};
 }
@@ -106,10 +121,13 @@ std::optional<OpenFile> defer_create(const Request& request, const Link& link, i
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
   MountContext& context = request.get_context();
+  measure_round_trip(request);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
     const fuse_entry_param entry = to_entry(file->get_cached_attributes());
     register_file(context, std::move(*file), info);
     context.pending_creates.record_deferred_create();
+    context.files.get(info.fh)->is_create_deferred = true;
+    expect_save(request, info);
     finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
     co_return {};
   }
@@ -131,12 +149,18 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   co_return {};
 }
 
+Task<Result<OpenFile>> create_in_batch(StepBatcher& batcher, pid_t thread_id, Task<Result<OpenFile>> create) {
+  co_await batcher.wait_for_batch(thread_id);
+  co_return co_await create;
+}
+
 Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 
 }  // namespace
 
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
   MountContext& context = request.get_context();
+  measure_round_trip(request);
   const pid_t thread_id = request.get_thread_id();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   // The kernel repeats a call only once, however long that takes.
@@ -155,7 +179,9 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
                                              .link_count = 1});
     context.pending_creates.add_create(
         *inode_id, thread_id, flags, recall_count,
-        context.client.open_file(credentials, std::move(link), *flags | O_EXCL, mode & ALLPERMS, *inode_id));
+        create_in_batch(context.create_batcher, thread_id,
+                        context.client.open_file(credentials, std::move(link), *flags | O_EXCL,
+                                                 mode & ALLPERMS, *inode_id)));
     request.reply(fuse_reply_entry, &entry);
     co_return {};
   }

@@ -107,6 +107,7 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
 
 void Request::finish(const Status& status) {
   const int error_number = status ? 0 : get_error_number(status.error().code);
+  if (error_number == ENOENT) context_.last_not_found_reply = {caller_.pid, get_time()};
   if (error_number == ESTALE) context_.stale_error_times.insert(caller_.pid, get_time());
   // The application gets only the number, so the log has to name the cause.
   if ((error_number == EIO || error_number == ENOSPC) && get_time() >= context_.next_log_time) {

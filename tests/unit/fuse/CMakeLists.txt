@@ -1,1 +1,1 @@
-ridge_add_test(fuse ridge_fuse)
+ridge_add_test(fuse ridge_fuse ridge_test_support)
