@@ -183,8 +183,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<StoreCursor> scan(std::string_view begin, std::string_view end) override {
-    std::unique_ptr<SeekableCursor> cursor =
-        make_layered_cursor(buffer_, make_immutable_cursor(end, true, handle_read_failure_), end);
+    std::unique_ptr<SeekableCursor> cursor = make_layered_cursor(
+        buffer_, make_immutable_cursor(begin, end, true, handle_read_failure_), begin, end);
     const std::string start_key(empty_ranges_.skip_empty_range(begin));
     const auto start_time = std::chrono::steady_clock::now();
     cursor->seek(start_key);
@@ -199,8 +199,9 @@ class RocksDbStore final : public KeyValueStore {
     auto state = std::make_shared<RocksDbSnapshot::State>();
     state->database = database_;
     state->prefix = prefix;
-    state->cursor = make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
-                                        make_immutable_cursor(end, false, state->record_failure), end);
+    state->cursor =
+        make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
+                            make_immutable_cursor(prefix, end, false, state->record_failure), prefix, end);
     return std::make_unique<RocksDbSnapshot>(snapshot_threads_, std::move(state));
   }
 
@@ -247,12 +248,13 @@ class RocksDbStore final : public KeyValueStore {
   };
 
   // Covers everything but the present buffer. A full buffer may be in the database too, which is harmless.
-  std::unique_ptr<SeekableCursor> make_immutable_cursor(std::string_view end, bool should_fill_cache,
+  std::unique_ptr<SeekableCursor> make_immutable_cursor(std::string_view begin, std::string_view end,
+                                                        bool should_fill_cache,
                                                         const FailureHandler& handle_failure) {
     std::unique_ptr<SeekableCursor> cursor =
         std::make_unique<RocksDbCursor>(*database_, end, should_fill_cache, handle_failure);
     for (const FullBuffer& full_buffer : full_buffers_) {
-      cursor = make_layered_cursor(full_buffer.buffer, std::move(cursor), end);
+      cursor = make_layered_cursor(full_buffer.buffer, std::move(cursor), begin, end);
     }
     return cursor;
   }
@@ -303,9 +305,11 @@ class RocksDbStore final : public KeyValueStore {
 
     rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), database_->GetOptions(), nullptr, false);
     RIDGE_TRY(convert_status(writer.Open(path)));
-    for (const WriteBuffer::Item& item : buffer.get_items()) {
-      const std::optional<std::string_view> value = item.get_value();
-      RIDGE_TRY(convert_status(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key())));
+    for (const auto& [partition_id, partition] : buffer.get_partitions()) {
+      for (const WriteBuffer::Item& item : partition.sort_items()) {
+        const std::optional<std::string_view> value = item.get_value();
+        RIDGE_TRY(convert_status(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key())));
+      }
     }
     // A range deletion does not hide the keys of its own file.
     for (const auto& [begin, end] : buffer.get_erased_ranges())
