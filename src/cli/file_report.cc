@@ -4,17 +4,20 @@
 
 namespace ridge {
 
-void FileReport::write_result(FileName name, const char* result, std::string_view reason,
-                              const Json& fields) {
-  Json object = {{"path", name.path}, {"result", result}, {"reason", reason}};
-  object.update(fields);
+void FileReport::write_result(FileName name, const char* result, std::string_view reason, Json fields) {
+  constexpr size_t kCommonMemberCount = 4;
+  Json object = make_json_object(kCommonMemberCount + fields.size());
+  object["path"] = name.path;
+  object["result"] = result;
+  object["reason"] = reason;
+  for (const auto& [key, value] : fields.items()) object[key] = std::move(value);
   if (options_.is_dry_run) object["dry_run"] = true;
   output_.write_json(object);
 }
 
-void FileReport::add_success(FileName name, std::string_view description, const Json& fields) {
+void FileReport::add_success(FileName name, std::string_view description, Json fields) {
   ++success_count_;
-  if (options_.is_json) return write_result(name, "ok", "", fields);
+  if (options_.is_json) return write_result(name, "ok", "", std::move(fields));
   if (options_.is_quiet && !options_.is_dry_run) return;
   output_.write_line(
       fmt::format("{}: {}{}", name.text, description, options_.is_dry_run ? " (dry run)" : ""));

@@ -26,7 +26,7 @@ class FileReport {
   FileReport(Output& output, Options options) : output_(output), options_(options) {}
 
   // `fields` are further members of the JSON object.
-  void add_success(FileName name, std::string_view description, const Json& fields = Json::object());
+  void add_success(FileName name, std::string_view description, Json fields = Json::object());
   // kRefused and kAlreadyExists are refusals. The other codes are errors.
   void add_failure(FileName name, const Error& error, const Json& fields = Json::object());
   // For a command that changes nothing: prints `object` or `line`.
@@ -44,7 +44,7 @@ class FileReport {
   void print_summary() const;
 
  private:
-  void write_result(FileName name, const char* result, std::string_view reason, const Json& fields);
+  void write_result(FileName name, const char* result, std::string_view reason, Json fields);
 
   Output& output_;
   Options options_;

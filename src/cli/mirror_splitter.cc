@@ -37,8 +37,9 @@ class MirrorSplitter {
       fields = describe_decision(*reply);
       fields["new_path"] = new_path;
     }
-    batch_.get_report().add_success(
-        get_file_name(entry), fmt::format("split mirror {} into ridge:{}", mirror_id_, new_path), fields);
+    batch_.get_report().add_success(get_file_name(entry),
+                                    fmt::format("split mirror {} into ridge:{}", mirror_id_, new_path),
+                                    std::move(fields));
     co_return {};
   }
 
@@ -79,10 +80,13 @@ Task<Status> split_mirrors(FileBatch& batch, MirrorId mirror_id, const std::stri
 
 Json describe_decision(const ChangeMirrorsReply& reply) {
   const FileLayout& layout = reply.previous_layout;
-  return {{"previous_layout",
-           {{"layout_version", layout.layout_version},
-            {"data_generation", layout.data_generation},
-            {"mirrors", convert_mirrors_to_json(layout)}}}};
+  Json description = make_json_object(3);
+  description["layout_version"] = layout.layout_version;
+  description["data_generation"] = layout.data_generation;
+  description["mirrors"] = convert_mirrors_to_json(layout);
+  Json fields = make_json_object(2);  // The caller adds one.
+  fields["previous_layout"] = std::move(description);
+  return fields;
 }
 
 }  // namespace ridge

@@ -19,11 +19,12 @@ std::vector<std::string> list_flags(const Mirror& mirror) {
 // `report` may be null.
 Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, const MirrorReport* report) {
   const bool is_parity = mirror.kind == MirrorKind::kParity;
-  Json object = {
-      {"id", to_integer(mirror.id)},
-      {"kind", is_parity ? "parity" : "data"},
-      {"state", format_mirror_state(report != nullptr ? report->state : get_mirror_state(layout, mirror))},
-      {"current", report != nullptr ? report->is_current : is_mirror_current(layout, mirror)}};
+  constexpr size_t kMaxMemberCount = 11;
+  Json object = make_json_object(kMaxMemberCount);
+  object["id"] = to_integer(mirror.id);
+  object["kind"] = is_parity ? "parity" : "data";
+  object["state"] = format_mirror_state(report != nullptr ? report->state : get_mirror_state(layout, mirror));
+  object["current"] = report != nullptr ? report->is_current : is_mirror_current(layout, mirror);
   if (report != nullptr) object["degraded"] = report->is_degraded;
   object["generation"] = mirror.generation;
   object["flags"] = list_flags(mirror);

@@ -54,7 +54,7 @@ void append_json_string(std::string_view text, std::string& output) {
 void append_json(const Json& value, std::string& output) {
   if (value.is_string()) return append_json_string(value.get_ref<const std::string&>(), output);
   if (!value.is_structured()) {
-    output += value.dump();
+    output += value.is_number_unsigned() ? std::to_string(value.get<uint64_t>()) : value.dump();
     return;
   }
   output += value.is_object() ? '{' : '[';
@@ -85,6 +85,12 @@ std::string escape_for_terminal(std::string_view text) {
     }
   });
   return escaped;
+}
+
+Json make_json_object(size_t member_count) {
+  Json object = Json::object();
+  object.get_ref<Json::object_t&>().reserve(member_count);
+  return object;
 }
 
 std::string format_json(const Json& value) {

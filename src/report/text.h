@@ -19,6 +19,10 @@ inline constexpr std::string_view kStorePrefix = "ridge:";
 // sequences.
 std::string escape_for_terminal(std::string_view text);
 
+// Returns an empty object with room for `member_count` members. An object that grows copies all of its
+// members.
+Json make_json_object(size_t member_count);
+
 // Returns `value` on one line. In strings, each byte that is not part of valid UTF-8 becomes the lone
 // surrogate \udc80 to \udcff, as with Python's "surrogateescape", so os.fsencode() recovers the bytes.
 std::string format_json(const Json& value);
