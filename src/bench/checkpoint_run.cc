@@ -80,7 +80,9 @@ Status CheckpointRun::run() {
     RIDGE_TRY(measure_lookups());
   }
   RIDGE_TRY(verify_files());
-  if (cluster_ == nullptr && !options_.keeps_files && !options_.is_verify_only) RIDGE_TRY(remove_files());
+  const bool may_delete = !options_.keeps_files && !options_.is_verify_only;
+  if (may_delete && options_.workload.workload == Workload::kMetadata) RIDGE_TRY(measure_deletion());
+  if (may_delete && cluster_ == nullptr) RIDGE_TRY(remove_files());
   RIDGE_TRY(runtime_.run(hosts_->leave_group()));
   result_["wrong_read_count"] = wrong_read_count_;
   return {};
@@ -373,6 +375,15 @@ Status CheckpointRun::verify_files() {
     RIDGE_TRY(run_command(Action::kVerify, plan_.bursts[index], options_.workload.client_count - 1));
   }
   result_["verify_s"] = to_seconds(get_steady_time() - start_time);
+  return {};
+}
+
+Status CheckpointRun::measure_deletion() {
+  const TimePoint start_time = get_steady_time();
+  RIDGE_TRY(writers_.send_command(make_command(Action::kDelete, plan_.bursts.back())));
+  RIDGE_ASSIGN(const Report report, finish_command(writers_, start_time));
+  result_["delete_s"] = to_seconds(report.elapsed_time);
+  plan_.bursts.pop_back();
   return {};
 }
 

@@ -34,6 +34,7 @@ class CheckpointRun {
   Status run_timed_burst();
   Status measure_lookups();
   Status verify_files();
+  Status measure_deletion();
   Status remove_files();
 
   Command make_command(Action action, const FileSet& files) const;

@@ -116,7 +116,8 @@ Task<Status> describe_resync(ClusterConnection& connection, const PartialFileSta
                  {"resync_bytes_per_second", 0},
                  {"resync_time_left_s", queue_length == 0 && is_time_known ? Json(0) : Json()},
                  {"resync_written_bytes", status.statistics.written_bytes},
-                 {"repaired_bytes", status.statistics.repaired_bytes}});
+                 {"repaired_bytes", status.statistics.repaired_bytes},
+                 {"scanned_record_count", status.statistics.scanned_record_count}});
   if (queue_length == 0 || !is_complete || connection.get_settings().is_resync_paused) co_return {};
   const TimePoint start_time = get_time();
   co_await sleep_for(kRateSampleInterval);
