@@ -43,6 +43,8 @@ void Node::tick_leader() {
     follower.needs_heartbeat = true;
     retained_index_ = std::min(retained_index_, follower.durable_index);
   }
+  last_index_at_tick_ = log_.get_last_index();
+  if (++spare_tick_count_ >= kSpareSelectionTicks) reselect_spare_followers();
   if (!has_heard_quorum(kCheckQuorumTicks))
     become_follower();
   else
@@ -152,15 +154,34 @@ void Node::report_unreachable(MetaNodeId member_id) {
 
 void Node::advance_commit_index() {
   const uint64_t index = get_follower_quorum_value(durable_index_, [&](const Follower& follower) {
+    if (RIDGE_IS_BUG_PLANTED("spare-follower-counts-as-durable") && follower.is_spare) return durable_index_;
     return RIDGE_IS_BUG_PLANTED("commit-without-quorum") ? durable_index_ : follower.durable_index;
   });
   if (index <= commit_index_ || index < term_start_index_) return;
   const bool was_changing_members = is_changing_members();
   raise_commit_index(index);
+  if (spare_selection_index_ != 0 && commit_index_ >= spare_selection_index_) select_spare_followers();
   if (!was_changing_members || is_changing_members()) return;
   RIDGE_RECORD_BRANCH("membership change committed");
   update_followers();
   configuration_barrier_index_ = append_entry({}, false);
+}
+
+void Node::reselect_spare_followers() {
+  for (auto& [member_id, follower] : followers_) follower.is_spare = false;
+  spare_selection_index_ = log_.get_last_index() + 1;
+  spare_tick_count_ = 0;
+}
+
+void Node::select_spare_followers() {
+  for (auto& [member_id, follower] : followers_) follower.is_spare = follower.durable_index < commit_index_;
+  spare_selection_index_ = 0;
+}
+
+bool Node::should_defer_entries(const Follower& follower) const {
+  return follower.is_spare && !follower.is_recovering && !is_changing_members() &&
+         follower.next_index > last_index_at_tick_ &&
+         log_.count_bytes(follower.next_index - 1, log_.get_last_index()) < options_.max_message_bytes;
 }
 
 void Node::send_appends(Follower& follower) {
@@ -181,6 +202,7 @@ void Node::send_appends(Follower& follower) {
   if (is_admitted && !std::exchange(follower.was_sent_admission, true)) follower.needs_heartbeat = true;
   if (std::exchange(follower.needs_heartbeat, false)) send_append({});
   while (!follower.is_probing && follower.next_index <= log_.get_last_index() &&
+         !should_defer_entries(follower) &&
          log_.count_bytes(follower.window_start_index, follower.next_index - 1) <
              options_.max_in_flight_bytes) {
     send_append(log_.copy_entries_after(follower.next_index - 1, options_.max_message_bytes));

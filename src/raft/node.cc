@@ -176,6 +176,13 @@ void Node::set_applied_index(uint64_t index) {
 }
 
 void Node::compact_log(bool should_retain, uint64_t max_index) {
+  // A spare follower must not need a snapshot for the entries of its next message.
+  for (const auto& [member_id, follower] : followers_) {
+    const uint64_t sent_index = follower.next_index - 1;
+    if (!follower.is_probing &&
+        log_.count_bytes(sent_index, log_.get_last_index()) < options_.max_message_bytes)
+      max_index = std::min(max_index, sent_index);
+  }
   log_.compact(
       std::min({applied_index_, submitted_index_, max_index, should_retain ? retained_index_ : UINT64_MAX}));
 }

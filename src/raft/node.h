@@ -32,6 +32,8 @@ struct OutgoingMessage {
 // A configuration takes effect when it is appended. Until a replica knows that it is committed, every quorum
 // needs a majority of both it and its predecessor, so one entry can replace any set of voters.
 //
+// A follower that a commit did not need becomes a spare: it gets its entries in one message for each tick.
+//
 // Every Node starts out recovering: it follows a leader, but neither votes nor counts towards a quorum. That
 // ends when it holds an entry that the leader appended after seeing its nonce and committed without it, or
 // else through a RestartProof.
@@ -70,10 +72,13 @@ class Node {
   // The state machine now holds the snapshot. It must be durable before the next log record is.
   void install_snapshot(SnapshotMetadata snapshot);
 
-  // The next six functions are for leaders.
+  // The next seven functions are for leaders.
   // Returns the index of the new entry.
   uint64_t append_entry(ByteChain data, bool is_continued);
   Position append_digest_point();
+  // Sends entries to all followers at once, until the commit of a later entry has selected new spares. Call
+  // it when a commit is late.
+  void reselect_spare_followers();
   // Returns a sequence number. Once get_confirmed_read_sequence() has reached it, this node is known to have
   // been the leader after this call.
   uint64_t request_read();
@@ -116,6 +121,7 @@ class Node {
   static constexpr uint64_t kTransferDelayTicks = 20;
   // How long a restart proof waits for all voters before it assumes that at most one disk is old.
   static constexpr uint64_t kAllVotersTicks = 20;
+  static constexpr uint64_t kSpareSelectionTicks = 10;
 
   // The leader's view of another member.
   struct Follower {
@@ -135,6 +141,7 @@ class Node {
     bool is_probing = false;  // No entries are sent until its log is known to match at next_index - 1.
     bool needs_snapshot = false;
     bool needs_heartbeat = true;
+    bool is_spare = false;
   };
 
   // node.cc
@@ -186,6 +193,8 @@ class Node {
   void track_recovery(Follower& follower, const Message& message);
   void handle_rejection(Follower& follower, const Message& message);
   void advance_commit_index();
+  void select_spare_followers();
+  bool should_defer_entries(const Follower& follower) const;
   void send_appends(Follower& follower);
 
   // membership.cc
@@ -244,6 +253,9 @@ class Node {
   // Once this entry is committed, a majority durably knows that the configuration is committed, so no
   // election needs a removed member.
   uint64_t configuration_barrier_index_ = 0;
+  uint64_t spare_selection_index_ = 0;  // The entry whose commit selects the spare followers, or zero.
+  uint64_t spare_tick_count_ = 0;
+  uint64_t last_index_at_tick_ = 0;
   uint64_t read_sequence_ = 0;
   bool has_read_request_ = false;
   std::optional<MetaNodeId> transfer_target_;

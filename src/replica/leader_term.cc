@@ -44,7 +44,21 @@ std::optional<std::string> LeaderTerm::get(std::string_view key) {
     depend_on(*batch);
     return iterator->second;
   }
-  return store_.get(key);
+  return read_store(key);
+}
+
+std::optional<std::string> LeaderTerm::read_store(std::string_view key) {
+  for (const CachedRead& read :
+       std::span(cached_reads_).first(std::min(cached_read_count_, cached_reads_.size()))) {
+    if (read.key == key) return read.value;
+  }
+  std::optional<std::string> value = store_.get(key);
+  if (value) {
+    CachedRead& read = cached_reads_[cached_read_count_++ % cached_reads_.size()];
+    read.key = key;
+    read.value = *value;
+  }
+  return value;
 }
 
 void LeaderTerm::scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) {
@@ -143,6 +157,7 @@ void LeaderTerm::seal_batch() {
 }
 
 void LeaderTerm::report_progress() {
+  commit_monitor_.record_progress();
   for (const uint64_t confirmed = node_.get_confirmed_read_sequence(); confirmed_read_ < confirmed;) {
     read_confirmed_[++confirmed_read_ % 2].notify_all();
   }
@@ -154,6 +169,7 @@ void LeaderTerm::report_progress() {
   while (batches_.size() > 1 && batches_.front().last_index <= node_.get_applied_index()) {
     overlay_bytes_ -= batches_.front().size_bytes;
     batches_.pop_front();
+    cached_read_count_ = 0;
   }
   if (overlay_bytes_ <= options_.max_uncommitted_bytes) capacity_available_.notify_all();
 }

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "raft/node.h"
+#include "replica/commit_monitor.h"
 #include "replica/group_store.h"
 #include "replica/transaction.h"
 #include "runtime/synchronization.h"
@@ -55,11 +56,17 @@ class LeaderTerm final : public Leadership, private Transaction {
     Condition committed;
   };
 
+  struct CachedRead {
+    std::string key;
+    std::string value;
+  };
+
   std::optional<std::string> get(std::string_view key) override;
   void scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) override;
   void put(std::string key, std::string value) override { write(std::move(key), std::move(value)); }
   void erase(std::string key) override { write(std::move(key), std::nullopt); }
 
+  std::optional<std::string> read_store(std::string_view key);
   void write(std::string key, std::optional<std::string> value);
   bool is_small(const Batch& batch) const { return batch.size_bytes < options_.fragment_bytes / 2; }
   void depend_on(const Batch& batch) { required_batch_ = std::max(required_batch_, batch.sequence); }
@@ -70,12 +77,17 @@ class LeaderTerm final : public Leadership, private Transaction {
   GroupStore& store_;
   std::function<void()> request_processing_;
   uint64_t term_;
+  CommitMonitor commit_monitor_{node_, request_processing_};
 
   std::deque<Batch> batches_;  // Oldest first. The last one is open.
   uint64_t committed_batch_ = 0;
   uint64_t required_batch_ = 0;  // The latest batch that the present transaction read or wrote.
   uint64_t overlay_bytes_ = 0;
   Condition capacity_available_;
+  // A ring of the last pairs read from the store. A request that plans, checks and applies reads a key each
+  // time.
+  std::array<CachedRead, 4> cached_reads_;
+  size_t cached_read_count_ = 0;  // Since a batch last left the overlay.
   uint64_t confirmed_read_ = 0;
   std::array<Condition, 2> read_confirmed_;  // By the parity of the read sequence number.
 

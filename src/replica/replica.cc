@@ -77,6 +77,7 @@ void Replica::track_stalls() {
 void Replica::tick() {
   track_stalls();
   node_.tick();
+  if (node_.get_applied_index() < node_.get_commit_index()) has_committed_entries_.notify_all();
   if (!node_.is_state_machine_lost()) {
     digest_checker_.tick();
     snapshot_sender_.tick();
@@ -99,7 +100,11 @@ void Replica::process(std::vector<raft::OutgoingMessage>& output) {
   // A sole voter confirms a read without a message.
   if (leader_term_) leader_term_->report_progress();
   node_.compact_log(true);
-  if (node_.get_applied_index() < node_.get_commit_index()) has_committed_entries_.notify_all();
+  // Nobody reads a follower's store, so a follower applies the entries of a tick together.
+  const uint64_t unapplied_bytes =
+      node_.get_log().count_bytes(node_.get_applied_index(), node_.get_commit_index());
+  if (unapplied_bytes > (node_.is_leader() ? 0 : context_.options.fragment_bytes))
+    has_committed_entries_.notify_all();
 }
 
 void Replica::update_leader_term() {

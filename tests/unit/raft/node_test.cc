@@ -59,6 +59,41 @@ TEST(RaftNode, FollowersCommitWithoutTheLeadersDisk) {
   commit_entry(group);
 }
 
+TEST(RaftNode, SpareFollowersGetEntriesAtTheNextTickOrOnRequest) {
+  TestGroup group = start_group(5);
+  Node& leader = group.get_node(1);
+  leader.reselect_spare_followers();
+  commit_entry(group);
+  const auto count_appends = [&] {
+    return std::ranges::count_if(std::exchange(group.packets, {}),
+                                 [](const auto& packet) { return !packet.message.entries.empty(); });
+  };
+  group.propose_entry(1);
+  EXPECT_EQ(count_appends(), 2);
+  group.propose_entry(1);
+  EXPECT_EQ(count_appends(), 2);
+  group.tick_node(1);
+  EXPECT_EQ(count_appends(), 2);
+  leader.reselect_spare_followers();
+  group.propose_entry(1);
+  EXPECT_EQ(count_appends(), 4);
+}
+
+TEST(RaftNode, CompactionKeepsTheEntriesThatASpareFollowerLacks) {
+  TestGroup group = start_group(3);
+  Node& leader = group.get_node(1);
+  leader.reselect_spare_followers();
+  const uint64_t sent_index = commit_entry(group);
+  group.propose_entry(1);
+  for (int round = 0; round < 4; ++round) {
+    for (const uint32_t number : {1, 2, 3}) group.advance_disk(number);
+    for (auto& packet : std::exchange(group.packets, {})) group.deliver_packet(std::move(packet));
+  }
+  ASSERT_EQ(leader.get_applied_index(), sent_index + 1);
+  leader.compact_log(false);
+  EXPECT_EQ(leader.get_log().get_base().index, sent_index);
+}
+
 TEST(RaftNode, IsolatedFollowerDoesNotDeposeLeader) {
   TestGroup group = start_group(3);
   const uint64_t term = group.get_node(1).get_term();

@@ -61,6 +61,18 @@ SIMULATION_TEST_F(ReplicaHostTest, SlowDisksAndShortPausesCauseNoElection) {
   EXPECT_EQ(cluster.get_status(1, kShard)->term, term);
 }
 
+SIMULATION_TEST_F(ReplicaHostTest, SlowDiskOfAnyReplicaDelaysNoCommitForATick) {
+  co_await start_cluster(3);
+  for (size_t round = 0; round < 30; ++round) {
+    set_disk_latency(3, 200us);
+    for (const TimePoint end_time = get_time() + 1500ms; get_time() < end_time; co_await sleep_for(20ms))
+      CO_ASSERT_OK(co_await cluster.call_node(0, kShard, kIncrement));
+    cluster.get_host(round % 3).get_disk().set_conditions({.latency = {150ms, 150ms}});
+    for (int count = 0; count < 10; ++count)
+      CO_ASSERT_TRUE(co_await with_timeout(25ms, cluster.call_node(0, kShard, kIncrement)));
+  }
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, ElectsLeaderWhileSyncsOutlastTheElectionTimeout) {
   co_await start_cluster(5);
   set_disk_latency(5, 2s);
