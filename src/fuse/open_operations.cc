@@ -79,7 +79,10 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
           request.get_context().pending_creates.take_create(inode_id, request.get_thread_id(), info.flags)) {
     co_return co_await open_created_file(request, *create, info);
   }
-  if ((info.flags & O_TRUNC) == 0) request.mark_as_repeatable();
+  const bool is_truncating = (info.flags & O_TRUNC) != 0;
+  if (!is_truncating) request.mark_as_repeatable();
+  // The kernel does not suspend write-back during this request, so a dirty page could follow the truncation.
+  if (is_truncating) co_await request.get_context().page_cache.write_back_pages(inode_id);
   // If the previous close ends a lock fence, this handle must not extend it.
   co_await wait_for_lock_releases(request.get_context(), inode_id);
   Credentials credentials = request.get_credentials();
@@ -92,7 +95,6 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
-  const bool is_truncating = (info.flags & O_TRUNC) != 0;
   // The kernel has the size of a lookup before the open.
   if (is_readable(info) && !is_truncating &&
       (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {

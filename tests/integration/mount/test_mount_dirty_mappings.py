@@ -3,12 +3,21 @@
 import mmap
 import os
 import subprocess
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import Cluster
-from mount_support import KERNEL_VERSION, PYTHON, Directories, open_descriptor
+from mount_support import (
+    KERNEL_VERSION,
+    PYTHON,
+    Directories,
+    mount_in_foreground,
+    open_descriptor,
+    pause_processes,
+)
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -72,3 +81,23 @@ def test_seek_finds_a_store_into_a_hole(directories: Directories) -> None:
             assert os.lseek(descriptor, 0, os.SEEK_DATA) == 4096
             mapping[9000] = 1
             assert os.lseek(descriptor, 4096, os.SEEK_HOLE) == 12288
+
+
+def test_write_back_does_not_undo_a_truncating_open(shared_cluster: Cluster, directories: Directories,
+                                                    mount_point: Path) -> None:
+    path = directories[0] / "file"
+    path.write_bytes(b"a" * 8192)
+    other_mount = mount_in_foreground(shared_cluster, mount_point)
+    with (
+        open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY),
+        open_descriptor(path, os.O_RDWR) as descriptor,
+        mmap.mmap(descriptor, 0) as mapping,
+        ThreadPoolExecutor(1) as executor,
+        pause_processes(other_mount.pid),  # Its content lease delays the reply to the truncation.
+    ):
+        mapping[5000] = 1
+        truncation = executor.submit(path.write_bytes, b"")
+        time.sleep(0.5)
+        os.pread(descriptor, 8192, 0)  # Writes the dirty page back.
+        truncation.result()
+    assert path.stat().st_size == 0
