@@ -39,6 +39,7 @@ int read_thread_cpu(pid_t thread_id) {
 }  // namespace
 
 ReplyThread::~ReplyThread() {
+  flush_reply();
   thread_.request_stop();
   caller_id_ = -1;
   caller_id_.notify_one();

@@ -36,6 +36,7 @@ RequestSpinner::RequestSpinner(int descriptor)
 void RequestSpinner::record_request(const fuse_in_header& header) {
   const TimePoint now = get_time();
   const auto thread_id = static_cast<pid_t>(header.pid);
+  // No thread waits for these requests.
   if (thread_id == 0 || header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR) return;
   auto caller = std::ranges::find(callers_, thread_id, &Caller::thread_id);
   if (caller == callers_.end()) {

@@ -1,5 +1,6 @@
 #include "fuse/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
@@ -67,7 +68,7 @@ struct FuseSession::Callbacks {
       spdlog::debug("FUSE_INIT: offered={:#x} flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}",
                     self.offered_flags_, reply.flags, reply.flags2, reply.max_write, reply.max_pages);
     }
-    if (self.spinner_ && std::this_thread::get_id() == self.loop_thread_id_ &&
+    if (std::this_thread::get_id() == self.loop_thread_id_ && self.spinner_ &&
         self.spinner_->offer_reply({vectors, vectors + count}))
       return static_cast<fuse_out_header*>(vectors[0].iov_base)->len;
     return ::writev(descriptor, vectors, count);
@@ -79,7 +80,6 @@ struct FuseSession::Callbacks {
 };
 
 FuseSession::~FuseSession() {
-  spinner_.reset();
   if (is_mounted_) fuse_session_unmount(session_);
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
@@ -113,6 +113,8 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
 Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   RIDGE_CO_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(fuse_session_fd(session_)));
   report_ready_ = std::move(report_ready);
+  // Nothing would flush a reply that is offered after this loop has ended.
+  const absl::Cleanup stop_spinning = [this] { spinner_.reset(); };
   TaskGroup readers;
   while (!exit_status_) {
     co_await readers.join(kMaxReaderCount - 1);

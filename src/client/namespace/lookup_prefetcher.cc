@@ -92,8 +92,7 @@ std::vector<std::string> LookupPrefetcher::follow_listing(const Link& link) {
     }
     queue.prefetched_count = std::min({4 * earlier_hit_count, kMaxBatchSize, queue.names.size()});
     std::vector<std::string> names{link.name};
-    for (const ListedName& entry : std::views::take(queue.names, queue.prefetched_count))
-      names.push_back(entry.name);
+    for (size_t index = 0; index < queue.prefetched_count; ++index) names.push_back(queue.names[index].name);
     return names;
   }
   return {};
