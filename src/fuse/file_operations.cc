@@ -127,7 +127,8 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   if (handle->is_save_batched) co_await save_in_batch(request, *handle);
   Status sync_status;
   if (handle->file.is_writable()) {
-    if (co_await handle->file.flush() && co_await is_closing_implicitly(request.get_thread_id()))
+    if (co_await handle->file.flush() &&
+        co_await is_closing_implicitly(request.get_thread_id(), request.get_context().notification_threads))
       co_await handle->file.mark_unsaved_bytes();
     sync_status = co_await handle->file.sync();
   }

@@ -13,6 +13,7 @@
 
 #include "runtime/real/unique_descriptor.h"
 #include "runtime/synchronization.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 namespace {
@@ -110,7 +111,10 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   }
 }
 
-Task<bool> is_closing_implicitly(pid_t thread_id) {
+Task<bool> is_closing_implicitly(pid_t thread_id, ThreadPool& threads) {
+  // On older kernels, execve(2) closes descriptors under a lock that a read of this file waits for.
+  const auto wait_for_exec = [thread_id] { std::ifstream(fmt::format("/proc/{}/syscall", thread_id)).get(); };
+  if (!co_await with_timeout(kMaxPreemptionTime, threads.run(wait_for_exec))) co_return true;
   // A thread that was killed during its close may be gone.
   if (is_exiting(thread_id) || (thread_id != 0 && ::getpgid(thread_id) < 0)) co_return true;
   const int64_t number = (co_await read_system_call(thread_id)).number;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/namespace_types.h"
+#include "runtime/real/thread_pool.h"
 #include "runtime/task.h"
 
 namespace ridge {
@@ -22,7 +23,7 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 
 // True if the thread closes a descriptor by exiting, or by a call that drops the result, such as dup2(2).
 // Only the first is known if the mount may not inspect the thread.
-Task<bool> is_closing_implicitly(pid_t thread_id);
+Task<bool> is_closing_implicitly(pid_t thread_id, ThreadPool& threads);
 
 // Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.

@@ -69,11 +69,13 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
     run_program(PYTHON, "-c", f"import os; d = os.open('dup2', os.O_WRONLY | os.O_CREAT | os.O_APPEND);"
                 f"os.write(d, bytes({OVERSIZED_BYTE_COUNT})); os.dup2(0, d)", cwd=directory,
                 stdin=subprocess.DEVNULL)
+    run_program(PYTHON, "-c", "import os; d = os.open('execve', os.O_WRONLY | os.O_CREAT);"
+                f"os.write(d, bytes({OVERSIZED_BYTE_COUNT})); os.execlp('true', 'true')", cwd=directory)
     # Shared mappings need Linux 6.6.
     mapped_names = ["mapping"] if KERNEL_VERSION >= (6, 6) else []
     for name in mapped_names:
         store_into_mapping_after_close(directory / name)
-    lost_names = ["dup2", "exit", *mapped_names]
+    lost_names = ["dup2", "execve", "exit", *mapped_names]
     wait_until(lambda: cluster.get_status()["lost_file_count"] == len(lost_names), "the files are lost",
                timeout_s=60)
     lost_files = cluster.run_json("lost", "list", exit_code=None)
@@ -86,7 +88,7 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
 
     cluster.run("lost", "restore", "ridge:/exit")
     assert (directory / "exit").read_bytes() == old_contents
-    for name in ("dup2", *mapped_names):
+    for name in ("dup2", "execve", *mapped_names):
         (directory / name).unlink()
     assert cluster.run_json("lost", "list") == []
     cluster.run("fsck")
