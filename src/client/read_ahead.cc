@@ -15,7 +15,7 @@ constexpr uint64_t kMinStreamBytes = 32 * kKiB;
 // A read at offset 0 is usually followed by the rest of a header or of the file.
 constexpr uint64_t kMinFirstWindowBytes = 256 * kKiB;
 constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
-constexpr size_t kMaxStreamCount = 8;
+constexpr size_t kMaxStreamCount = 32;
 constexpr uint32_t kMaxStridePrefetchCount = 64;
 constexpr uint32_t kMinRandomReadCount = 16;
 // An idle handle returns its share of the budget after this time.
@@ -75,7 +75,9 @@ void ReadAhead::load_window(Stream& stream, ByteRange window, bool is_forward) {
         is_forward
             ? ByteRange{loaded.end, std::min(round_up(loaded.end + 1, kBlockSize), window.end)}
             : ByteRange{std::max(round_down(loaded.begin - 1, kBlockSize), window.begin), loaded.begin};
-    if (!start_prefetch(stream.prefetches, block)) return;
+    // A stream that is far ahead leaves part of the budget to those that start later.
+    const uint64_t lead_bytes = is_forward ? loaded.end - position : position - loaded.begin;
+    if (budget_.get_available_count() < lead_bytes / 2 || !start_prefetch(stream.prefetches, block)) return;
     loaded = {std::min(loaded.begin, block.begin), std::max(loaded.end, block.end)};
   }
 }

@@ -40,6 +40,17 @@ SIMULATION_TEST_F(ReadAheadTest, FollowsInterleavedStreamsInBothDirections) {
   EXPECT_LT(miss_count, 20);
 }
 
+SIMULATION_TEST_F(ReadAheadTest, LateStreamGetsPartOfTheBudget) {
+  Semaphore budget(kBudgetBytes);
+  ReadAhead read_ahead(budget, kCacheBytes, std::bind_front(&ReadAheadTest::load_range, this));
+  for (uint64_t base_offset = 0; base_offset < 8 * kGiB; base_offset += kGiB) {
+    for (uint64_t offset = base_offset; offset < base_offset + 32 * kMiB; offset += kMiB)
+      read_ahead.record_read({offset, offset + kMiB}, 8 * kGiB);
+    EXPECT_GT(loaded_ranges.back().end, base_offset + 32 * kMiB);
+  }
+  co_return;
+}
+
 SIMULATION_TEST_F(ReadAheadTest, LoadsOnlyTheRangesOfALongStride) {
   co_await run_reads(16 * kGiB, [](uint64_t index) { return index * 4'147'200; });
   EXPECT_LT(miss_count, 5);
