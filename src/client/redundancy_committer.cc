@@ -78,19 +78,14 @@ Task<> RedundancyCommitter::send_chunks(ShardId shard_id) {
   finished_chunks_.erase(shard_id);
 }
 
-Task<bool> RedundancyCommitter::wait_until_idle() {
-  co_await tasks_.join();
-  co_return true;
-}
-
 Task<> RedundancyCommitter::close() {
   send_delay_ = 0s;
   for (const auto& [shard_id, chunks] : finished_chunks_)
     caller_.get_mutation_condition(shard_id).notify_all();
   renewal_task_.cancel_all();
-  if (co_await with_timeout(kCloseTimeout, wait_until_idle())) co_return;
+  if (co_await with_timeout(kCloseTimeout, tasks_.join())) co_return;
   for (const RunningUpload& running : running_uploads_) running.upload->abandon_redundancy();
-  co_await with_timeout(kCloseTimeout, wait_until_idle());
+  co_await with_timeout(kCloseTimeout, tasks_.join());
   tasks_.cancel_all();
   running_uploads_.clear();
   finished_chunks_.clear();

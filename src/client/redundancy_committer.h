@@ -37,8 +37,6 @@ class RedundancyCommitter {
   Task<> send_renewal(ShardId shard_id, std::vector<InodeId> renewed_inode_ids);
   Task<> finish_chunk(InodeId inode_id, std::unique_ptr<StoredChunk> chunk);
   Task<> send_chunks(ShardId shard_id);
-  // Returns true, because with_timeout() needs a value.
-  Task<bool> wait_until_idle();
 
   ShardCaller& caller_;
   Duration send_delay_{};

@@ -10,7 +10,7 @@ constexpr size_t kSweepStepChunkCount = RIDGE_STEP_SIZE(256);
 constexpr size_t kCandidatePageSize = RIDGE_STEP_SIZE(64);
 constexpr size_t kMaxPassConcurrency = 256;
 // Readers and commits pay for each layer, and folding a chunk without gaps loses nothing to later writes.
-constexpr size_t kMaxSettlingLayerCount = 64;
+constexpr size_t kMaxDeferredLayerCount = 64;
 
 }  // namespace
 
@@ -24,8 +24,8 @@ bool DeferralRule::should_defer(const FileLayout& layout, const Chunk& chunk,
   // A single write with small gaps, such as an HDF5 file, is complete.
   const bool is_one_dense_write = copy.layers.size() == 1 && 4 * count_bytes(copy.data_ranges) >= 3 * length;
   if (copy.data_ranges != RangeList{{0, length}} && !is_one_dense_write) return !is_file_idle;
-  return !is_copy_filled_once(copy) && chunk.generation > settled_generation &&
-         copy.layers.size() < kMaxSettlingLayerCount;
+  return !is_copy_filled_once(copy) && chunk.generation > debounced_generation &&
+         copy.layers.size() < kMaxDeferredLayerCount;
 }
 
 Task<std::optional<Inode>> PassRunner::finish_sweeps(InodeId inode_id) {

@@ -7,7 +7,7 @@ namespace ridge {
 // Decides which chunks of a changing file a background pass leaves for a later one.
 struct DeferralRule {
   // Chunks up to this generation have not changed for FileOptions::debounce_interval.
-  Generation settled_generation = 0;
+  Generation debounced_generation = 0;
   bool is_file_idle = false;  // No writer is likely to fill the gaps of a chunk.
 
   bool should_defer(const FileLayout& layout, const Chunk& chunk, const FileOptions& options) const;

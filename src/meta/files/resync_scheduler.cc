@@ -207,7 +207,7 @@ ResyncScheduler::PassContext ResyncScheduler::begin_pass(Job& job, const Inode& 
   if (!job.is_retrying && pending_since > std::max(expedited_before_, job.expedited_before) &&
       state_.queue.get_age(pending_since) < max_deferral) {
     pass.options.deferral_rule = {
-        .settled_generation = job.last_generation.value_or(layout.data_generation),
+        .debounced_generation = job.last_generation.value_or(layout.data_generation),
         .is_file_idle = get_time() - job.last_change_time >= kIdleIntervalCount * options.debounce_interval};
   }
   return pass;

@@ -12,7 +12,7 @@ struct MetaMembership : ClusterFixture {
     });
   }
 
-  // Waits for the node with `node_id` to join, and for all groups to settle.
+  // Waits for the node with `node_id` to join, and for all groups to converge.
   Task<Status> wait_for_node(uint32_t node_id) {
     if (!co_await wait_until([&] { return count_replicas(node_id) > 0; }))
       co_return make_error(ErrorCode::kTimeout, "node {} got no replica", node_id);
