@@ -50,11 +50,6 @@ Task<> stop_on_signal(Event& stopped) {
   stopped.set();
 }
 
-Task<bool> wait_for_requests(MountContext& context) {
-  co_await context.requests.join();
-  co_return true;
-}
-
 Task<Status> serve_mount(Client& client, const MountOptions& options,
                          const std::function<void()>& report_ready) {
   ThreadPool refresh_threads(kMaxRefreshThreadCount);
@@ -76,7 +71,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
   tasks.cancel_all();
-  co_await with_timeout(kDrainTimeout, wait_for_requests(context));
+  co_await with_timeout(kDrainTimeout, context.requests.join());
   co_return status.value_or(Status());
 }
 

@@ -1,6 +1,7 @@
 #include "meta/change_log/page_store.h"
 
 #include <absl/container/btree_map.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
