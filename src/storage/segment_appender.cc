@@ -8,9 +8,11 @@
 namespace ridge::storage {
 namespace {
 
-// A sync of preallocated space writes less file system metadata (journal/050-append-path.md).
-constexpr uint64_t kMinPreallocation = 4 * kMiB;
-constexpr uint64_t kMaxPreallocation = 64 * kMiB;
+// A durable write that does not change the file's size writes less metadata (journal/050-append-path.md). So
+// the file is extended ahead of the writes, by a hole. fallocate() gains no more
+// (journal/364-small-file-cpu.md).
+constexpr uint64_t kMinExtensionBytes = 4 * kMiB;
+constexpr uint64_t kMaxExtensionBytes = 64 * kMiB;
 constexpr size_t kMaxSealTaskCount = 2;
 
 // A large new blob starts at a block boundary of the file. Compaction packs its records.
@@ -119,7 +121,8 @@ Task<Status> SegmentAppender::write_batch(std::span<NewRecord> records) {
     co_return status;
   }
   for (size_t index = 0; index < records.size(); ++index) publish_record(records[index], offsets[index]);
-  set_sizes(end_offset, segment_->allocated_size);
+  segment_->end_offset = end_offset;
+  segment_->file_size = std::max(segment_->file_size, end_offset);
   index_.set_segment_size(segment_->id, end_offset + segment_->entries.size() * kFooterEntrySize);
   co_return {};
 }
@@ -127,35 +130,27 @@ Task<Status> SegmentAppender::write_batch(std::span<NewRecord> records) {
 Task<Status> SegmentAppender::write_durably(ByteChain contents) {
   burst_byte_count_ += contents.size();
   const uint64_t required_size = segment_->end_offset + contents.size();
-  if (required_size > segment_->allocated_size) co_await preallocate_space(required_size);
+  if (required_size > segment_->file_size) co_await extend_file(required_size);
   if (RIDGE_IS_BUG_PLANTED("acknowledge-before-sync"))
     co_return co_await segment_->file->write(segment_->end_offset, contents);
   co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
 }
 
-Task<> SegmentAppender::preallocate_space(uint64_t required_size) {
-  const uint64_t step = std::min(std::clamp(burst_byte_count_ / 4, kMinPreallocation, kMaxPreallocation),
-                                 budget_.get_preallocation_limit());
+Task<> SegmentAppender::extend_file(uint64_t required_size) {
+  const uint64_t step = std::min(std::clamp(burst_byte_count_ / 4, kMinExtensionBytes, kMaxExtensionBytes),
+                                 budget_.get_extension_limit());
   const uint64_t size =
       round_down(std::min(required_size + step, budget_.get_segment_size_limit()), kDiskBlockSize);
   if (size <= required_size) co_return;
-  // If it fails, the write allocates its own space or reports the cause.
-  if (co_await segment_->file->allocate(size)) set_sizes(segment_->end_offset, size);
+  // If it fails, the write extends the file or reports the cause.
+  if (co_await segment_->file->truncate(size)) segment_->file_size = size;
 }
 
-void SegmentAppender::set_sizes(uint64_t end_offset, uint64_t allocated_size) {
-  allocated_size = std::max(allocated_size, end_offset);
-  budget_.change_preallocation(segment_->allocated_size - segment_->end_offset, allocated_size - end_offset);
-  segment_->end_offset = end_offset;
-  segment_->allocated_size = allocated_size;
-}
-
-Task<> SegmentAppender::release_preallocation() {
+Task<> SegmentAppender::trim_file() {
   burst_byte_count_ = 0;
-  if (!segment_ || segment_->allocated_size == segment_->end_offset || directory_.get_write_failure())
-    co_return;
+  if (!segment_ || segment_->file_size == segment_->end_offset || directory_.get_write_failure()) co_return;
   directory_.record_write_status(co_await segment_->file->truncate(segment_->end_offset));
-  set_sizes(segment_->end_offset, 0);
+  segment_->file_size = segment_->end_offset;
 }
 
 void SegmentAppender::publish_record(const NewRecord& record, uint32_t offset) {
@@ -170,7 +165,6 @@ void SegmentAppender::publish_record(const NewRecord& record, uint32_t offset) {
 
 Task<> SegmentAppender::close_segment() {
   co_await seal_tasks_.join(kMaxSealTaskCount - 1);
-  set_sizes(segment_->end_offset, 0);
   OpenSegment segment = *std::exchange(segment_, std::nullopt);
   index_.get_segment(segment.id).state = SegmentState::kSealing;
   if (!directory_.get_write_failure()) seal_tasks_.spawn(seal_segment(std::move(segment)));

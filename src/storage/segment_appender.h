@@ -38,22 +38,21 @@ class SegmentAppender {
   Task<Status> write_batch(std::span<NewRecord> records);
   // The footer is written concurrently with the next batches.
   Task<> close_segment();
-  // Returns the space that the open segment has allocated and not used.
-  Task<> release_preallocation();
+  // Removes the hole at the end of the open segment, which a recovery would have to scan.
+  Task<> trim_file();
 
  private:
   struct OpenSegment {
     SegmentId id{};
     std::unique_ptr<DiskFile> file;
     uint64_t end_offset = 0;
-    uint64_t allocated_size = 0;
+    uint64_t file_size = 0;
     std::vector<FooterEntry> entries;
   };
 
   ByteChain encode_batch(std::span<NewRecord> records, std::vector<uint32_t>& offsets) const;
   Task<Status> write_durably(ByteChain contents);
-  Task<> preallocate_space(uint64_t required_size);
-  void set_sizes(uint64_t end_offset, uint64_t allocated_size);
+  Task<> extend_file(uint64_t required_size);
   void publish_record(const NewRecord& record, uint32_t offset);
   Task<> seal_segment(OpenSegment segment);
 
@@ -61,7 +60,7 @@ class SegmentAppender {
   BlobIndex& index_;
   SpaceBudget& budget_;
   std::optional<OpenSegment> segment_;
-  uint64_t burst_byte_count_ = 0;  // Written since release_preallocation().
+  uint64_t burst_byte_count_ = 0;  // Written since trim_file().
   TaskGroup seal_tasks_;
 };
 

@@ -80,7 +80,7 @@ Task<> SegmentWriter::run_stream(Stream& stream) {
       idle_time = get_time() + kIdleTimeout;
     } else if (!co_await stream.work_added.wait_until(idle_time)) {
       idle_time = TimePoint::max();
-      co_await stream.appender.release_preallocation();
+      co_await stream.appender.trim_file();
     }
   }
 }

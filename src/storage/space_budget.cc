@@ -18,11 +18,10 @@ constexpr Duration kQueryInterval = 100ms;
 }  // namespace
 
 Task<Status> SpaceBudget::query_disk_space() {
-  const uint64_t own_bytes = index_.get_stored_bytes() + preallocated_bytes_;
+  const uint64_t own_bytes = index_.get_stored_bytes();
   RIDGE_CO_ASSIGN(const DiskSpace space, co_await get_runtime().get_file_system().query_space(directory_));
   disk_bytes_ = space.total_bytes;
-  usable_bytes_ =
-      space.available_bytes + std::min(own_bytes, index_.get_stored_bytes() + preallocated_bytes_);
+  usable_bytes_ = space.available_bytes + std::min(own_bytes, index_.get_stored_bytes());
   next_query_time_ =
       get_time() + (space.available_bytes > kAmpleDiskSpace ? kAmpleQueryInterval : kQueryInterval);
   co_return {};
@@ -79,7 +78,7 @@ uint64_t SpaceBudget::get_segment_size_limit() {
   return std::min(limit, std::max(get_capacity() / 48, kMinSegmentSize));
 }
 
-uint64_t SpaceBudget::get_preallocation_limit() {
+uint64_t SpaceBudget::get_extension_limit() {
   return std::min(get_resync_bytes(), subtract_saturating(usable_bytes_, index_.get_stored_bytes()) / 2048);
 }
 

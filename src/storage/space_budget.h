@@ -53,12 +53,9 @@ class SpaceBudget {
 
   // Only a segment with a single record is larger.
   uint64_t get_segment_size_limit();
-  // Small enough that a thousand targets on one file system do not preallocate all of its free space.
-  uint64_t get_preallocation_limit();
-  // Counts a change of the space that an open segment has allocated and not yet used.
-  void change_preallocation(uint64_t old_bytes, uint64_t new_bytes) {
-    preallocated_bytes_ += new_bytes - old_bytes;
-  }
+  // Bounds the hole at the end of an open segment. Where a hole takes space, a thousand targets on one file
+  // system then do not take all of it.
+  uint64_t get_extension_limit();
 
  private:
   Task<> refresh_disk_space();
@@ -68,7 +65,6 @@ class SpaceBudget {
   const BlobIndex& index_;
   uint64_t claimed_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
-  uint64_t preallocated_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t usable_bytes_ = 0;  // The part of the file system that other files leave to the target.
   TimePoint next_query_time_ = TimePoint::max();

@@ -140,7 +140,7 @@ SIMULATION_TEST_F(Recovery, PassingReadErrorsDuringRecoveryDestroyNothing) {
   const std::vector<TestBlob> blobs = make_test_blobs(10, 3000);
   CO_ASSERT_OK(co_await put_blobs_concurrently(blobs));
   const std::string path = get_segment_path(blobs[0]);
-  // The preallocated space is returned, so that the scan is short.
+  // The hole at the end is removed, so that the scan is short.
   co_await sleep_for(10s);
   const DiskSnapshot snapshot = get_disk().take_snapshot();
   for (int round = 0; round < 100; ++round) {
