@@ -15,6 +15,7 @@ class LinkMonitor {
   // Samples the link until the result is destroyed.
   [[nodiscard]] auto track_upload() {
     ++upload_count_;
+    has_new_upload_ = true;
     if (task_.size() == 0) task_.spawn(sample_link());
     return absl::Cleanup([this] { --upload_count_; });
   }
@@ -25,7 +26,8 @@ class LinkMonitor {
   Task<> sample_link();
 
   uint64_t upload_count_ = 0;
-  int backlog_score_ = 0;  // Each sample moves it by one.
+  bool has_new_upload_ = false;  // Since the last sample.
+  int backlog_score_ = 0;        // Each sample moves it by one.
   TaskGroup task_;
 };
 
