@@ -231,7 +231,6 @@ Task<> FaultInjector::duplicate_messages(std::string host_name, Duration duratio
   get_simulator().get_network().set_duplication_probability(0);
 }
 
-// The wall clock stays wrong for the rest of the run.
 Task<> FaultInjector::corrupt_writer_redundancy(std::string /*host_name*/, Duration duration) {
   increment_counter("fault: faulty-writer");
   const auto entry = get_hooks().active_fault_names.insert("faulty-writer");
@@ -239,6 +238,7 @@ Task<> FaultInjector::corrupt_writer_redundancy(std::string /*host_name*/, Durat
   co_await sleep_for(duration);
 }
 
+// The wall clock stays wrong for the rest of the run.
 Task<> FaultInjector::skew_clock(std::string host_name, Duration duration) {
   increment_counter("fault: skew-clock");
   SimulatedClock& clock = cluster_.get_host(host_name).get_clock();
