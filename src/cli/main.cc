@@ -1,11 +1,16 @@
 #include <fcntl.h>
+#include <link.h>
+#include <linux/mman.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <bit>
 #include <csignal>
+#include <span>
 
 #include "cli/allocator.h"
 #include "cli/bench_command.h"
@@ -30,6 +35,20 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// A process that wakes after others have run has no TLB entries, and most of its time for a message goes to
+// the first access of each page (journal/363-huge-pages.md). The huge pages are in the page cache, so all
+// processes share them. The call fails harmlessly where the file system has none.
+void map_code_with_huge_pages() {
+  const auto collapse_program = [](dl_phdr_info* program, size_t /*size*/, void* /*argument*/) {
+    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+        ::madvise(std::bit_cast<void*>(program->dlpi_addr + segment.p_vaddr), segment.p_memsz, MADV_COLLAPSE);
+    }
+    return 1;  // Skips the shared libraries.
+  };
+  ::dl_iterate_phdr(collapse_program, nullptr);
+}
+
 // SPDLOG_LEVEL overrides the level.
 void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ridge"));
@@ -44,6 +63,7 @@ void configure_logging() {
 int main(int argument_count, char** arguments) {
   using namespace ridge;
   configure_allocator();
+  map_code_with_huge_pages();
   reserve_standard_descriptors();
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
