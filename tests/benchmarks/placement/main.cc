@@ -24,6 +24,7 @@ struct Options {
   uint64_t disk_mib_per_second = 4;
   uint64_t link_mib_per_second = 0;
   uint64_t resync_buffer_mib = WriteShapeOptions().resync_buffer_bytes / kMiB;
+  WriteSetOptions write_set;
   bool has_small_files = false;
   bool is_mirrored = false;
   uint64_t seed = 1;
@@ -49,6 +50,7 @@ class PlacementRun {
     }
     ConnectionOptions connection = cluster_.get_connection_options();
     connection.write_shape.resync_buffer_bytes = options_.resync_buffer_mib * kMiB;
+    connection.write_shape.write_set = options_.write_set;
     for (uint32_t index = 0; index < options_.client_count; ++index) {
       RIDGE_CO_ASSIGN(writers_.emplace_back().client, co_await Client::connect({.connection = connection}));
     }
@@ -197,6 +199,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   command.add_option("--link-rate", options.link_mib_per_second, "MiB/s that all writers together can send");
   command.add_option("--resync-buffer", options.resync_buffer_mib, "MiB for each writer's copies and parity");
+  command.add_option("--write-set-width", options.write_set.width, "Targets in each write set, or 0");
+  command.add_flag("--fixed-write-set", options.write_set.is_fixed, "Write sets do not drift");
   command.add_flag("--small", options.has_small_files,
                    "Files of 32 KiB with 2 mirrors, instead of 3.75 MB with 8+2");
   command.add_flag("--mirrored", options.is_mirrored, "2 mirrors for large files too");
