@@ -44,7 +44,7 @@ One core of a busy machine, data in the cache, the best of seven rounds:
 | Fingerprint of a unit of `large` (470 KB); its CRC32C | 42; 11 |
 | Opening a receipt | 0.44 |
 
-That is 0.42 ms for a large file, about 2% of its CPU time. For a small file with two mirrors it would be 9 µs, or 2%. There the CRCs already find
+That would be 0.42 ms for a large file, or 2% of its CPU time. A profile of `large` on the busy machine showed 4.7%. For a small file with two mirrors it would be 9 µs, or 2%. There the CRCs already find
 faults, and a `mount` key gains nothing by forgery, so those receipts have no fingerprint. A commit grows by 38 bytes for each blob. Nothing new is stored.
 
 ## Checks
