@@ -23,6 +23,8 @@ struct CheckpointOptions {
   SyncMode sync_mode = SyncMode::kDelayed;
   bool uses_mounts = false;  // Each writer has its own mount, instead of the client library.
   Duration idle_period{};    // Between two bursts.
+  // `steady` waits until each burst is protected, and reads a burst back before it deletes it.
+  bool verifies_each_burst = false;
   // What one client has in progress. A count of zero follows the interface.
   uint32_t max_operation_count = 0;
   uint64_t max_byte_count = 2 * kMiB;

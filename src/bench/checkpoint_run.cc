@@ -117,11 +117,13 @@ Result<Report> CheckpointRun::stop_analyst() {
   return finish_command(analysts_);
 }
 
-Status CheckpointRun::wait_until_protected() {
+Status CheckpointRun::wait_until_protected(bool allows_lost_files) {
   RIDGE_ASSIGN(const WaitResult result,
                runtime_.run(wait_for_resync(client_->get_connection(),
                                             {.deadline = get_steady_time() + kProtectionTimeout})));
   if (result.outcome == WaitOutcome::kProtected) return {};
+  if (allows_lost_files && result.outcome == WaitOutcome::kLost && result.unplaceable_file_count == 0)
+    return {};
   return make_error(ErrorCode::kIo,
                     "the files did not become protected: {} are pending, {} lost and {} cannot be placed",
                     result.pending_file_count, result.lost_file_count, result.unplaceable_file_count);
@@ -207,11 +209,22 @@ Status CheckpointRun::run_earlier_bursts() {
   }
   for (size_t index = 0; index + 1 < plan_.bursts.size(); ++index) {
     RIDGE_TRY(run_earlier_burst(plan_.bursts[index]));
-    if (index + 2 > kKeptBurstCount) {
-      RIDGE_TRY(deleters_.send_command(make_command(Action::kDelete, plan_.bursts[deleted_burst_count_++])));
-    }
+    if (index + 2 > kKeptBurstCount) RIDGE_TRY(delete_oldest_burst());
   }
   return {};
+}
+
+Status CheckpointRun::delete_oldest_burst() {
+  const size_t index = deleted_burst_count_++;
+  if (options_.verifies_each_burst) {
+    Command command = make_command(Action::kVerify, plan_.bursts[index]);
+    // The operator of an existing cluster may destroy a server during a burst.
+    command.allows_lost_files = cluster_ == nullptr;
+    RIDGE_TRY(writers_.send_command(command, options_.workload.client_count - 1));
+    RIDGE_ASSIGN(const Report report, finish_command(writers_));
+    result_["earlier_bursts"][index]["lost_file_count"] = report.lost_file_count;
+  }
+  return deleters_.send_command(make_command(Action::kDelete, plan_.bursts[index]));
 }
 
 Status CheckpointRun::run_earlier_burst(const FileSet& burst) {
@@ -224,14 +237,16 @@ Status CheckpointRun::run_earlier_burst(const FileSet& burst) {
   nlohmann::ordered_json figures{{"start_unix_time_s", start_unix_time_s},
                                  {"time_to_durable_s", to_seconds(writes.elapsed_time)},
                                  {"close_max_ms", get_quantile_ms(writes.latencies_us, 1)}};
-  if (options_.workload.workload != Workload::kSteady) {
-    RIDGE_TRY(wait_until_protected());
+  RIDGE_ASSIGN(const ShardStatus status, get_status());
+  figures["unprotected_bytes"] = status.counts.unprotected_bytes;
+  figures["stored_bytes"] = status.counts.stored_bytes;
+  if (options_.workload.workload != Workload::kSteady || options_.verifies_each_burst) {
+    RIDGE_TRY(
+        wait_until_protected(/*allows_lost_files=*/options_.verifies_each_burst && cluster_ == nullptr));
     figures["time_to_protected_s"] = to_seconds(get_steady_time() - start_time);
   }
   figures["connections_opened"] =
       get_network_usage().opened_connection_count - start_network.opened_connection_count;
-  RIDGE_ASSIGN(const ShardStatus status, get_status());
-  figures["unprotected_bytes"] = status.counts.unprotected_bytes;
   RIDGE_ASSIGN(Report reads, stop_analyst());
   figures["analyst_burst_p99_ms"] = get_quantile_ms(reads.latencies_us, 0.99);
   figures["analyst_burst_max_ms"] = get_quantile_ms(reads.latencies_us, 1);

@@ -31,6 +31,7 @@ class CheckpointRun {
   Status measure_idle_analysts();
   Status run_earlier_bursts();
   Status run_earlier_burst(const FileSet& burst);
+  Status delete_oldest_burst();
   Status run_timed_burst();
   Status measure_lookups();
   Status verify_files();
@@ -43,7 +44,7 @@ class CheckpointRun {
   Result<Report> finish_command(ClientPool& pool, std::optional<TimePoint> start_time = {});
   Result<Report> run_command(Action action, const FileSet& files, uint32_t owner_shift = 0);
   Result<Report> stop_analyst();
-  Status wait_until_protected();
+  Status wait_until_protected(bool allows_lost_files = false);
   Result<ShardStatus> get_status();
   Result<std::vector<pid_t>> list_node_pids(NodeRole role) const;
   Status inject_fault();

@@ -23,6 +23,7 @@ std::vector<ByteRange> list_own_records(const Command& command) {
 
 void merge_report(Report& total, const Report& report) {
   total.wrong_read_count += report.wrong_read_count;
+  total.lost_file_count += report.lost_file_count;
   total.elapsed_time = std::max(total.elapsed_time, report.elapsed_time);
   total.error_count += report.error_count;
   if (total.first_error.empty()) total.first_error = report.first_error;

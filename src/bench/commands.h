@@ -30,7 +30,8 @@ struct Command {
   // Bounds on the operations in progress.
   uint32_t max_operation_count = 0;
   uint64_t max_byte_count = 0;
-  Duration mean_read_interval{};  // Of kReadContinuously.
+  Duration mean_read_interval{};   // Of kReadContinuously.
+  bool allows_lost_files = false;  // kVerify only counts an unreadable file that the cluster reports as lost.
 };
 
 // Returns the ranges of a shared file that the owner writes or verifies.
@@ -38,6 +39,7 @@ std::vector<ByteRange> list_own_records(const Command& command);
 
 struct Report {
   uint64_t wrong_read_count = 0;
+  uint64_t lost_file_count = 0;
   uint64_t error_count = 0;
   std::string first_error;
   std::vector<uint32_t> latencies_us;

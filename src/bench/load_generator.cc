@@ -90,7 +90,7 @@ Task<> LoadGenerator::process_own_files(const Command& command) {
     operations.spawn(
         record_operation(command.action == Action::kWrite ? write_file(files, index)
                          : command.action == Action::kVerify
-                             ? verify_range(files, index, kWholeFile)
+                             ? verify_file(command, index)
                              : client_.get_namespace().unlink({}, link.directory_id, std::move(link.name)),
                          get_time(), std::move(permit)));
   }
@@ -157,6 +157,17 @@ Task<Status> LoadGenerator::write_file(const FileSet& files, uint64_t file_index
   RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, file_index), O_WRONLY));
   RIDGE_CO_TRY(co_await file.write(range.begin, std::move(contents)));
   co_return co_await file.close();
+}
+
+Task<Status> LoadGenerator::verify_file(const Command& command, uint64_t file_index) {
+  const Status status = co_await verify_range(command.files, file_index, kWholeFile);
+  if (!command.allows_lost_files || !status.has_error_code(ErrorCode::kDataUnavailable)) co_return status;
+  const Link link = get_link(command.files, file_index);
+  RIDGE_CO_ASSIGN(const InodeReply file, co_await client_.get_namespace().lookup(
+                                             {}, link.directory_id, link.name, {.access = kReadAccess}));
+  if (!file.layout || file.layout->chunk_counts.lost == 0) co_return status;
+  ++report_.lost_file_count;
+  co_return {};
 }
 
 Task<Status> LoadGenerator::verify_range(const FileSet& files, uint64_t file_index, ByteRange range) {

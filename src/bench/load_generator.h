@@ -28,6 +28,7 @@ class LoadGenerator {
 
   Link get_link(const FileSet& files, uint64_t file_index) const;
   Task<Status> write_file(const FileSet& files, uint64_t file_index);
+  Task<Status> verify_file(const Command& command, uint64_t file_index);
   Task<Status> verify_range(const FileSet& files, uint64_t file_index, ByteRange range);
   // Runs `operation` and adds its latency since `start_time`, or its error, to the report.
   Task<> record_operation(Task<Status> operation, TimePoint start_time, Semaphore::Permit permit = {});

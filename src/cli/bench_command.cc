@@ -169,6 +169,8 @@ void add_bench_command(CommandLine& command_line) {
       .add_option("--analyst-rate", options.analyst_reads_per_second,
                   "Reads a second of the analysts on all hosts (default: 500)")
       ->check(CLI::Range(1, 100'000));
+  command.add_flag("--verify-each-burst", options.verifies_each_burst,
+                   "In steady: protect each burst before the next, and read it back before its deletion");
   command.add_flag("--keep-files", options.keeps_files, "Leave the files in the cluster of --config");
   command.add_flag("--verify-only", options.is_verify_only,
                    "Only read back the files that a run with --keep-files and the same options left");
