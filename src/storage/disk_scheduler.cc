@@ -5,8 +5,16 @@
 #include "base/ids.h"
 
 namespace ridge::storage {
+namespace {
 
-void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) const {
+// This long after the last client write, resync writes no longer need a short queue.
+constexpr Duration kWriterIdleTimeout = 1s;
+
+}  // namespace
+
+void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) {
+  window_permit.reset();
+  if (is_client_write) scheduler->client_write_cost_ -= cost;
   (is_reserved ? scheduler->reserved_cost_ : scheduler->active_cost_) -= cost;
   scheduler->start_times_.erase(scheduler->start_times_.find(start_time));
   scheduler->grant_requests();
@@ -18,7 +26,8 @@ DiskScheduler::Permit DiskScheduler::make_permit(uint64_t cost, bool is_reserved
 }
 
 uint64_t DiskScheduler::get_pending_cost() const {
-  uint64_t cost = active_cost_ + reserved_cost_;
+  uint64_t cost = active_cost_ + reserved_cost_ + resync_read_window_.get_waiting_cost() +
+                  resync_write_window_.get_waiting_cost();
   for (const Queue& queue : queues_) {
     for (const Request& request : queue.requests) cost += request.cost;
   }
@@ -27,6 +36,30 @@ uint64_t DiskScheduler::get_pending_cost() const {
 
 Duration DiskScheduler::get_oldest_permit_age() const {
   return start_times_.empty() ? 0s : get_time() - *start_times_.begin();
+}
+
+Task<DiskScheduler::Permit> DiskScheduler::acquire_read(DiskClass disk_class, uint64_t byte_count) {
+  if (disk_class != DiskClass::kResync) return acquire_permit(disk_class, kReadCost + byte_count);
+  return acquire_resync_permit(resync_read_window_, kReadCost + byte_count, 0);
+}
+
+Task<DiskScheduler::Permit> DiskScheduler::acquire_write(DiskClass disk_class, uint64_t byte_count) {
+  const bool has_writers =
+      client_write_cost_ > 0 || get_time() < last_client_write_time_ + kWriterIdleTimeout;
+  if (disk_class != DiskClass::kResync || !has_writers)
+    return acquire_permit(disk_class, kWriteCost + byte_count);
+  // The clients' own queue must not take the share of resync.
+  const uint64_t share_cost = client_write_cost_ * kWeights[to_integer(DiskClass::kResync)] /
+                              kWeights[to_integer(DiskClass::kClientWrite)];
+  return acquire_resync_permit(resync_write_window_, kWriteCost + byte_count, share_cost);
+}
+
+Task<DiskScheduler::Permit> DiskScheduler::acquire_resync_permit(LatencyWindow& window, uint64_t cost,
+                                                                 uint64_t guaranteed_cost) {
+  LatencyWindow::Permit window_permit = co_await window.acquire_permit(cost, guaranteed_cost);
+  Permit permit = co_await acquire_permit(DiskClass::kResync, cost);
+  permit.get_deleter().window_permit = std::move(window_permit);
+  co_return permit;
 }
 
 Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, uint64_t cost) {
@@ -56,6 +89,11 @@ void DiskScheduler::grant_requests() {
     virtual_time_ = queue.virtual_time;
     queue.virtual_time += request.cost / kWeights[&queue - queues_.data()];
     request.permit = make_permit(request.cost, false);
+    if (&queue == &queues_[to_integer(DiskClass::kClientWrite)]) {
+      request.permit.get_deleter().is_client_write = true;
+      client_write_cost_ += request.cost;
+      last_client_write_time_ = get_time();
+    }
     request.granted.set();
   }
 }

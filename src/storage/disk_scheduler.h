@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "runtime/synchronization.h"
+#include "storage/latency_window.h"
 
 namespace ridge::storage {
 
@@ -27,21 +28,19 @@ class DiskScheduler {
   static constexpr std::array<uint64_t, 5> kWeights = {8, 8, 4, 2, 1};
 
   struct Releaser {
-    void operator()(DiskScheduler* scheduler) const;
+    void operator()(DiskScheduler* scheduler);
 
     uint64_t cost = 0;
     bool is_reserved = false;
     TimePoint start_time;
+    bool is_client_write = false;
+    std::optional<LatencyWindow::Permit> window_permit;
   };
   // Hold it until the operation has completed.
   using Permit = std::unique_ptr<DiskScheduler, Releaser>;
 
-  Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count) {
-    return acquire_permit(disk_class, kReadCost + byte_count);
-  }
-  Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count) {
-    return acquire_permit(disk_class, kWriteCost + byte_count);
-  }
+  Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count);
+  Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count);
 
   // Returns the cost of the permits that are held or waited for.
   uint64_t get_pending_cost() const;
@@ -61,6 +60,7 @@ class DiskScheduler {
   };
 
   Task<Permit> acquire_permit(DiskClass disk_class, uint64_t cost);
+  Task<Permit> acquire_resync_permit(LatencyWindow& window, uint64_t cost, uint64_t guaranteed_cost);
   Permit make_permit(uint64_t cost, bool is_reserved);
   void grant_requests();
 
@@ -68,6 +68,10 @@ class DiskScheduler {
   uint64_t virtual_time_ = 0;
   uint64_t active_cost_ = 0;
   uint64_t reserved_cost_ = 0;
+  uint64_t client_write_cost_ = 0;  // A part of `active_cost_`.
+  TimePoint last_client_write_time_ = TimePoint::min();
+  LatencyWindow resync_read_window_;
+  LatencyWindow resync_write_window_;
   absl::btree_multiset<TimePoint> start_times_;
 };
 
