@@ -4,10 +4,12 @@
 
 namespace ridge {
 
-Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection, bool should_probe) {
+Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection, ProbeMode mode) {
   RIDGE_CO_ASSIGN(
       GetClusterStatusReply status,
-      co_await connection.call_shard(kRootShard, GetClusterStatusRequest{.should_refresh = should_probe}));
+      co_await connection.call_shard(
+          kRootShard, GetClusterStatusRequest{.should_refresh = mode != ProbeMode::kNone,
+                                              .should_skip_straggler = mode == ProbeMode::kSkipStraggler}));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(status.map.epoch));
   ClusterView view{std::move(status)};
   view.targets.resize(view.map.targets.size());

@@ -20,8 +20,13 @@ struct ClusterView : GetClusterStatusReply {
   std::vector<TargetId> unreachable_target_ids;  // Up in the root group's map, but they did not answer.
 };
 
-// With `should_probe` the view is no older than the call, and otherwise about a second old.
-Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection, bool should_probe = true);
+enum class ProbeMode : uint8_t {
+  kNone,  // The view is about a second old. Otherwise it is no older than the call.
+  kAll,
+  kSkipStraggler,  // See GetClusterStatusRequest::should_skip_straggler.
+};
+
+Task<Result<ClusterView>> fetch_cluster_view(ClusterConnection& connection, ProbeMode mode = ProbeMode::kAll);
 
 // Returns the sorted names of the servers with a target that is down.
 std::vector<std::string> list_down_servers(const ClusterMap& map);

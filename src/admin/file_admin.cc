@@ -90,16 +90,19 @@ class FileAdmin::Implementation {
   Implementation(ShardCaller& caller, Credentials credentials) : fetcher(caller, std::move(credentials)) {}
 
   // Concurrent calls share one probe of the servers.
-  Task<Result<std::shared_ptr<const ClusterView>>> get_view(uint64_t minimum_epoch = 0) {
+  Task<Result<std::shared_ptr<const ClusterView>>> get_view(uint64_t minimum_epoch = 0,
+                                                            ProbeMode mode = ProbeMode::kAll) {
+    CachedView& cached = views_[mode];
     const auto is_usable = [&] {
-      return view_ != nullptr && view_->map.epoch >= minimum_epoch && get_time() - view_time_ < kMaxViewAge;
+      return cached.view != nullptr && cached.view->map.epoch >= minimum_epoch &&
+             get_time() - cached.time < kMaxViewAge;
     };
-    if (is_usable()) co_return view_;
-    const Semaphore::Permit permit = co_await probe_mutex_.acquire();
-    if (is_usable()) co_return view_;
-    RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(fetcher.get_connection()));
-    view_time_ = get_time();
-    co_return view_ = std::make_shared<ClusterView>(std::move(view));
+    if (is_usable()) co_return cached.view;
+    const Semaphore::Permit permit = co_await cached.probe_mutex.acquire();
+    if (is_usable()) co_return cached.view;
+    RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(fetcher.get_connection(), mode));
+    cached.time = get_time();
+    co_return cached.view = std::make_shared<ClusterView>(std::move(view));
   }
 
   // Returns an epoch that is no older than the call. Concurrent calls share requests.
@@ -111,7 +114,8 @@ class FileAdmin::Implementation {
   Task<Result<WaitOutcome>> wait_for_file(InodeId inode_id) {
     WaitForFileRequest request{.header = fetcher.make_header(), .inode_id = inode_id};
     RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
-    RIDGE_CO_ASSIGN(std::shared_ptr<const ClusterView> view, co_await get_view());
+    ProbeMode mode = ProbeMode::kSkipStraggler;
+    RIDGE_CO_ASSIGN(std::shared_ptr<const ClusterView> view, co_await get_view(0, mode));
     while (true) {
       request.map_epoch = std::max(request.map_epoch, view->map.epoch);
       request.unreachable_target_ids = view->unreachable_target_ids;
@@ -121,7 +125,8 @@ class FileAdmin::Implementation {
       const std::shared_ptr<const ClusterView> used_view = view;
       const bool awaits_servers = reply.outcome == WaitOutcome::kUnplaceable && has_down_target(view->map);
       if (awaits_servers) co_await sleep_for(kMaxViewAge);
-      RIDGE_CO_ASSIGN(view, co_await get_view());
+      if (reply.outcome != WaitOutcome::kProtected) mode = ProbeMode::kAll;
+      RIDGE_CO_ASSIGN(view, co_await get_view(0, mode));
       if (reply.outcome != WaitOutcome::kPending && !awaits_servers &&
           (view == used_view || has_same_readable_blobs(used_view->map, view->map))) {
         co_return reply.outcome;
@@ -144,9 +149,13 @@ class FileAdmin::Implementation {
   Semaphore change_permits{kMaxConcurrentChangeCount};
 
  private:
-  Semaphore probe_mutex_{1};
-  std::shared_ptr<const ClusterView> view_;
-  TimePoint view_time_;
+  struct CachedView {
+    Semaphore probe_mutex{1};
+    std::shared_ptr<const ClusterView> view;
+    TimePoint time;
+  };
+
+  std::map<ProbeMode, CachedView> views_;
 };
 
 FileAdmin::FileAdmin(ShardCaller& caller, Credentials credentials)

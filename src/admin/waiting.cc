@@ -95,7 +95,8 @@ class ClusterWait {
     const WaitResult counts = get_progress();
     if (counts.lost_file_count > 0) co_return WaitOutcome::kLost;
 
-    RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection_));
+    RIDGE_CO_ASSIGN(const ClusterView view,
+                    co_await fetch_cluster_view(connection_, std::exchange(probe_mode_, ProbeMode::kAll)));
     pending_server_names_ = is_repair_only_ ? list_undecided_servers(view.map) : list_down_servers(view.map);
     if (!pending_server_names_.empty()) {
       if (is_repair_only_) co_return WaitOutcome::kPending;
@@ -138,6 +139,7 @@ class ClusterWait {
   ClusterConnection& connection_;
   WaitOptions options_;
   bool is_repair_only_;
+  ProbeMode probe_mode_ = ProbeMode::kSkipStraggler;  // Of the next round.
   std::vector<WaitForShardReply> replies_;
   std::vector<std::string> pending_server_names_;
   uint64_t exposed_file_count_ = 0;    // Because of the servers that are down. It is a lower bound.

@@ -17,7 +17,8 @@ class FileWait {
                                                std::bind_front(&FileWait::wait_for_entry, this)));
     // A server that stopped during the wait may hold files that had already passed.
     while (!batch_.is_stopping() && !batch_.get_report().has_failures()) {
-      RIDGE_CO_ASSIGN(ClusterView view, co_await fetch_cluster_view(session_.get_connection()));
+      RIDGE_CO_ASSIGN(ClusterView view,
+                      co_await fetch_cluster_view(session_.get_connection(), ProbeMode::kSkipStraggler));
       if (has_same_readable_blobs(map, view.map)) break;
       map = std::move(view.map);
       FileAdmin admin(session_.get_client().get_shard_caller(), session_.get_credentials());
@@ -32,7 +33,7 @@ class FileWait {
   }
 
  private:
-  std::string describe_obstacles() const {
+  std::string describe_wait_causes() const {
     const ClusterConnection& connection = session_.get_connection();
     const std::vector<std::string> names = list_down_servers(*connection.get_map());
     return (names.empty() ? "" : fmt::format("; unreachable: {}", fmt::join(names, " "))) +
@@ -60,8 +61,8 @@ class FileWait {
                              "'ridge mirror extend', or clear the flag nosync");
     }
     if (!batch_.is_stopping())
-      batch_.stop(
-          make_error(ErrorCode::kTimeout, "timeout: {} is not yet protected{}", name, describe_obstacles()));
+      batch_.stop(make_error(ErrorCode::kTimeout, "timeout: {} is not yet protected{}", name,
+                             describe_wait_causes()));
     co_return false;
   }
 

@@ -33,7 +33,7 @@ ClusterMonitor::ClusterMonitor(std::unique_ptr<ClusterConnection> connection, in
 Task<> ClusterMonitor::sample_backlog() {
   for (;; co_await sleep_for(kSampleInterval)) {
     // This uses the root group's own probes, which are up to a second old.
-    const Result<ClusterView> cluster = co_await fetch_cluster_view(*connection_, /*should_probe=*/false);
+    const Result<ClusterView> cluster = co_await fetch_cluster_view(*connection_, ProbeMode::kNone);
     if (!cluster) continue;
     const Result<PartialFileStatus> status = co_await get_partial_file_status(*connection_, &*cluster);
     if (!status || !status->is_exact()) continue;

@@ -136,6 +136,9 @@ struct GetClusterStatusRequest {
   // Probes the targets that are up first, so that the reports are no older than the request. That takes one
   // round trip, or 2 s if a server has just become silent. Otherwise they are up to a second old.
   bool should_refresh = false;
+  // Reports the last server as unreachable once it has been silent for 0.5 s. It may only be busy, so this is
+  // for a caller that asks again if that server matters.
+  bool should_skip_straggler = false;
 };
 
 // A command that a later one can undo. It fails with kConflict, and changes nothing, if a command on the same

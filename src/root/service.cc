@@ -133,11 +133,13 @@ class RootService final : public LeaderService {
           (request.should_refresh || !monitor_.was_probed(target.info.id)))
         outdated_ids.push_back(target.info.id);
     }
-    co_await monitor_.refresh_targets(std::move(outdated_ids));
+    const std::set<TargetId> skipped_ids =
+        co_await monitor_.refresh_targets(std::move(outdated_ids), request.should_skip_straggler);
     GetClusterStatusReply reply{.map = state_.get_map_changes(0),
                                 .settings = state_.get_header().settings,
                                 .is_mass_outage = is_mass_outage(targets)};
     for (const TargetRecord& target : targets) reply.targets.push_back(monitor_.get_report(target.info.id));
+    for (TargetReport& report : reply.targets) report.is_reachable &= !skipped_ids.contains(report.id);
     co_await state_.commit();
     co_return reply;
   }

@@ -12,6 +12,7 @@ namespace {
 
 // Bounds the probes that status requests can cause.
 constexpr Duration kMinProbeInterval = 50ms;
+constexpr Duration kStragglerTimeout = 500ms;
 constexpr Duration kFailureTimerInterval = 250ms;
 constexpr Duration kHealthRoundInterval = 1s;
 // TargetRecord::down_duration is saved this many times within the failure delay.
@@ -58,20 +59,30 @@ void StorageMonitor::watch_target(TargetId id) {
   if (is_new) tasks_.spawn(probe_endpoint(address));
 }
 
-Task<> StorageMonitor::refresh_targets(std::vector<TargetId> ids) {
+Task<std::set<TargetId>> StorageMonitor::refresh_targets(std::vector<TargetId> ids,
+                                                         bool should_skip_straggler) {
   std::map<Address, uint64_t> required_probe_counts;
   for (const TargetId id : ids) {
     watch_target(id);
     const Address& address = state_.get_target(id).info.address;
     required_probe_counts[address] = endpoints_.at(address).requested_probe_count;
   }
-  for (const auto& [address, probe_count] : required_probe_counts) {
-    for (;;) {
-      const auto endpoint = endpoints_.find(address);
-      if (endpoint == endpoints_.end() || endpoint->second.finished_probe_count >= probe_count) break;
-      co_await probe_finished_.wait();
-    }
+  const auto is_pending = [&](const auto& entry) {
+    const auto endpoint = endpoints_.find(entry.first);
+    return endpoint != endpoints_.end() && endpoint->second.finished_probe_count < entry.second;
+  };
+  // A server that has just returned has this long to answer.
+  const TimePoint min_skip_time =
+      should_skip_straggler ? get_time() + 2 * kMinProbeInterval : TimePoint::max();
+  const auto end = required_probe_counts.end();
+  for (auto entry = required_probe_counts.begin(); (entry = std::find_if(entry, end, is_pending)) != end;) {
+    const Endpoint& endpoint = endpoints_.at(entry->first);
+    if (get_time() >= std::max(min_skip_time, endpoint.straggler_time) &&
+        std::none_of(std::next(entry), end, is_pending))
+      co_return endpoint.target_ids;
+    co_await probe_finished_.wait_for(kMinProbeInterval);
   }
+  co_return {};
 }
 
 TargetReport StorageMonitor::get_report(TargetId id) {
@@ -104,9 +115,11 @@ Task<> StorageMonitor::probe_endpoint(Address address) {
   while (!endpoint.target_ids.empty()) {
     ++endpoint.started_probe_count;
     const TimePoint start_time = get_time();
+    endpoint.straggler_time = std::min(endpoint.straggler_time, start_time + kStragglerTimeout);
     const std::set<TargetId> probed_ids = endpoint.target_ids;
     const Result<ProbeTargetsReply> reply = co_await client_.call(
         address, kNodeRoute, ProbeTargetsRequest{{probed_ids.begin(), probed_ids.end()}}, kProbeCallOptions);
+    if (reply) endpoint.straggler_time = TimePoint::max();
     // A registration during the probe may be newer than its answer.
     const bool is_requested_again = endpoint.requested_probe_count > endpoint.started_probe_count;
     for (const TargetId id : probed_ids) {

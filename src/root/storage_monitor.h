@@ -19,8 +19,9 @@ class StorageMonitor {
 
   // Probes the target's address now, and from now on.
   void watch_target(TargetId id);
-  // Returns once each of the targets has had a probe that began after this call.
-  Task<> refresh_targets(std::vector<TargetId> ids);
+  // Returns once each of the targets has had a probe that began after this call. Returns the targets that it
+  // skipped; see GetClusterStatusRequest::should_skip_straggler.
+  Task<std::set<TargetId>> refresh_targets(std::vector<TargetId> ids, bool should_skip_straggler = false);
   TargetReport get_report(TargetId id);
   uint64_t get_live_bytes(TargetId id) { return get_observation(id).status.live_bytes; }
   Task<Result<EmptyReply>> report_unreachable(const Identity& caller, ReportUnreachableRequest request);
@@ -35,6 +36,7 @@ class StorageMonitor {
     uint64_t started_probe_count = 0;
     uint64_t finished_probe_count = 0;
     uint64_t requested_probe_count = 0;
+    TimePoint straggler_time = TimePoint::max();  // It is a straggler from then until it answers.
     Condition probe_requested;
   };
 
