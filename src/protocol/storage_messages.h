@@ -123,6 +123,7 @@ struct ListBlobsRequest {
 
 struct GetTargetLoadReply {
   uint64_t pending_cost = 0;  // Of the running and waiting disk operations, in bytes.
+  Duration oldest_io_age{};   // As in TargetStatus.
 };
 
 // Asks how busy the target's disk is. Safe to retry.

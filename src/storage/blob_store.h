@@ -36,7 +36,9 @@ class BlobStore {
   void set_reserved_bytes(uint64_t byte_count) { engine_.budget.set_reserved_bytes(byte_count); }
   // True if the reserved space exceeds TargetOptions::max_backlog_bytes.
   bool is_backlog_full();
-  uint64_t get_pending_disk_cost() const { return engine_.scheduler.get_pending_cost(); }
+  GetTargetLoadReply get_load() const {
+    return {engine_.scheduler.get_pending_cost(), engine_.scheduler.get_oldest_permit_age()};
+  }
   void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
   TargetDirectory& get_directory() const { return *engine_.directory; }
   const BlobIndex& get_index() const { return engine_.index; }

@@ -151,7 +151,7 @@ class TargetService {
   }
 
   Task<Result<GetTargetLoadReply>> get_load(const Identity& /*caller*/, GetTargetLoadRequest /*request*/) {
-    co_return GetTargetLoadReply{store_.get_pending_disk_cost()};
+    co_return store_.get_load();
   }
 
   Task<> follow_map(TargetId target_id) {

@@ -16,13 +16,15 @@ namespace {
 constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
-// A put that takes longer than this, and than most, is overdue. At twice that age it moves to another target,
+// A put that takes longer than this, and than most, is overdue. It moves to another target,
 constexpr Duration kMinOverdueAge = 250ms;
 // unless more targets have overdue puts, which means that the cluster or the writer is busy.
 constexpr size_t kMaxSlowTargetCount = 2;
-// The slow target must also be marked as unhealthy, or have far more work than this many others.
+// The slow target must also be marked as unhealthy, or have a far longer delay than this many others.
 constexpr size_t kMaxComparedTargetCount = 12;
 constexpr Duration kOverdueCheckInterval = 125ms;
+// A stripe then waits for a slow target, which may be the only one with space.
+constexpr int kMaxMoveCount = 3;
 // Taking turns does not balance busy disks if a blob is this large, so it goes to the least busy of a few.
 constexpr uint64_t kMinRankedUnitSize = kMiB;
 constexpr size_t kRankedTargetCount = 4;
@@ -105,20 +107,20 @@ Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions option
   finished.notify_all();
 }
 
-Task<> BlobWriter::diagnose_target(TargetId target_id) {
-  const bool is_sick = co_await is_load_outlier(connection_, monitor_, target_id,
-                                                write_set_.list_members(kMaxComparedTargetCount));
-  diagnoses_[target_id].sick_until = get_time() + (is_sick ? 2 * kMinOverdueAge : 0s);
+Task<> BlobWriter::check_load(TargetId target_id, Duration put_age) {
+  const bool is_slow = co_await is_load_outlier(connection_, monitor_, target_id,
+                                                write_set_.list_members(kMaxComparedTargetCount), put_age);
+  load_checks_[target_id].slow_until = get_time() + (is_slow ? 2 * kMinOverdueAge : 0s);
 }
 
-bool BlobWriter::is_target_sick(TargetId target_id) {
+bool BlobWriter::is_target_slow(TargetId target_id, Duration put_age) {
   const TargetInfo& target = *connection_.get_map()->find_target(target_id);
   if (target.state != TargetState::kUp || target.health != TargetHealth::kHealthy) return true;
-  if (get_time() >= diagnoses_[target_id].next_query_time) {
-    diagnoses_[target_id].next_query_time = get_time() + kMinOverdueAge;
-    diagnosis_tasks_.spawn(diagnose_target(target_id));
+  if (get_time() >= load_checks_[target_id].next_query_time) {
+    load_checks_[target_id].next_query_time = get_time() + kOverdueCheckInterval;
+    load_check_tasks_.spawn(check_load(target_id, put_age));
   }
-  return get_time() < diagnoses_[target_id].sick_until;
+  return get_time() < load_checks_[target_id].slow_until;
 }
 
 Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
@@ -142,8 +144,8 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
           ++overdue_put_counts_[overdue_target_ids.emplace_back(put.choice.target_id)];
       }
       if (!overdue_target_ids.empty() && overdue_put_counts_.size() <= kMaxSlowTargetCount &&
-          std::ranges::all_of(overdue_target_ids, std::bind_front(&BlobWriter::is_target_sick, this)) &&
-          was_overdue && age >= 2 * overdue_age && can_move()) {
+          std::ranges::all_of(overdue_target_ids, [&](TargetId id) { return is_target_slow(id, age); }) &&
+          was_overdue && can_move()) {
         co_return;
       }
     }
@@ -219,19 +221,20 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
                    options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions(),
                    put_finished));
     }
-    // Units move only once, so that a write still succeeds if all targets are slow.
     const auto can_move = [&] {
-      return !stripe.has_left_slow_target &&
+      return stripe.move_count < kMaxMoveCount &&
              can_move_units(stripe, puts, placement, failed_target_ids, options.allows_weak_placement);
     };
     co_await wait_for_puts(puts, put_finished, can_move);
+    stripe.move_count += put_tasks.size() > 0;
     put_tasks.cancel_all();
 
     std::vector<PendingUnit> failed_units;
     for (size_t index = 0; index < units.size(); ++index) {
       if (!puts[index].reply) {
         RIDGE_RECORD_BRANCH("put left a slow target");
-        stripe.has_left_slow_target = stripe.has_busy_target = true;
+        stripe.has_busy_target = true;
+        monitor_.record_slowness(puts[index].choice.target_id);
         puts[index].reply = make_error(ErrorCode::kTimeout, "{} is slow",
                                        get_server_name(*connection_.get_map(), puts[index].choice.target_id));
       }

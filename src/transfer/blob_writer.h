@@ -75,12 +75,12 @@ class BlobWriter {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
     Deferral deferral = Deferral::kGranted;
     bool has_busy_target = false;  // In the last attempt.
-    bool has_left_slow_target = false;
+    int move_count = 0;            // The attempts that left a slow target.
   };
 
-  struct Diagnosis {
+  struct LoadCheck {
     TimePoint next_query_time = TimePoint::min();
-    TimePoint sick_until = TimePoint::min();
+    TimePoint slow_until = TimePoint::min();
   };
 
   // The put of one unit.
@@ -97,9 +97,9 @@ class BlobWriter {
                                                     std::span<const TargetId> failed_target_ids);
   Task<> put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished);
   // Returns the latest verdict, and starts to renew one that is not recent.
-  bool is_target_sick(TargetId target_id);
-  Task<> diagnose_target(TargetId target_id);
-  // Returns once each put has a reply, or the rest are on a few sick targets
+  bool is_target_slow(TargetId target_id, Duration put_age);
+  Task<> check_load(TargetId target_id, Duration put_age);
+  // Returns once each put has a reply, or the rest are on a few slow targets
   // and `can_move` accepts these.
   Task<> wait_for_puts(std::span<const Put> puts, Condition& finished, absl::FunctionRef<bool()> can_move);
   // True if healthy targets can take the units of `stripe` whose `puts` have no reply.
@@ -115,8 +115,8 @@ class BlobWriter {
   DiskMonitor disk_monitor_;
   WriteSet write_set_;
   absl::flat_hash_map<TargetId, size_t> overdue_put_counts_;
-  absl::flat_hash_map<TargetId, Diagnosis> diagnoses_;
-  TaskGroup diagnosis_tasks_;
+  absl::flat_hash_map<TargetId, LoadCheck> load_checks_;
+  TaskGroup load_check_tasks_;
 };
 
 }  // namespace ridge

@@ -11,11 +11,15 @@ namespace {
 
 // A paused target must not hold up a writer that has other choices.
 constexpr CallOptions kCallOptions{.timeout = 150ms};
-constexpr uint64_t kOutlierFactor = 8;
+// An outlier's oldest disk operation is older than the upper quartile of its peers' times this factor, plus
+// this margin.
+constexpr int kOutlierFactor = 2;
+constexpr Duration kOutlierMargin = 350ms;
 
 struct TargetLoad {
   TargetId target_id{};
   uint64_t pending_cost = UINT64_MAX;
+  std::optional<Duration> oldest_io_age;  // Unknown without an answer.
 };
 
 Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id) {
@@ -24,7 +28,7 @@ Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monito
   if (target == nullptr || target->state != TargetState::kUp || monitor.is_suspect(target_id)) co_return load;
   const auto reply = co_await connection.call_target(target_id, GetTargetLoadRequest{}, kCallOptions);
   if (reply)
-    load.pending_cost = reply->pending_cost;
+    load = {target_id, reply->pending_cost, reply->oldest_io_age};
   else if (!reply.has_error_code(ErrorCode::kTimeout))
     monitor.record_failure(target_id);
   co_return load;
@@ -44,19 +48,19 @@ Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, 
 }
 
 Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id,
-                           std::vector<TargetId> peer_ids) {
+                           std::vector<TargetId> peer_ids, Duration request_age) {
   std::erase(peer_ids, target_id);
   if (peer_ids.empty()) co_return false;
   std::vector<Task<TargetLoad>> queries;
   queries.reserve(peer_ids.size() + 1);
   for (const TargetId peer_id : peer_ids) queries.push_back(query_load(connection, monitor, peer_id));
   queries.push_back(query_load(connection, monitor, target_id));
-  std::vector<uint64_t> costs;
+  std::vector<Duration> ages;
   // A query without an answer may be waiting behind a large put.
   for (const TargetLoad& load : co_await when_all(std::move(queries)))
-    costs.push_back(load.pending_cost == UINT64_MAX ? kChunkSize : load.pending_cost);
-  std::sort(costs.begin(), costs.end() - 1);
-  co_return costs.back() > kOutlierFactor* costs[peer_ids.size() * 3 / 4];
+    ages.push_back(load.oldest_io_age.value_or(request_age));
+  std::sort(ages.begin(), ages.end() - 1);
+  co_return ages.back() > kOutlierMargin + kOutlierFactor* ages[(peer_ids.size() - 1) * 3 / 4];
 }
 
 }  // namespace ridge

@@ -8,6 +8,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kSuspicionPeriod = 5s;
+constexpr Duration kMaxSuspicionPeriod = 40s;
+constexpr Duration kRelapsePeriod = 10s;
 constexpr Duration kMinHedgeDelay = 20ms;
 constexpr int64_t kMaxHedgeDebtBytes = 2 * kMiB;
 constexpr int64_t kReadBytesPerHedgedByte = 10;
@@ -15,16 +17,27 @@ constexpr Duration kTransferTimePerByte = 10ns;
 
 }  // namespace
 
-void TargetMonitor::record_failure(TargetId target_id) { failure_times_[target_id] = get_time(); }
+void TargetMonitor::record_failure(TargetId target_id) {
+  TimePoint& end_time = suspicions_[target_id].end_time;
+  end_time = std::max(end_time, get_time() + kSuspicionPeriod);
+}
+
+void TargetMonitor::record_slowness(TargetId target_id) {
+  if (is_suspect(target_id)) return;
+  auto& [end_time, period] = suspicions_[target_id];
+  const bool is_relapse = get_time() < end_time + kRelapsePeriod;
+  period = std::clamp(is_relapse ? 2 * period : 0s, kSuspicionPeriod, kMaxSuspicionPeriod);
+  end_time = get_time() + period;
+}
 
 bool TargetMonitor::is_suspect(TargetId target_id) const {
-  const auto failure = failure_times_.find(target_id);
-  return failure != failure_times_.end() && get_time() - failure->second < kSuspicionPeriod;
+  const auto suspicion = suspicions_.find(target_id);
+  return suspicion != suspicions_.end() && get_time() < suspicion->second.end_time;
 }
 
 std::vector<TargetId> TargetMonitor::list_suspects(size_t max_count) const {
   std::vector<TargetId> target_ids;
-  for (const auto& [target_id, time] : failure_times_) {
+  for (const auto& [target_id, suspicion] : suspicions_) {
     if (is_suspect(target_id)) target_ids.push_back(target_id);
   }
   std::ranges::sort(target_ids);

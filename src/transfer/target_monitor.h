@@ -13,6 +13,9 @@ namespace ridge {
 class TargetMonitor {
  public:
   void record_failure(TargetId target_id);
+  // Like a failure, but the suspicion lasts twice as long after each relapse, because a disk that is avoided
+  // looks healthy.
+  void record_slowness(TargetId target_id);
   // True for a short time after a failure. Suspect targets are tried last.
   bool is_suspect(TargetId target_id) const;
   std::vector<TargetId> list_suspects(size_t max_count) const;
@@ -25,7 +28,12 @@ class TargetMonitor {
   bool take_hedge_budget(uint64_t byte_count);
 
  private:
-  absl::flat_hash_map<TargetId, TimePoint> failure_times_;
+  struct Suspicion {
+    TimePoint end_time = TimePoint::min();
+    Duration slow_period{};  // Of the last record_slowness().
+  };
+
+  absl::flat_hash_map<TargetId, Suspicion> suspicions_;
   Duration mean_read_latency_ = 20ms;
   int64_t hedge_debt_bytes_ = 0;
 };
