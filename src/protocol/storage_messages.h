@@ -121,9 +121,16 @@ struct ListBlobsRequest {
   uint32_t max_count = 0;  // 0, or a value above kMaxListedBlobCount, means kMaxListedBlobCount.
 };
 
+// How long a write took, and how many bytes its disk wrote in that time.
+struct WriteSample {
+  uint64_t byte_count = 0;
+  Duration duration{};
+};
+
 struct GetTargetLoadReply {
   uint64_t pending_cost = 0;  // Of the running and waiting disk operations, in bytes.
-  Duration oldest_io_age{};   // As in TargetStatus.
+  WriteSample oldest_write;   // Of those in progress, so far. Its `byte_count` is an upper bound.
+  WriteSample mean_write;     // Of the recent ones.
 };
 
 // Asks how busy the target's disk is. Safe to retry.

@@ -148,6 +148,7 @@ Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class) {
     co_return make_error(ErrorCode::kBusy, "{} bytes wait to be written to {}",
                          engine_.budget.get_claimed_bytes(), options_.directory);
   }
+  const auto measurement = write_meter_.track_write(record.header.blob_size);
   NewRecordList records(1);
   records.front().record = std::move(record);
   co_return co_await engine_.writer.append_records(std::move(records), DataAge::kNew);

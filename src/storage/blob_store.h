@@ -12,6 +12,7 @@
 #include "storage/resync_cache.h"
 #include "storage/scrubber.h"
 #include "storage/target.h"
+#include "storage/write_meter.h"
 
 namespace ridge::storage {
 
@@ -37,7 +38,8 @@ class BlobStore {
   // True if the reserved space exceeds TargetOptions::max_backlog_bytes.
   bool is_backlog_full();
   GetTargetLoadReply get_load() const {
-    return {engine_.scheduler.get_pending_cost(), engine_.scheduler.get_oldest_permit_age()};
+    return {engine_.scheduler.get_pending_cost(), write_meter_.get_oldest_write(),
+            write_meter_.get_mean_write()};
   }
   void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
   TargetDirectory& get_directory() const { return *engine_.directory; }
@@ -56,6 +58,7 @@ class BlobStore {
   Engine engine_;
   ResyncCache resync_cache_;
   ReadCache read_cache_;
+  WriteMeter write_meter_;
   ReadCoalescer read_coalescer_{engine_.reader, engine_.index};
   absl::flat_hash_set<BlobId> active_put_ids_;
   Condition put_finished_;

@@ -5,8 +5,6 @@
 namespace ridge::storage {
 namespace {
 
-// A larger record is a batch of its own.
-constexpr uint64_t kMaxBatchSize = 4 * kMiB;
 // Further streams start batches of at least this size, and only while batches take less than this time. So
 // they never lengthen the queue of a slow disk (journal/252-server-data-path.md).
 constexpr size_t kMaxParallelStreamCount = 4;

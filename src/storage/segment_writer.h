@@ -8,6 +8,9 @@
 
 namespace ridge::storage {
 
+// A larger record is a batch of its own.
+inline constexpr uint64_t kMaxBatchSize = 4 * kMiB;
+
 using NewRecordList = std::vector<NewRecord>;
 
 // Data that is moved has outlived the data that was written with it, so it gets segments of its own. Deleting

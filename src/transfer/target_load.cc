@@ -11,15 +11,16 @@ namespace {
 
 // A paused target must not hold up a writer that has other choices.
 constexpr CallOptions kCallOptions{.timeout = 150ms};
-// An outlier's oldest disk operation is older than the upper quartile of its peers' times this factor, plus
-// this margin.
+// An outlier's oldest write has taken this many times as long as its peers would need, plus this margin.
 constexpr int kOutlierFactor = 2;
 constexpr Duration kOutlierMargin = 350ms;
+// The part of the mean write time that may not depend on the size.
+constexpr double kMinWriteTimeRatio = 0.25;
 
 struct TargetLoad {
   TargetId target_id{};
   uint64_t pending_cost = UINT64_MAX;
-  std::optional<Duration> oldest_io_age;  // Unknown without an answer.
+  std::optional<GetTargetLoadReply> reply;
 };
 
 Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id) {
@@ -28,10 +29,16 @@ Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monito
   if (target == nullptr || target->state != TargetState::kUp || monitor.is_suspect(target_id)) co_return load;
   const auto reply = co_await connection.call_target(target_id, GetTargetLoadRequest{}, kCallOptions);
   if (reply)
-    load = {target_id, reply->pending_cost, reply->oldest_io_age};
+    load = {target_id, reply->pending_cost, *reply};
   else if (!reply.has_error_code(ErrorCode::kTimeout))
     monitor.record_failure(target_id);
   co_return load;
+}
+
+// Returns the time that a disk with `mean_write` needs for `byte_count` bytes.
+Duration estimate_write_time(WriteSample mean_write, uint64_t byte_count) {
+  const double ratio = static_cast<double>(byte_count) / static_cast<double>(mean_write.byte_count + 1);
+  return std::chrono::duration_cast<Duration>(mean_write.duration * std::max(ratio, kMinWriteTimeRatio));
 }
 
 }  // namespace
@@ -55,12 +62,16 @@ Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor
   queries.reserve(peer_ids.size() + 1);
   for (const TargetId peer_id : peer_ids) queries.push_back(query_load(connection, monitor, peer_id));
   queries.push_back(query_load(connection, monitor, target_id));
-  std::vector<Duration> ages;
+  const std::vector<TargetLoad> loads = co_await when_all(std::move(queries));
   // A query without an answer may be waiting behind a large put.
-  for (const TargetLoad& load : co_await when_all(std::move(queries)))
-    ages.push_back(load.oldest_io_age.value_or(request_age));
-  std::sort(ages.begin(), ages.end() - 1);
-  co_return ages.back() > kOutlierMargin + kOutlierFactor* ages[(peer_ids.size() - 1) * 3 / 4];
+  const WriteSample write =
+      loads.back().reply ? loads.back().reply->oldest_write : WriteSample{0, request_age};
+  std::vector<Duration> peer_times;
+  for (const TargetLoad& peer : std::span(loads).first(peer_ids.size()))
+    peer_times.push_back(peer.reply ? estimate_write_time(peer.reply->mean_write, write.byte_count)
+                                    : request_age);
+  std::ranges::sort(peer_times);
+  co_return write.duration > kOutlierMargin + kOutlierFactor* peer_times[(peer_times.size() - 1) * 3 / 4];
 }
 
 }  // namespace ridge

@@ -15,8 +15,8 @@ inline constexpr uint64_t kLargeUnitSize = 192 * kKiB;
 Task<std::vector<TargetId>> sort_targets_by_load(ClusterConnection& connection, TargetMonitor& monitor,
                                                  std::vector<TargetId> target_ids);
 
-// True if the oldest disk operation of `target_id` is far older than that of three quarters of `peer_ids`.
-// That tells a slow disk from a cluster in which all disks have queues. A target that does not answer counts
+// True if the oldest write of `target_id` has taken far longer than three quarters of `peer_ids` would need
+// for the same bytes. That tells a slow disk from one with a long queue. A target that does not answer counts
 // with `request_age`, the time for which the caller has waited.
 Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor, TargetId target_id,
                            std::vector<TargetId> peer_ids, Duration request_age);

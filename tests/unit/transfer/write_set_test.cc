@@ -92,6 +92,20 @@ SIMULATION_TEST_F(WriteSets, ASlowHungOrPausedMemberHoldsNoWriteForASecond) {
   }
 }
 
+SIMULATION_TEST_F(WriteSets, AHungMemberAmongBusyOnesHoldsNoWriteForASecond) {
+  co_await start(6);
+  for (const std::string& name : cluster->get_storage_names())
+    cluster->get_host(name).get_disk().set_conditions({.latency = {40ms, 40ms}});
+  TaskGroup stores;
+  for (int index = 0; index < 400; ++index) {
+    if (index == 100) cluster->get_host("storage-0").get_disk().set_conditions({.latency = {1h, 1h}});
+    stores.spawn(store_stripe(256 * kKiB));
+    co_await sleep_for(10ms);
+  }
+  co_await stores.join();
+  EXPECT_LT(max_latency, 1s);
+}
+
 SIMULATION_TEST_F(WriteSets, NoPutIsRepeatedIfAllDisksAreSlow) {
   co_await start();
   for (const std::string& name : cluster->get_storage_names())
