@@ -119,7 +119,9 @@ class ClusterConnection::Implementation {
     }
     if (reply) co_return reply;
     Error error = reply.error();
-    if (error.code == ErrorCode::kUnreachable && reporter_) reporter_->record_failure(target_id);
+    // A caller with a short timeout gives up before the silence counts as kUnreachable.
+    if ((error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kTimeout) && reporter_)
+      reporter_->record_failure(target_id);
     if (error.code == ErrorCode::kNotLeader)
       error = make_error(ErrorCode::kUnreachable, "the server does not have target {}", target_id);
     co_return add_context(std::move(error), get_server_name(*map_, target_id));

@@ -10,7 +10,7 @@
 namespace ridge::storage {
 namespace {
 
-constexpr uint64_t kMaxGroupSpan = 1 * kMiB;
+constexpr uint64_t kMaxGroupSpan = 512 * kKiB;
 constexpr size_t kMaxGroupBlobCount = 4096;
 // Up to this many unrequested bytes between a header and the data cost less than a second read.
 constexpr uint32_t kMaxSkippedSize = 32 * kKiB;

@@ -23,6 +23,7 @@ constexpr size_t kMaxSlowTargetCount = 2;
 // The slow target must also be marked as unhealthy, or have a far longer delay than this many others.
 constexpr size_t kMaxComparedTargetCount = 12;
 constexpr Duration kOverdueCheckInterval = 125ms;
+constexpr Duration kVerdictPollInterval = 25ms;
 // A stripe then waits for a slow target, which may be the only one with space.
 constexpr int kMaxMoveCount = 3;
 // Taking turns does not balance busy disks if a blob is this large, so it goes to the least busy of a few.
@@ -149,7 +150,9 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
         co_return;
       }
     }
-    co_await finished.wait_for(kOverdueCheckInterval);
+    co_await finished.wait_for(load_check_tasks_.size() > 0 && !overdue_target_ids.empty()
+                                   ? kVerdictPollInterval
+                                   : kOverdueCheckInterval);
   }
 }
 

@@ -17,6 +17,7 @@ constexpr Duration kMaxBackgroundHedgeDelay = 10s;
 // How often a client's pending read asks whether its server is an outlier.
 constexpr Duration kOutlierCheckInterval = 100ms;
 constexpr Duration kMinBackgroundHedgeDelay = 400ms;
+constexpr Duration kMaxRebuildHedgeDelay = 300ms;
 
 enum class Method : uint8_t { kDirect, kOtherCopy, kParity };
 
@@ -245,9 +246,17 @@ Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t
   std::ranges::stable_partition(source_indexes,
                                 [&](size_t index) { return is_healthy(get_unit(layer, index)); });
 
+  // A stripe has few spare units, so a client's late hedges cannot multiply the load, and need no budget.
+  const bool is_client = io_class_ == IoClass::kClient;
+  const TimePoint start_time = get_time();
+  const auto may_hedge = [&] {
+    return (is_client && get_time() - start_time >= kMaxRebuildHedgeDelay) ||
+           monitor_.take_hedge_budget(layer.unit_size);
+  };
+  const Duration hedge_delay = get_hedge_delay(layer.unit_size);
   auto results = co_await race_attempts<Bytes>(
-      layer.units.size(), source_indexes.size(), get_hedge_delay(layer.unit_size),
-      [&] { return monitor_.take_hedge_budget(layer.unit_size); },
+      layer.units.size(), source_indexes.size(),
+      is_client ? std::min(hedge_delay, kMaxRebuildHedgeDelay) : hedge_delay, may_hedge,
       [&](size_t index) { return read_rebuild_source(layer, source_indexes[index]); });
   if (!results) co_return add_context(results.error(), context + " has too few units to rebuild from");
   std::vector<std::optional<Bytes>> units(get_stripe_width(layer));

@@ -35,10 +35,15 @@ Task<TargetLoad> query_load(ClusterConnection& connection, TargetMonitor& monito
   co_return load;
 }
 
-// Returns the time that a disk with `mean_write` needs for `byte_count` bytes.
-Duration estimate_write_time(WriteSample mean_write, uint64_t byte_count) {
-  const double ratio = static_cast<double>(byte_count) / static_cast<double>(mean_write.byte_count + 1);
-  return std::chrono::duration_cast<Duration>(mean_write.duration * std::max(ratio, kMinWriteTimeRatio));
+// Returns the time that a disk with `load` needs for `byte_count` bytes.
+Duration estimate_write_time(const GetTargetLoadReply& load, uint64_t byte_count) {
+  const auto scale_duration = [&](WriteSample write) {
+    const double ratio = static_cast<double>(byte_count) / static_cast<double>(write.byte_count + 1);
+    return std::chrono::duration_cast<Duration>(write.duration * std::max(ratio, kMinWriteTimeRatio));
+  };
+  // The mean lags if all disks have just become slow.
+  return std::max(scale_duration(load.mean_write),
+                  std::min(scale_duration(load.oldest_write), load.oldest_write.duration));
 }
 
 }  // namespace
@@ -64,12 +69,12 @@ Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor
   queries.push_back(query_load(connection, monitor, target_id));
   const std::vector<TargetLoad> loads = co_await when_all(std::move(queries));
   // A query without an answer may be waiting behind a large put.
+  request_age += kCallOptions.timeout;
   const WriteSample write =
       loads.back().reply ? loads.back().reply->oldest_write : WriteSample{0, request_age};
   std::vector<Duration> peer_times;
   for (const TargetLoad& peer : std::span(loads).first(peer_ids.size()))
-    peer_times.push_back(peer.reply ? estimate_write_time(peer.reply->mean_write, write.byte_count)
-                                    : request_age);
+    peer_times.push_back(peer.reply ? estimate_write_time(*peer.reply, write.byte_count) : request_age);
   std::ranges::sort(peer_times);
   co_return write.duration > kOutlierMargin + kOutlierFactor* peer_times[(peer_times.size() - 1) * 3 / 4];
 }
