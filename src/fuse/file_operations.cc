@@ -53,8 +53,8 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   const auto handle = get_handle(request, info.fh);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   const size_t size = data.size();
-  if (offset + size > kMaxBatchedFileSize && std::exchange(handle->is_save_batched, false))
-    request.get_context().save_batcher.remove_thread(request.get_thread_id());
+  if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
+    std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
   // For O_APPEND the kernel's offset is only the size that this host saw last.
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
     RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));
@@ -103,18 +103,15 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
 }
 
 Task<> save_in_batch(const Request& request, FileHandle& handle) {
-  StepBatcher& batcher = request.get_context().save_batcher;
-  handle.is_save_batched = false;
-  co_await batcher.wait_for_batch(request.get_thread_id());
+  co_await std::exchange(handle.save_batcher, nullptr)->wait_for_batch(request.get_thread_id());
   co_await handle.file.flush();
-  (handle.is_create_deferred ? batcher : request.get_context().create_batcher)
-      .expect_thread(request.get_thread_id());
+  handle.next_batcher->expect_thread(request.get_thread_id());
 }
 
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
-  if (handle->is_save_batched) co_await save_in_batch(request, *handle);
+  if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   co_return co_await handle->file.sync();
 }
 
@@ -124,7 +121,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   const auto handle = get_handle(request, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
-  if (handle->is_save_batched) co_await save_in_batch(request, *handle);
+  if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   Status sync_status;
   if (handle->file.is_writable()) {
     if (co_await handle->file.flush() &&

@@ -4,12 +4,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <map>
 #include <memory>
 
 #include "client/client.h"
 #include "client/namespace/lookup_prefetcher.h"
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
+#include "fuse/directory_placer.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
@@ -47,9 +49,9 @@ struct FileHandle {
   // The owners that took a lock through this handle, and have not closed it since.
   absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
   bool is_leased = false;
-  // The file is new and small, and has had no fsync or close.
-  bool is_save_batched = false;
-  bool is_create_deferred = false;
+  // Set while the file is new and small, and has had no fsync or close.
+  StepBatcher* save_batcher = nullptr;
+  StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.
   TaskGroup initial_refresh;
 };
 
@@ -76,11 +78,11 @@ struct MountContext {
 
   PageCache page_cache{client, session, refresher, notification_threads};
   DirectoryNodes directory_nodes;
+  DirectoryPlacer directory_placer;
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
   std::pair<pid_t, TimePoint> last_not_found_reply;
-  StepBatcher create_batcher;
-  StepBatcher save_batcher;
+  std::map<ShardId, WriteBatchers> write_batchers;
   PendingCreates pending_creates;
   bool defers_creates = false;
   StreamDetector read_streams;

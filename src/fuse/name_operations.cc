@@ -178,10 +178,16 @@ Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device
 }
 
 Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
-  co_return co_await reply_with_entry(
-      request, link.name,
-      co_await request.get_namespace().make_directory(request.get_credentials(), link.directory_id, link.name,
-                                                      mode & ALLPERMS));
+  DirectoryPlacer& placer = request.get_context().directory_placer;
+  Result<InodeReply> reply = co_await request.get_namespace().create(
+      {.header = {request.get_credentials()},
+       .directory_id = link.directory_id,
+       .name = link.name,
+       .type = FileType::kDirectory,
+       .mode = mode & ALLPERMS,
+       .directory_shard_id = placer.choose_shard(link.directory_id, request.get_thread_id())});
+  if (reply) placer.record_directory(link.directory_id, request.get_thread_id(), reply->attributes.inode_id);
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {

@@ -35,18 +35,23 @@ void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delive
   }
 }
 
-// A create follows the failed lookup of its name.
-void measure_round_trip(const Request& request) {
+// Also measures the round trip since the failed lookup that precedes a create.
+WriteBatchers& get_create_batchers(const Request& request, const Link& link) {
   MountContext& context = request.get_context();
+  WriteBatchers& batchers = context.write_batchers[get_shard_id(link.directory_id)];
   const auto [thread_id, reply_time] = std::exchange(context.last_not_found_reply, {});
-  if (thread_id == 0 || thread_id != request.get_thread_id()) return;
-  for (StepBatcher* batcher : {&context.create_batcher, &context.save_batcher})
+  if (thread_id == 0 || thread_id != request.get_thread_id()) return batchers;
+  for (StepBatcher* batcher : {&batchers.creates, &batchers.saves})
     batcher->record_round_trip(get_time() - reply_time);
+  return batchers;
 }
 
-void expect_save(const Request& request, const fuse_file_info& info) {
-  request.get_context().files.get(info.fh)->is_save_batched = true;
-  request.get_context().save_batcher.expect_thread(request.get_thread_id());
+void expect_save(const Request& request, uint64_t handle_id, StepBatcher& save_batcher,
+                 StepBatcher& next_batcher) {
+  const auto handle = request.get_context().files.get(handle_id);
+  handle->save_batcher = &save_batcher;
+  handle->next_batcher = &next_batcher;
+  save_batcher.expect_thread(request.get_thread_id());
 }
 
 Task<Status> open_created_file(Request& request, PendingCreates::Create& create, fuse_file_info info) {
@@ -61,7 +66,8 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, create.recall_count));
   register_file(request.get_context(), std::move(*file), info);
-  expect_save(request, info);
+  if (create.batchers != nullptr)
+    expect_save(request, info.fh, create.batchers->saves, create.batchers->creates);
   finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), has_changed);
   co_return {};
 }
@@ -123,13 +129,12 @@ std::optional<OpenFile> defer_create(const Request& request, const Link& link, i
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
   MountContext& context = request.get_context();
-  measure_round_trip(request);
+  WriteBatchers& batchers = get_create_batchers(request, link);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
     const fuse_entry_param entry = to_entry(file->get_cached_attributes());
     register_file(context, std::move(*file), info);
     context.pending_creates.record_deferred_create();
-    context.files.get(info.fh)->is_create_deferred = true;
-    expect_save(request, info);
+    expect_save(request, info.fh, batchers.saves, batchers.saves);
     finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
     co_return {};
   }
@@ -140,12 +145,16 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
     request.reply(fuse_reply_err, ENOSYS);
     co_return {};
   }
+  // The other threads must not need the lock of this directory.
+  if (!context.pending_creates.has_concurrent_creates())
+    co_await batchers.creates.wait_for_batch(request.get_thread_id());
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
   const fuse_entry_param entry = to_entry(file.get_cached_attributes());
   co_await context.page_cache.prepare_size_reply(file.get_inode_id(), entry.attr.st_size);
   register_file(context, std::move(file), info);
+  expect_save(request, info.fh, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(), context.files.get(info.fh));
   finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);
   co_return {};
@@ -162,7 +171,7 @@ Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
   MountContext& context = request.get_context();
-  measure_round_trip(request);
+  WriteBatchers& batchers = get_create_batchers(request, link);
   const pid_t thread_id = request.get_thread_id();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   // The kernel repeats a call only once, however long that takes.
@@ -181,9 +190,10 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
                                              .link_count = 1});
     context.pending_creates.add_create(
         *inode_id, thread_id, flags, recall_count,
-        create_in_batch(context.create_batcher, thread_id,
+        create_in_batch(batchers.creates, thread_id,
                         context.client.open_file(credentials, std::move(link), *flags | O_EXCL,
-                                                 mode & ALLPERMS, *inode_id)));
+                                                 mode & ALLPERMS, *inode_id)),
+        &batchers);
     request.reply(fuse_reply_entry, &entry);
     co_return {};
   }

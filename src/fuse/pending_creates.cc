@@ -26,9 +26,9 @@ void PendingCreates::record_handle(InodeId directory_id, pid_t thread_id, std::w
 }
 
 void PendingCreates::add_create(InodeId inode_id, pid_t thread_id, std::optional<int> flags,
-                                uint64_t recall_count, Task<Result<OpenFile>> task) {
-  tasks_.spawn(
-      run_create({inode_id, thread_id}, std::make_shared<Create>(flags, recall_count), std::move(task)));
+                                uint64_t recall_count, Task<Result<OpenFile>> task, WriteBatchers* batchers) {
+  tasks_.spawn(run_create({inode_id, thread_id}, std::make_shared<Create>(flags, recall_count, batchers),
+                          std::move(task)));
 }
 
 Task<> PendingCreates::run_create(Key key, std::shared_ptr<Create> create, Task<Result<OpenFile>> task) {

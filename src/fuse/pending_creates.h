@@ -5,6 +5,7 @@
 
 #include "client/open_file.h"
 #include "fuse/bounded_cache.h"
+#include "fuse/step_batcher.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -20,7 +21,8 @@ class PendingCreates {
   struct Create {
     // Those of open(2). Absent if the mount may not inspect the caller, and then `file` is open with O_RDWR.
     std::optional<int> flags;
-    uint64_t recall_count = 0;  // PageCache::get_recall_count() before the request was sent.
+    uint64_t recall_count = 0;          // PageCache::get_recall_count() before the request was sent.
+    WriteBatchers* batchers = nullptr;  // If the create was batched.
     std::optional<Result<OpenFile>> file;
     Event finished;
     Event taken;
@@ -28,6 +30,7 @@ class PendingCreates {
 
   // Returns true once several threads have created files in one directory at the same time.
   bool record_create(InodeId directory_id, pid_t thread_id, bool may_defer_creates);
+  bool has_concurrent_creates() const { return concurrent_create_count_ > 0; }
   void record_deferred_create() { concurrent_create_count_ = 0; }
   // Call it when the FUSE_CREATE of record_create() has opened `handle`.
   void record_handle(InodeId directory_id, pid_t thread_id, std::weak_ptr<void> handle);
@@ -37,7 +40,7 @@ class PendingCreates {
 
   // Runs `task`, and keeps its result for the thread's next open of the inode.
   void add_create(InodeId inode_id, pid_t thread_id, std::optional<int> flags, uint64_t recall_count,
-                  Task<Result<OpenFile>> task);
+                  Task<Result<OpenFile>> task, WriteBatchers* batchers = nullptr);
   // Returns null unless the inode's create is still running.
   std::shared_ptr<Create> find_running_create(InodeId inode_id) const;
   // Returns null unless the thread has a finished create that permits an open with `flags`.

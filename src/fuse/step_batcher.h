@@ -35,4 +35,10 @@ class StepBatcher {
   Condition released_;
 };
 
+// For the directories of one shard.
+struct WriteBatchers {
+  StepBatcher creates;
+  StepBatcher saves;
+};
+
 }  // namespace ridge

@@ -127,6 +127,8 @@ struct CreateRequest {
   // If not zero, the id of the new regular file. It is kConflict unless the id is from one of the session's
   // last two reservations with this leader. Not for CreateMode::kReplace.
   InodeId reserved_id{};
+  // If it names a shard, a new directory is placed there.
+  ShardId directory_shard_id{};
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

@@ -176,7 +176,8 @@ Task<Status> plan_create(Namespace& services, Plan& plan, const CreateRequest& r
   planned.parent = inspection.directory;
   if (request.type == FileType::kDirectory) {
     RIDGE_CO_TRY(check_metadata_space(services.shard));
-    RIDGE_CO_ASSIGN(planned.inode_id, co_await services.allocator.allocate_directory_id());
+    RIDGE_CO_ASSIGN(planned.inode_id,
+                    co_await services.allocator.allocate_directory_id(request.directory_shard_id));
     Inode directory = make_requested_inode(plan.caller, request, planned.parent, planned.inode_id,
                                            get_runtime().get_wall_time());
     planned.attributes = get_attributes(directory);

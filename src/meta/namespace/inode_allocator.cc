@@ -81,8 +81,10 @@ Status InodeAllocator::claim_reserved_id(SessionId session_id, InodeId inode_id)
   return make_error(ErrorCode::kConflict, "inode id {} is not reserved for the session", inode_id);
 }
 
-Task<Result<InodeId>> InodeAllocator::allocate_directory_id() {
-  const auto shard_id = static_cast<ShardId>(directory_count_++ % shard_.get_map().get_shard_count() + 1);
+Task<Result<InodeId>> InodeAllocator::allocate_directory_id(ShardId shard_id) {
+  const uint32_t shard_count = shard_.get_map().get_shard_count();
+  if (shard_id == ShardId{} || to_integer(shard_id) > shard_count)
+    shard_id = static_cast<ShardId>(directory_count_++ % shard_count + 1);
   if (is_run_exhausted(next_directory_ids_[shard_id])) {
     RIDGE_CO_ASSIGN(const AllocateInodeRunReply run,
                     co_await shard_.get_connection().call_shard(shard_id, AllocateInodeRunRequest{}));

@@ -21,6 +21,7 @@ CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
 SYS_OPENAT2 = 437
 IORING_OP_OPENAT = 18
 AT_FDCWD = -100
+SHARD_SHIFT = 48
 
 
 def create_concurrently(directory: Path) -> None:
@@ -130,6 +131,24 @@ def test_create_without_o_excl_survives_concurrent_unlinks(directories: Director
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(create_and_unlink, range(4)))
     assert os.listdir(directories[0]) == []
+
+
+def test_directories_of_concurrent_threads_share_a_shard(directories: Directories) -> None:
+    barrier = threading.Barrier(4, timeout=60)
+
+    def make_directory(path: Path) -> int:
+        """Returns its shard."""
+        path.mkdir()
+        return path.stat().st_ino >> SHARD_SHIFT
+
+    def make_rank_directory(rank: int) -> int:
+        shard_id = make_directory(directories[0] / f"rank-{rank}")
+        barrier.wait()
+        return shard_id
+
+    with ThreadPoolExecutor(4) as pool:
+        assert len(set(pool.map(make_rank_directory, range(4)))) == 1
+    assert len({make_directory(directories[1] / str(index)) for index in range(8)}) > 1
 
 
 def test_ranks_publish_in_one_directory_with_parallel_renames(shared_cluster: Cluster,
