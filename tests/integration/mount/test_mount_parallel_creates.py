@@ -21,7 +21,7 @@ CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
 SYS_OPENAT2 = 437
 IORING_OP_OPENAT = 18
 AT_FDCWD = -100
-SHARD_SHIFT = 48
+SHARD_SHIFT = 54
 
 
 def create_concurrently(directory: Path) -> None:
