@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <coroutine>
 #include <exception>
 #include <optional>
@@ -10,7 +11,11 @@ namespace task_internal {
 
 template <typename T>
 struct ReturnSlot {
-  void return_value(T result) { value.emplace(std::move(result)); }
+  // A parameter of type T would add a temporary to the coroutine's frame for each co_return statement.
+  template <std::convertible_to<T> Value = T>
+  void return_value(Value&& result) {
+    value.emplace(std::forward<Value>(result));
+  }
   T take_value() { return std::move(*value); }
   std::optional<T> value;
 };
