@@ -6,6 +6,7 @@
 #include "admin/cluster_view.h"
 #include "protocol/change_log.h"
 #include "protocol/collection_messages.h"
+#include "protocol/quota_messages.h"
 #include "protocol/storage_messages.h"
 
 namespace ridge {
@@ -29,6 +30,13 @@ Task<Result<CheckShardReply>> check_shard(ClusterConnection& connection, CheckSh
     RIDGE_CO_ASSIGN(CheckShardReply reply, co_await connection.call_shard(shard_id, request));
     if (reply.is_finished) co_return reply;
     request.check_id = reply.check_id;
+  }
+}
+
+Task<Result<CheckUsageRequest::Reply>> check_usage(ClusterConnection& connection, ShardId shard_id) {
+  for (const CheckUsageRequest request{get_runtime().get_random()()};;) {
+    RIDGE_CO_ASSIGN(CheckUsageRequest::Reply reply, co_await connection.call_shard(shard_id, request));
+    if (reply.is_finished) co_return reply;
   }
 }
 
@@ -111,6 +119,11 @@ Task<Result<CheckReport>> check_cluster(NamespaceClient& client, ClusterConnecti
     report.blob_count += shard.checked_blob_count;
     add_violations(report, shard.violation_count, std::move(shard.violations));
   }
+
+  RIDGE_CO_ASSIGN(const auto usage_checks,
+                  co_await run_on_shards<CheckUsageRequest::Reply>(
+                      connection, std::bind_front(check_usage, std::ref(connection))));
+  for (const auto& check : usage_checks) add_violations(report, check.violations.size(), check.violations);
 
   TaskGroup tasks;
   for (const TargetInfo& target : map->targets) {

@@ -31,7 +31,7 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kNotPermitted, EPERM},
     {ErrorCode::kRefused, EPERM},
     {ErrorCode::kNoSpace, ENOSPC},
-    {ErrorCode::kNoSpace, EDQUOT},
+    {ErrorCode::kQuotaExceeded, EDQUOT},
     {ErrorCode::kWouldBlock, EAGAIN},
     {ErrorCode::kInterrupted, EINTR},
     {ErrorCode::kStaleHandle, ESTALE},

@@ -44,6 +44,7 @@ enum class ErrorCode : uint8_t {
   kCorrupt,          // A checksum does not match.
   kDataUnavailable,  // No reachable blob holds the current bytes.
   kWrongShard,       // The name belongs to another partition of its directory. Nothing was changed.
+  kQuotaExceeded,    // EDQUOT. Nothing was changed.
 };
 
 struct Error {

@@ -17,9 +17,11 @@ void add_mirror_commands(CommandLine& command_line);
 void add_mount_command(CommandLine& command_line);
 void add_namespace_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_quota_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);
 void add_secret_commands(CommandLine& command_line);
 void add_server_commands(CommandLine& command_line);
 void add_status_commands(CommandLine& command_line);
+void add_top_command(CommandLine& command_line);
 
 }  // namespace ridge

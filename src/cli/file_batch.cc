@@ -27,16 +27,15 @@ bool is_selected(const Selection& selection, FileType type) {
   return selection.types == Selection::Types::kAll;
 }
 
-Error make_type_error(const Selection& selection, FileType type) {
-  if (selection.types == Selection::Types::kDirectories) return {ErrorCode::kNotDirectory, "not a directory"};
-  if (type == FileType::kDirectory)
-    return {ErrorCode::kIsDirectory, "is a directory; pass -r for the files below it"};
-  return {ErrorCode::kInvalidArgument, "not a regular file"};
-}
-
 Task<> skip_entry() { co_return; }
 
 }  // namespace
+
+Error make_type_error(const Selection& selection, bool is_directory) {
+  if (selection.types == Selection::Types::kDirectories) return {ErrorCode::kNotDirectory, "not a directory"};
+  if (is_directory) return {ErrorCode::kIsDirectory, "is a directory; pass -r for the files below it"};
+  return {ErrorCode::kInvalidArgument, "not a regular file"};
+}
 
 FileBatch::Job::~Job() {
   if (--batch_.job_count_ == 0) batch_.state_changed_.notify_all();
@@ -77,6 +76,9 @@ Task<Result<ExitCode>> FileBatch::create_and_run(const GlobalOptions& global, co
     while (!batch.is_body_finished_ && (!batch.is_stopping() || (should_drain && batch.job_count_ > 0))) {
       co_await batch.state_changed_.wait();
     }
+    // The threads of MountedFiles may be blocked in system calls, so the body cannot be cancelled.
+    if (!batch.is_body_finished_ && options.works_without_key && !batch.has_session())
+      std::_Exit(static_cast<int>(co_await batch.finish()));
   }
   co_return co_await batch.finish();
 }
@@ -84,8 +86,11 @@ Task<Result<ExitCode>> FileBatch::create_and_run(const GlobalOptions& global, co
 Task<Status> FileBatch::connect_and_run(const Body& body) {
   RIDGE_CO_ASSIGN(const std::optional<Operand> first_operand, co_await operands_.peek_operand());
   if (!first_operand) co_return {};
-  RIDGE_CO_ASSIGN(session_,
-                  co_await Session::connect(select_config_path(global_, *first_operand), options_.timeout));
+  const std::string config_path = select_config_path(global_, *first_operand);
+  if (options_.works_without_key && global_.config_path.empty() &&
+      (!first_operand->mount_config_path.empty() || first_operand->error) && !load_client_config(config_path))
+    co_return co_await body(*this);
+  RIDGE_CO_ASSIGN(session_, co_await Session::connect(config_path, options_.timeout));
   resolver_.emplace(*session_);
   co_return co_await body(*this);
 }
@@ -148,7 +153,8 @@ Task<bool> FileBatch::wait_for_admission() {
 Task<> FileBatch::report_failure(FileName name, Error error, Json fields) {
   report_.add_failure(name, error, fields);
   if (error.code == ErrorCode::kUnauthenticated) stop(error);
-  if (is_stopping() || (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable))
+  if (is_stopping() || !has_session() ||
+      (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable))
     co_return;
   if (const Status status = co_await session_->check_reachability(); !status) stop(status.error());
 }
@@ -248,7 +254,7 @@ Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection,
   const bool should_walk = selection.is_recursive && type == FileType::kDirectory;
   const bool should_visit_root = is_selected(selection, type) && !should_skip_root;
   if (!should_walk && !should_visit_root)
-    co_await report_failure(get_file_name(root), make_type_error(selection, type));
+    co_await report_failure(get_file_name(root), make_type_error(selection, type == FileType::kDirectory));
   if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
   if (should_walk) co_await walk_directory(root, selection, visitor);
   if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);

@@ -21,6 +21,8 @@ struct FileCommandOptions {
   bool is_quiet = false;     // Successes have a line of text only with --verbose.
   bool writes_data = false;  // Standard output carries file contents, so results never go there.
   std::optional<Duration> timeout;
+  // If no configuration is readable and the first PATH is inside a mount, the body runs without a Session.
+  bool works_without_key = false;
 };
 
 // Which entries a command visits.
@@ -38,6 +40,9 @@ struct Selection {
   bool should_visit_inode_once = false;  // Skips further hard links below directories.
   bool is_postorder = false;             // A directory is visited after its contents.
 };
+
+// Returns the error for an operand that `selection` does not include.
+Error make_type_error(const Selection& selection, bool is_directory);
 
 class FileBatch {
  public:
@@ -63,6 +68,7 @@ class FileBatch {
   static Result<ExitCode> run(const GlobalOptions& global, const FileArguments& arguments,
                               const FileCommandOptions& options, const Body& body);
 
+  bool has_session() const { return session_ != nullptr; }
   Session& get_session() { return *session_; }
   PathResolver& get_resolver() { return *resolver_; }
   Output& get_output() { return output_; }

@@ -3,25 +3,27 @@
 #include <fmt/format.h>
 
 #include "admin/cluster_view.h"
+#include "cli/mounted_files.h"
 
 namespace ridge {
 namespace {
 
 class FileWait {
  public:
-  explicit FileWait(FileBatch& batch) : batch_(batch), session_(batch.get_session()) {}
+  explicit FileWait(FileBatch& batch) : batch_(batch) {}
 
   Task<Status> run() {
-    ClusterMap map = *session_.get_connection().get_map();
+    if (!batch_.has_session()) co_return co_await run_without_key();
+    ClusterMap map = *session_->get_connection().get_map();
     RIDGE_CO_TRY(co_await batch_.visit_entries({.is_recursive = true},
                                                std::bind_front(&FileWait::wait_for_entry, this)));
     // A server that stopped during the wait may hold files that had already passed.
     while (!batch_.is_stopping() && !batch_.get_report().has_failures()) {
       RIDGE_CO_ASSIGN(ClusterView view,
-                      co_await fetch_cluster_view(session_.get_connection(), ProbeMode::kSkipStraggler));
+                      co_await fetch_cluster_view(session_->get_connection(), ProbeMode::kSkipStraggler));
       if (has_same_readable_blobs(map, view.map)) break;
       map = std::move(view.map);
-      FileAdmin admin(session_.get_client().get_shard_caller(), session_.get_credentials());
+      FileAdmin admin(session_->get_client().get_shard_caller(), session_->get_credentials());
       TaskGroup tasks;
       for (const InodeId inode_id : protected_inode_ids_) {
         co_await tasks.join(FileBatch::kMaxConcurrentFileCount - 1);
@@ -34,42 +36,66 @@ class FileWait {
 
  private:
   std::string describe_wait_causes() const {
-    const ClusterConnection& connection = session_.get_connection();
+    if (session_ == nullptr) return {};
+    const ClusterConnection& connection = session_->get_connection();
     const std::vector<std::string> names = list_down_servers(*connection.get_map());
     return (names.empty() ? "" : fmt::format("; unreachable: {}", fmt::join(names, " "))) +
            (connection.get_settings().is_resync_paused ? "; resync is paused" : "");
   }
 
-  // Returns false if the file was removed, or the command has timed out.
+  Task<Status> run_without_key() {
+    MountedFiles files(batch_);
+    for (bool is_first_pass = true;; is_first_pass = false) {
+      RIDGE_CO_TRY(co_await files.visit_entries(
+          {.is_recursive = true}, std::bind_front(&FileWait::wait_for_mounted_file, this, is_first_pass)));
+      if (batch_.is_stopping() || batch_.get_report().has_failures()) co_return {};
+      RIDGE_CO_ASSIGN(const bool should_repeat, co_await files.have_servers_changed());
+      if (!should_repeat) co_return {};
+    }
+  }
+
+  Task<Status> wait_for_mounted_file(bool should_report, MountedFiles& files, const Operand& file) {
+    const int64_t timeout_ms = std::clamp<int64_t>((batch_.get_deadline() - get_time()) / 1ms, 0, UINT32_MAX);
+    const Result<WaitOutcome> outcome =
+        co_await files.query<WaitOutcome>(file, kWaitQueryPrefix + std::to_string(timeout_ms));
+    RIDGE_CO_ASSIGN(const bool is_protected, check_outcome(outcome, file.text));
+    if (is_protected && should_report) batch_.get_report().add_success(get_file_name(file), "protected");
+    co_return {};
+  }
+
   Task<Result<bool>> wait_for_inode(FileAdmin& admin, InodeId inode_id, std::string_view name) {
-    const Result<WaitOutcome> outcome = co_await admin.wait_for_resync(inode_id, batch_.get_deadline());
-    if (outcome.has_error_code(ErrorCode::kStaleHandle)) co_return false;
-    if (!outcome) co_return outcome.error();
+    co_return check_outcome(co_await admin.wait_for_resync(inode_id, batch_.get_deadline()), name);
+  }
+
+  // Returns false if the file was removed, or the command has timed out.
+  Result<bool> check_outcome(const Result<WaitOutcome>& outcome, std::string_view name) {
+    if (outcome.has_error_code(ErrorCode::kStaleHandle)) return false;
+    if (!outcome) return outcome.error();
     switch (*outcome) {
       case WaitOutcome::kProtected:
-        co_return true;
+        return true;
       case WaitOutcome::kPending:
         break;
       case WaitOutcome::kLost:
-        co_return make_error(ErrorCode::kDataUnavailable, "some bytes are lost; see 'ridge lost list'");
+        return make_error(ErrorCode::kDataUnavailable, "some bytes are lost; see 'ridge lost list'");
       case WaitOutcome::kUnplaceable:
-        co_return make_error(ErrorCode::kNoSpace,
-                             "cannot be placed: too few failure domains are up, or they have no space");
+        return make_error(ErrorCode::kNoSpace,
+                          "cannot be placed: too few failure domains are up, or they have no space");
       case WaitOutcome::kNotRedundant:
-        co_return make_error(ErrorCode::kInvalidArgument,
-                             "has no redundancy, so resync cannot protect it; add a mirror or parity with "
-                             "'ridge mirror extend', or clear the flag nosync");
+        return make_error(ErrorCode::kInvalidArgument,
+                          "has no redundancy, so resync cannot protect it; add a mirror or parity with "
+                          "'ridge mirror extend', or clear the flag nosync");
     }
     if (!batch_.is_stopping())
       batch_.stop(make_error(ErrorCode::kTimeout, "timeout: {} is not yet protected{}", name,
                              describe_wait_causes()));
-    co_return false;
+    return false;
   }
 
   Task<Status> wait_for_entry(const StoreEntry& entry) {
     const InodeId inode_id = entry.attributes.inode_id;
     RIDGE_CO_ASSIGN(const bool is_protected,
-                    co_await wait_for_inode(session_.get_file_admin(), inode_id, entry.text));
+                    co_await wait_for_inode(session_->get_file_admin(), inode_id, entry.text));
     if (!is_protected) co_return {};
     protected_inode_ids_.push_back(inode_id);
     batch_.get_report().add_success(get_file_name(entry), "protected");
@@ -80,13 +106,13 @@ class FileWait {
     const std::string name = fmt::format("inode {}", inode_id);
     const Result<bool> result = co_await wait_for_inode(admin, inode_id, name);
     if (result) co_return;
-    const Result<std::string> path = co_await session_.get_namespace().get_path(inode_id);
+    const Result<std::string> path = co_await session_->get_namespace().get_path(inode_id);
     const std::string& text = path ? *path : name;
     co_await batch_.report_failure({text, text}, result.error());
   }
 
   FileBatch& batch_;
-  Session& session_;
+  Session* const session_ = batch_.has_session() ? &batch_.get_session() : nullptr;
   std::deque<InodeId> protected_inode_ids_;
 };
 

@@ -77,6 +77,8 @@ int main(int argument_count, char** arguments) {
   add_layout_commands(command_line);
   add_mirror_commands(command_line);
   add_status_commands(command_line);
+  add_quota_commands(command_line);
+  add_top_command(command_line);
   add_server_commands(command_line);
   add_repair_commands(command_line);
   add_metadata_commands(command_line);

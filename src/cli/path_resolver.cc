@@ -51,8 +51,10 @@ Task<Result<StoreEntry>> PathResolver::resolve_entry(std::string path, SymlinkMo
   bool needs_full_resolution = !is_entry_name(get_base_name(path));
   if (!needs_full_resolution) {
     RIDGE_CO_ASSIGN(entry.link, co_await resolve_link(path));
-    RIDGE_CO_ASSIGN(const InodeReply reply,
-                    co_await names.lookup(credentials, entry.link.directory_id, entry.link.name));
+    const Result<InodeReply> result =
+        co_await names.lookup(credentials, entry.link.directory_id, entry.link.name);
+    if (!result) co_return add_search_context(result.error(), path.substr(0, path.rfind('/')));
+    const InodeReply& reply = *result;
     entry.attributes = reply.attributes;
     needs_full_resolution = reply.attributes.type == FileType::kSymlink &&
                             (must_be_directory || symlink_mode == SymlinkMode::kFollow);

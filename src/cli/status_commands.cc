@@ -132,7 +132,9 @@ Result<ExitCode> run_resync_wait(const GlobalOptions& global, const WaitArgument
   if (arguments.paths.empty() && arguments.list_path.empty()) {
     return run_cluster_command(global, std::bind_front(run_cluster_wait, wait_for_resync), arguments.timeout);
   }
-  return FileBatch::run(global, arguments, {.is_quiet = true, .timeout = arguments.timeout}, wait_for_files);
+  return FileBatch::run(global, arguments,
+                        {.is_quiet = true, .timeout = arguments.timeout, .works_without_key = true},
+                        wait_for_files);
 }
 
 }  // namespace

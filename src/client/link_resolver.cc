@@ -47,7 +47,7 @@ Task<Result<InodeId>> LinkResolver::resolve_directory(Credentials credentials, R
   co_return reply.attributes.inode_id;
 }
 
-// Returns nullopt if a component is anything but the name of a directory.
+// Returns nullopt if a component is anything but the name of a directory that the caller may look up.
 Task<Result<std::optional<InodeId>>> LinkResolver::walk_directories(const Credentials& credentials,
                                                                     std::string_view path) {
   const std::vector<std::string> components =
@@ -65,6 +65,7 @@ Task<Result<std::optional<InodeId>>> LinkResolver::walk_directories(const Creden
     }
     const std::vector<Result<InodeReply>> replies = co_await when_all(std::move(lookups));
     for (size_t step = 0; step < replies.size() && parent_ids[step] == directory_id; ++step, ++index) {
+      if (replies[step].has_error_code(ErrorCode::kPermissionDenied)) co_return std::optional<InodeId>();
       RIDGE_CO_TRY(replies[step]);
       const Attributes& entry = replies[step]->attributes;
       if (entry.type != FileType::kDirectory) co_return std::optional<InodeId>();

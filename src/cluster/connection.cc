@@ -6,6 +6,10 @@
 #include "cluster/map_changes.h"
 #include "cluster/reachability_reporter.h"
 #include "cluster/running_clock.h"
+#include "protocol/lease_messages.h"
+#include "protocol/mirror_messages.h"
+#include "protocol/namespace_messages.h"
+#include "protocol/shard_admin_messages.h"
 
 namespace ridge {
 namespace {
@@ -24,6 +28,10 @@ bool is_leader_lost(const Error& error) {
   return error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kUnreachable ||
          error.code == ErrorCode::kTimeout;
 }
+
+// These wait for an event, so their duration is no latency.
+constexpr std::array kLongPollMethods = {PollRecallsRequest::kMethod, SetLockRequest::kMethod,
+                                         WaitForFileRequest::kMethod, WaitForShardRequest::kMethod};
 
 }  // namespace
 
@@ -231,7 +239,8 @@ Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect(Conn
 }
 
 ClusterConnection::ClusterConnection(std::unique_ptr<Implementation> implementation)
-    : implementation_(std::move(implementation)) {
+    : implementation_(std::move(implementation)),
+      load_reporter_(*this, implementation_->options_.client_name) {
   if (implementation_->options_.key.identity.role >= ReportUnreachableRequest::kMinimumRole)
     implementation_->reporter_.emplace(*this);
 }
@@ -257,17 +266,33 @@ Task<> ClusterConnection::wait_for_map_change(uint64_t known_epoch) {
   return implementation_->wait_for_map_change(known_epoch);
 }
 
+Task<Result<ReceivedMessage>> ClusterConnection::measure_call(Task<Result<ReceivedMessage>> call,
+                                                              uint64_t written_bytes) {
+  const TimePoint start_time = get_time();
+  Result<ReceivedMessage> reply = co_await call;
+  load_reporter_.add_load(*implementation_->options_.load_owner,
+                          measure_request(start_time, reply ? reply->attachments.size() : 0, written_bytes));
+  co_return reply;
+}
+
 Task<Result<ReceivedMessage>> ClusterConnection::call_shard_encoded(ShardId shard_id, MethodId method,
                                                                     EncodedMessage request) {
-  return implementation_->call_shard(shard_id, method, std::move(request),
-                                     implementation_->options_.shard_timeout,
-                                     {.silence_timeout = kLeaderSilenceTimeout});
+  auto call = implementation_->call_shard(shard_id, method, std::move(request),
+                                          implementation_->options_.shard_timeout,
+                                          {.silence_timeout = kLeaderSilenceTimeout});
+  if (!implementation_->options_.load_owner || shard_id == kRootShard ||
+      std::ranges::count(kLongPollMethods, method) > 0)
+    return call;
+  return measure_call(std::move(call), 0);
 }
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_target_encoded(TargetId target_id, MethodId method,
                                                                      EncodedMessage request,
                                                                      CallOptions options) {
-  return implementation_->call_target(target_id, method, std::move(request), options);
+  const uint64_t written_bytes = request.attachments.size();
+  auto call = implementation_->call_target(target_id, method, std::move(request), options);
+  if (!implementation_->options_.load_owner) return call;
+  return measure_call(std::move(call), written_bytes);
 }
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_node_encoded(const Address& address, Route route,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/load_reporter.h"
 #include "layout/cluster_map.h"
 #include "layout/write_shape.h"
 #include "protocol/root_messages.h"
@@ -20,6 +21,9 @@ struct ConnectionOptions {
   // How long call_shard() waits for a shard's leader.
   Duration shard_timeout = 60s;
   WriteShapeOptions write_shape;
+  std::string client_name;  // For load reports.
+  // If set, the requests for names and contents are reported as its load.
+  std::optional<LoadOwner> load_owner;
 };
 
 // Routes requests to shard leaders and targets, and keeps a copy of the cluster map up to date. Clients,
@@ -73,11 +77,13 @@ class ClusterConnection {
   }
 
   RpcClient& get_rpc_client();
+  LoadReporter& get_load_reporter() { return load_reporter_; }
 
  private:
   class Implementation;
   explicit ClusterConnection(std::unique_ptr<Implementation> implementation);
 
+  Task<Result<ReceivedMessage>> measure_call(Task<Result<ReceivedMessage>> call, uint64_t written_bytes);
   Task<Result<ReceivedMessage>> call_shard_encoded(ShardId shard_id, MethodId method, EncodedMessage request);
   Task<Result<ReceivedMessage>> call_target_encoded(TargetId target_id, MethodId method,
                                                     EncodedMessage request, CallOptions options);
@@ -85,6 +91,7 @@ class ClusterConnection {
                                                   EncodedMessage request, CallOptions options);
 
   std::unique_ptr<Implementation> implementation_;
+  LoadReporter load_reporter_;
 };
 
 }  // namespace ridge

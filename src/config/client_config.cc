@@ -11,6 +11,17 @@
 #include "protocol/write_set_messages.h"
 
 namespace ridge {
+namespace {
+
+void set_load_labels(ConnectionOptions& options) {
+  std::array<char, kMaxLoadNameLength + 1> host_name{};
+  ::gethostname(host_name.data(), kMaxLoadNameLength);
+  options.client_name = host_name.data();
+  const char* job_id = std::getenv(kJobVariable);
+  options.load_owner = {::geteuid(), job_id != nullptr ? job_id : ""};
+}
+
+}  // namespace
 
 Result<std::string> find_client_config(const std::string& path) {
   const char* variable = std::getenv(kConfigVariable);
@@ -57,6 +68,7 @@ Result<ConnectionOptions> load_client_config(const std::string& path) {
   Result<Key> key = parse_key(key_text);
   if (!key) return add_context(key.error(), key_path);
   options.key = std::move(*key);
+  set_load_labels(options);
   if (is_accessible_to_others(key_path)) {
     spdlog::warn("{} contains a key and is accessible to all users; run 'chmod o= {}'", key_path, key_path);
   }

@@ -1,6 +1,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/operations.h"
+#include "fuse/queries.h"
 
 namespace ridge {
 namespace {
@@ -111,6 +112,13 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
   request.mark_as_repeatable();
+  if (name.starts_with(kQueryPrefix)) {
+    std::string reply;
+    RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
+        request.get_credentials(), inode_id, std::move(name), reply)));
+    reply_with_xattr_bytes(request, reply, capacity);
+    co_return {};
+  }
   RIDGE_CO_TRY(check_xattr_namespace(name));
   RIDGE_CO_ASSIGN(const std::string value, co_await request.get_namespace().get_xattr(
                                                request.get_credentials(), inode_id, std::move(name)));

@@ -55,6 +55,7 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   const size_t size = data.size();
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
     std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
+  request.count_written_bytes(size);
   // For O_APPEND the kernel's offset is only the size that this host saw last.
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
     RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));

@@ -13,8 +13,10 @@
 #include "fuse/directory_nodes.h"
 #include "fuse/directory_placer.h"
 #include "fuse/inode_refresher.h"
+#include "fuse/load_recorder.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
+#include "fuse/query_service.h"
 #include "fuse/step_batcher.h"
 #include "fuse/stream_detector.h"
 #include "runtime/task_group.h"
@@ -102,6 +104,8 @@ struct MountContext {
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
   // When each thread last got ESTALE, after which the kernel repeats its path lookup once.
   BoundedCache<pid_t, TimePoint> stale_error_times;
+  QueryService queries{client};
+  LoadRecorder load_recorder{client.get_connection().get_load_reporter()};
   TimePoint next_log_time = TimePoint::min();
 
   TaskGroup background_tasks;

@@ -57,9 +57,18 @@ Request::Request(fuse_req_t request)
     : request_(request),
       context_(ridge::get_context(request)),
       caller_(*fuse_req_ctx(request)),
-      node_id_(context_.session.get_request_node_id()) {
+      node_id_(context_.session.get_request_node_id()),
+      load_caller_(context_.load_recorder.identify_caller(caller_.pid, caller_.uid)) {
   resolve_node_move();
   fuse_req_interrupt_func(request_, handle_interrupt, this);
+}
+
+Request::~Request() {
+  reply(fuse_reply_err, EIO);
+  // A release has no caller, and would count as a request of root.
+  if (load_caller_ != nullptr && (caller_.pid != 0 || caller_.uid != 0 || read_bytes_ + written_bytes_ > 0))
+    context_.load_recorder.record_load(*load_caller_,
+                                       measure_request(start_time_, read_bytes_, written_bytes_));
 }
 
 // After a move the thread uses the node. After a failed move it repeats its path lookup from the start.
@@ -89,6 +98,7 @@ Credentials Request::get_credentials() const {
 
 Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   if (request_ == nullptr) co_return;
+  read_bytes_ += data.size();
   // libfuse adds one vector for the header.
   if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
   absl::InlinedVector<iovec, 16> vectors;
@@ -118,6 +128,7 @@ void Request::finish(const Status& status) {
 }
 
 Task<Status> Request::run_until_interrupted(Task<Status> task) {
+  load_caller_.reset();  // The wait is no latency.
   std::optional<Status> status;
   TaskGroup group;
   group.spawn(store_result(std::move(task), status, &wait_ended_));

@@ -23,7 +23,7 @@ class Request {
  public:
   explicit Request(fuse_req_t request);
   Request(const Request&) = delete;
-  ~Request() { reply(fuse_reply_err, EIO); }
+  ~Request();
 
   MountContext& get_context() const { return context_; }
   Client& get_client() const { return context_.client; }
@@ -43,6 +43,7 @@ class Request {
   }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);
+  void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);
 
@@ -61,6 +62,10 @@ class Request {
   MountContext& context_;
   fuse_ctx caller_;
   NodeId node_id_;
+  std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
+  TimePoint start_time_ = get_time();
+  uint64_t read_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   bool is_repeatable_ = false;
   Event wait_ended_;
   TaskGroup interrupt_monitor_;

@@ -94,7 +94,8 @@ class LayoutEditor {
 
   // Returns kConflict if an append would move a layer across a chunk boundary, or if the file has immediate
   // sync and the write lacks redundancy. The writer then fetches the layout and stores the bytes again.
-  Status apply_write(FileWrite write);
+  // `check_size` may refuse the size that results, before anything changes.
+  Status apply_write(FileWrite write, const std::function<Status(uint64_t)>& check_size = {});
   Status truncate(uint64_t size);
   Status punch_hole(ByteRange range);
   // Makes the bytes of `write` lost. Returns kTooLarge past the limits of UnsavedWrite.

@@ -196,7 +196,7 @@ void LayoutEditor::finish_content_change() {
   finish_edit();
 }
 
-Status LayoutEditor::apply_write(FileWrite write) {
+Status LayoutEditor::apply_write(FileWrite write, const std::function<Status(uint64_t)>& check_size) {
   RIDGE_TRY(check_write(write));
   const uint64_t initial_size = write.should_truncate ? 0 : layout_.size;
   uint64_t new_size = std::max(initial_size, write.minimum_size);
@@ -206,6 +206,7 @@ Status LayoutEditor::apply_write(FileWrite write) {
     new_size = std::max(new_size, get_write_end(chunk_write));
   }
   RIDGE_TRY(check_file_size(new_size));
+  if (check_size) RIDGE_TRY(check_size(new_size));
 
   SyncMode sync_mode = layout_.sync_mode;
   // A write that keeps a protected file protected needs no snapshot.

@@ -62,6 +62,14 @@ std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
                           .link = Link{request.directory_id, request.name}};
 }
 
+std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request) {
+  std::vector<std::string> options;
+  if (request.byte_limit) options.push_back(fmt::format("--bytes {}", *request.byte_limit));
+  if (request.file_limit) options.push_back(fmt::format("--files {}", *request.file_limit));
+  return AuditedOperation{request.should_remove ? "quota remove" : "quota set",
+                          fmt::to_string(fmt::join(options, " ")), request.tree_id};
+}
+
 void AuditScope::append_record(Transaction& transaction, const Result<std::string>& result) const {
   AuditRecord record =
       make_audit_record(identity_, header_.credentials.user_id, operation_->action, operation_->arguments);

@@ -3,6 +3,7 @@
 #include "meta/shard.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/quota_messages.h"
 
 namespace ridge {
 
@@ -14,11 +15,12 @@ struct AuditedOperation {
   std::optional<Link> link;  // The default is the inode's first name.
 };
 
-// These return nullopt for a request that changes neither a layout nor a policy.
+// These return nullopt for a request that changes no layout, policy or quota.
 std::optional<AuditedOperation> describe_request(const ChangeMirrorsRequest& request);
 std::optional<AuditedOperation> describe_request(const RestoreFileRequest& request);
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request);
 std::optional<AuditedOperation> describe_request(const CreateRequest& request);
+std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request);
 
 // While it exists, the transaction that stores the request's result also appends an audit record. So each
 // request has exactly one record, whether it succeeds or is refused, however often it is retried. The handler

@@ -39,6 +39,7 @@ struct Inode {
   uint32_t xattr_list_size = 0;
   bool is_linkable = false;       // It was created without a name, and has not had one yet.
   InodeId former_directory_id{};  // Where a file without a name was created or last had one.
+  uint64_t size_at_unlink = 0;  // Of a file that has lost its last name. Quotas count only its later growth.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

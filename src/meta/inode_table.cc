@@ -9,13 +9,14 @@ constexpr size_t kMaxCachedDirectoryCount = 16384;
 
 std::string make_inode_key(InodeId inode_id) { return make_key(KeyPrefix::kInode, inode_id); }
 
-Result<Inode> read_inode(Transaction& transaction, InodeId inode_id) {
+}  // namespace
+
+Result<Inode> InodeTable::read_inode(Transaction& transaction, InodeId inode_id) {
   std::optional<Inode> inode = load_record<Inode>(transaction, make_inode_key(inode_id));
+  last_charge_ = {inode_id, inode ? get_charge(*inode) : Charge()};
   if (!inode) return make_error(ErrorCode::kStaleHandle, "inode {} no longer exists", inode_id);
   return std::move(*inode);
 }
-
-}  // namespace
 
 Inode* InodeTable::find_cached_directory(Transaction& transaction, InodeId directory_id) {
   leases_.record_read(directory_id);
@@ -28,6 +29,11 @@ Inode* InodeTable::find_cached_directory(Transaction& transaction, InodeId direc
 Result<Inode> InodeTable::load(Transaction& transaction, InodeId inode_id) {
   if (const Inode* directory = find_cached_directory(transaction, inode_id)) return *directory;
   return read_inode(transaction, inode_id);
+}
+
+void InodeTable::update_charge(Transaction& transaction, InodeId inode_id, const Charge& charge) {
+  if (last_charge_.first != inode_id) std::ignore = read_inode(transaction, inode_id);
+  ledger_.replace_charge(transaction, inode_id, std::exchange(last_charge_.second, charge), charge);
 }
 
 Result<Inode> InodeTable::load_file(Transaction& transaction, InodeId inode_id) {
@@ -52,6 +58,7 @@ void InodeTable::store_layout(Transaction& transaction, const Inode& inode) {
 
 void InodeTable::store(Transaction& transaction, const Inode& inode) {
   if (change_observer_) change_observer_(inode.id, &inode);
+  update_charge(transaction, inode.id, get_charge(inode));
   store_layout(transaction, inode);
   if (!inode.directory) return;
   changed_directory_ids_.erase(inode.id);
@@ -63,6 +70,7 @@ void InodeTable::store(Transaction& transaction, const Inode& inode) {
 void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
   if (change_observer_) change_observer_(inode_id, nullptr);
   leases_.recall_all_leases(inode_id);
+  update_charge(transaction, inode_id, {});
   transaction.erase(make_inode_key(inode_id));
   if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
 }
@@ -92,6 +100,7 @@ void InodeTable::flush_deferred_writes(Transaction& transaction) {
     transaction.put(make_inode_key(directory_id), encode(directories_.at(directory_id).inode));
   }
   changed_directory_ids_.clear();
+  ledger_.flush(transaction);
 }
 
 }  // namespace ridge

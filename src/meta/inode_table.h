@@ -10,15 +10,17 @@
 
 #include "meta/inode.h"
 #include "meta/lease_table.h"
+#include "meta/quota/usage_ledger.h"
 #include "replica/transaction.h"
 
 namespace ridge {
 
 // A session's new inodes come from aligned runs of this many consecutive ids.
 inline constexpr uint64_t kInodeRunLength = 1024;
+inline constexpr InodeId kEndInodeId{UINT64_MAX};
 
 // The inodes of one shard. Directories are cached, and are written once for each log entry.
-// Storing or erasing an inode recalls its leases.
+// Storing or erasing an inode recalls its leases, and updates the UsageLedger.
 class InodeTable {
  public:
   // `inode` is null if it was erased.
@@ -27,12 +29,15 @@ class InodeTable {
   explicit InodeTable(LeaseTable& leases) : leases_(leases) {}
 
   void set_change_observer(ChangeObserver observer) { change_observer_ = std::move(observer); }
+  UsageLedger& get_ledger() { return ledger_; }
 
   // Returns kStaleHandle if the inode does not exist on this shard.
   Result<Inode> load(Transaction& transaction, InodeId inode_id);
   // Also returns kIsDirectory or kInvalidArgument if it is not a regular file.
   Result<Inode> load_file(Transaction& transaction, InodeId inode_id);
   void store(Transaction& transaction, const Inode& inode);
+  // Saves store() a read. No inode may have had the id.
+  void mark_as_new(InodeId inode_id) { last_charge_ = {inode_id, {}}; }
   // store() for a file whose names and contents are unchanged. It does not call the observer.
   void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
@@ -59,7 +64,9 @@ class InodeTable {
     uint64_t version = 0;
   };
 
+  Result<Inode> read_inode(Transaction& transaction, InodeId inode_id);
   Inode* find_cached_directory(Transaction& transaction, InodeId directory_id);
+  void update_charge(Transaction& transaction, InodeId inode_id, const Charge& charge);
 
   ChangeObserver change_observer_;
   LeaseTable& leases_;
@@ -67,6 +74,8 @@ class InodeTable {
   uint64_t committed_version_ = 0;
   absl::node_hash_map<InodeId, CachedDirectory> directories_;
   absl::btree_set<InodeId> changed_directory_ids_;
+  UsageLedger ledger_;
+  std::pair<InodeId, Charge> last_charge_;  // Of the inode that was loaded or stored last.
 };
 
 }  // namespace ridge

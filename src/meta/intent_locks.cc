@@ -52,4 +52,10 @@ void IntentLocks::set_entry_lock(const std::string& key, bool is_locked) {
   }
 }
 
+std::vector<InodeId> IntentLocks::list_locked_inodes() const {
+  std::vector<InodeId> inode_ids(inode_ids_.begin(), inode_ids_.end());
+  std::ranges::sort(inode_ids);
+  return inode_ids;
+}
+
 }  // namespace ridge

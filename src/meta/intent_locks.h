@@ -6,12 +6,17 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
 #include "runtime/synchronization.h"
 
 namespace ridge {
+
+// Locks of the root directory's shard. Shard 0 has no inodes, so no inode has these ids.
+inline constexpr InodeId kDirectoryMoveLockId{1};
+inline constexpr InodeId kQuotaTableLockId{2};
 
 // The inodes and directory entries that a prepared cross-shard transaction is going to change. Namespace
 // requests neither read nor change them until it is decided, which makes the transaction look atomic.
@@ -26,6 +31,7 @@ class IntentLocks {
   Status check_entry_range(const std::string& begin_key, const std::string& end_key);
   bool is_inode_locked(InodeId inode_id) const { return inode_ids_.contains(inode_id); }
   bool has_inode_locks() const { return !inode_ids_.empty(); }
+  std::vector<InodeId> list_locked_inodes() const;
   // Returns once the inode is not locked, or kBusy at `deadline`. Call it outside any transaction.
   Task<Status> wait_for_inode(InodeId inode_id, TimePoint deadline);
   // These two let a request wait in the same way for something other than a lock.

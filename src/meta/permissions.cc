@@ -1,5 +1,6 @@
 #include "meta/permissions.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 namespace ridge {
@@ -8,9 +9,18 @@ namespace {
 // The uid and gid of a user key that has no group.
 constexpr uint32_t kOverflowId = 65534;
 
+std::string format_access(AccessMask access, bool is_directory) {
+  std::vector<std::string_view> names;
+  if ((access & kReadAccess) != 0) names.emplace_back("read");
+  if ((access & kWriteAccess) != 0) names.emplace_back("write");
+  if ((access & kExecuteAccess) != 0) names.emplace_back(is_directory ? "search" : "execute");
+  return fmt::to_string(fmt::join(names, " and "));
+}
+
+// The message has no name, which the caller might not be allowed to see. The client adds the path.
 // `Subject` is Inode or Attributes.
 template <typename Subject>
-Status check_mode_bits(const Caller& caller, InodeId inode_id, const Subject& subject, AccessMask access) {
+Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask access) {
   const Credentials& credentials = caller.credentials;
   if (credentials.is_prechecked) return {};
   AccessMask granted = subject.mode;
@@ -24,9 +34,11 @@ Status check_mode_bits(const Caller& caller, InodeId inode_id, const Subject& su
     granted >>= 3;
   }
   if ((access & ~granted & S_IRWXO) == 0) return {};
+  const bool is_directory = subject.type == FileType::kDirectory;
   return make_error(ErrorCode::kPermissionDenied,
-                    "permission denied: uid {} needs access {:o} to inode {} (owner {}:{}, mode {:04o})",
-                    credentials.user_id, access, inode_id, subject.user_id, subject.group_id, subject.mode);
+                    "permission denied: uid {} lacks {} permission on the {} (owner {}:{}, mode {:04o})",
+                    credentials.user_id, format_access(access & ~granted, is_directory),
+                    is_directory ? "directory" : "file", subject.user_id, subject.group_id, subject.mode);
 }
 
 void clear_set_id_bits(const Caller& caller, Inode& inode) {
@@ -46,7 +58,7 @@ Status check_ownership_change(const Caller& caller, const AttributeChange& chang
   if (is_privileged(caller) || (!change.user_id && !change.group_id)) return {};
   RIDGE_TRY(check_owner(caller, inode));
   if (change.user_id && *change.user_id != inode.user_id) {
-    return make_error(ErrorCode::kNotPermitted, "only root may change the owner of inode {}", inode.id);
+    return make_error(ErrorCode::kNotPermitted, "only root may change the owner");
   }
   if (change.group_id && *change.group_id != inode.group_id && !is_group_member(caller, *change.group_id)) {
     return make_error(ErrorCode::kNotPermitted, "uid {} is not a member of group {}",
@@ -90,11 +102,11 @@ bool is_group_member(const Caller& caller, uint32_t group_id) {
 }
 
 Status check_access(const Caller& caller, const Inode& inode, AccessMask access) {
-  return check_mode_bits(caller, inode.id, inode, access);
+  return check_mode_bits(caller, inode, access);
 }
 
 Status check_access(const Caller& caller, const Attributes& attributes, AccessMask access) {
-  return check_mode_bits(caller, attributes.inode_id, attributes, access);
+  return check_mode_bits(caller, attributes, access);
 }
 
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access) {
@@ -104,9 +116,8 @@ Status check_content_access(const Caller& caller, const Inode& inode, AccessMask
 
 Status check_owner(const Caller& caller, const Inode& inode) {
   if (is_privileged(caller) || caller.credentials.user_id == inode.user_id) return {};
-  return make_error(ErrorCode::kNotPermitted,
-                    "operation not permitted: uid {} does not own inode {} (owner {})",
-                    caller.credentials.user_id, inode.id, inode.user_id);
+  return make_error(ErrorCode::kNotPermitted, "operation not permitted: uid {} is not the owner (uid {})",
+                    caller.credentials.user_id, inode.user_id);
 }
 
 bool is_removal_restricted(const Caller& caller, const Inode& directory) {

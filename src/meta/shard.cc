@@ -4,14 +4,16 @@
 #include "meta/ancestor_checker.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
+#include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 
 namespace ridge {
 namespace {
 
-// After this time the request goes back to its sender as kBusy.
+// After these times the request goes back to its sender as kBusy.
 constexpr Duration kMaxIntentLockWait = 2s;
+constexpr Duration kMaxQuotaWait = 10s;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
   leases_.set_exclusive_release_hook([this] { intent_locks_->wake_waiters(); });
   add_session_end_hook(
       [this](Transaction&, SessionId session_id) { leases_.recall_session_content_leases(session_id); });
+  quotas_ = std::make_unique<QuotaEnforcer>(*this);
 }
 
 Shard::~Shard() = default;
@@ -79,12 +82,12 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                             bool is_mutation, RequestBody<std::string> body,
                                                             ReplyBarrier* barrier) {
   const Caller caller = make_caller(identity, header.credentials);
-  Status reachability;
+  Status precondition;
   if (caller.is_user_key && subject_id != InodeId{}) {
-    reachability = co_await check_reachability(caller, subject_id);
+    precondition = co_await check_reachability(caller, subject_id);
   }
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
-    RIDGE_TRY(reachability);
+    RIDGE_TRY(precondition);
     return body(context);
   };
   if (is_mutation && acknowledgement_gate_ != nullptr) {
@@ -103,10 +106,16 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
         is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
     LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
     const bool should_wait = intent_locks_->take_wait_request();
+    const std::optional<QuotaEnforcer::Demand> demand = quotas_->take_demand();
     if (result.has_error_code(ErrorCode::kBusy)) {
       leadership_.commit_transaction_without_waiting();
       if (!deadline) deadline = get_time() + kMaxIntentLockWait;
       if (should_wait && co_await intent_locks_->wait_for_release(*deadline)) continue;
+      // The body may have consumed its request, so it can run again only to store a refusal.
+      if (demand)
+        precondition =
+            (co_await with_timeout(kMaxQuotaWait, quotas_->satisfy_demand(*demand))).value_or(Status());
+      if (demand && precondition.has_error_code(ErrorCode::kQuotaExceeded)) continue;
       co_return result;
     }
     if (header.defers_invalidation_wait) dependencies.invalidated_inode_ids.clear();

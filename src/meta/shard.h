@@ -26,6 +26,7 @@ namespace ridge {
 class AncestorChecker;
 class AuditScope;
 class IntentLocks;
+class QuotaEnforcer;
 class SessionTable;
 
 // Valid inside one transaction.
@@ -65,6 +66,7 @@ class Shard {
   SessionTable& get_sessions() { return *sessions_; }
   OpenTable& get_opens() { return opens_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
+  QuotaEnforcer& get_quotas() { return *quotas_; }
   AuditLog& get_audit_log() { return audit_log_; }
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
   const ReceiptAuthority& get_receipts() const { return receipts_; }
@@ -149,6 +151,7 @@ class Shard {
   ReceiptAuthority receipts_;
   AuditLog audit_log_;
   absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;
+  std::unique_ptr<QuotaEnforcer> quotas_;
 };
 
 template <typename Reply>

@@ -13,6 +13,8 @@ constexpr Duration kSampleInterval = 5s;
 constexpr size_t kMaxSampleCount = 1440;  // Two hours, which covers two hourly checkpoints.
 // Any number of viewers and scrapers cause at most one probe of the servers in this time.
 constexpr Duration kOverviewLifetime = 1s;
+// Of each dimension. It bounds the number of time series.
+constexpr uint32_t kMaxLoadRowCount = 100;
 
 HttpResponse make_json_response(const Json& value) {
   return {.content_type = "application/json", .body = format_json(value)};
@@ -89,6 +91,8 @@ Task<HttpResponse> ClusterMonitor::handle_request(const HttpRequest& request) {
   if (request.path == "/api/overview") co_return make_json_response(overview_);
   MetricSet metrics;
   add_cluster_metrics(metrics, overview_["status"]);
+  if (const auto load = co_await connection_->call_shard(kRootShard, GetLoadRequest{kMaxLoadRowCount}))
+    add_load_metrics(metrics, *load);
   co_return metrics.make_response();
 }
 

@@ -134,6 +134,25 @@ void add_replica_metrics(MetricSet& metrics, const GetReplicaStatusReply& reply)
   }
 }
 
+void add_load_metrics(MetricSet& metrics, const GetLoadRequest::Reply& reply) {
+  for (size_t index = 0; index < reply.tables.size(); ++index) {
+    const std::string_view dimension = kLoadDimensionNames.at(index);
+    const std::string_view label =
+        dimension == "job" ? "job_id" : dimension;  // Prometheus sets `job` itself.
+    for (const LoadRow& row : reply.tables[index].rows) {
+      const auto add_sample = [&](std::string_view name, std::string_view help, auto value) {
+        metrics.add_sample(fmt::format("ridge_{}_{}_total", dimension, name), help, value,
+                           {{label, row.name}});
+      };
+      add_sample("requests", "Requests that clients have finished.", row.total.request_count);
+      add_sample("read_bytes", "Bytes that clients have read.", row.total.read_bytes);
+      add_sample("written_bytes", "Bytes that clients have written.", row.total.written_bytes);
+      add_sample("latency_seconds", "Sum of the durations of the requests.",
+                 static_cast<double>(row.total.latency_sum_us) / 1e6);
+    }
+  }
+}
+
 void add_cluster_metrics(MetricSet& metrics, const Json& status) {
   for (const ClusterMetric& metric : kClusterMetrics) {
     const Json& value = status.at(metric.field);

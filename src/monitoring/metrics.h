@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "monitoring/http_server.h"
+#include "protocol/load_messages.h"
 #include "protocol/monitoring_messages.h"
 #include "report/text.h"
 
@@ -33,6 +34,7 @@ class MetricSet {
 void add_process_metrics(MetricSet& metrics);
 void add_target_metrics(MetricSet& metrics, const GetTargetStatusReply& reply);
 void add_replica_metrics(MetricSet& metrics, const GetReplicaStatusReply& reply);
+void add_load_metrics(MetricSet& metrics, const GetLoadRequest::Reply& reply);
 // `status` is a result of describe_cluster().
 void add_cluster_metrics(MetricSet& metrics, const Json& status);
 

@@ -4,6 +4,7 @@
 
 #include "root/format_upgrade.h"
 #include "root/key_registry.h"
+#include "root/load_registry.h"
 #include "root/meta_membership.h"
 #include "root/space_reserver.h"
 #include "root/storage_registry.h"
@@ -70,6 +71,8 @@ class RootService final : public LeaderService {
     service_.add_handler(&space_reserver_, &SpaceReserver::get_activity);
     service_.add_handler(this, &RootService::assign_write_set);
     service_.add_handler(&keys_, &KeyRegistry::list_keys);
+    service_.add_handler(&loads_, &LoadRegistry::add_report);
+    service_.add_handler(&loads_, &LoadRegistry::get_load);
     service_.add_handler(&audit_log_, &AuditLog::read_page);
     tasks_.spawn(run_format_upgrades(state_));
   }
@@ -180,6 +183,7 @@ class RootService final : public LeaderService {
   AuditLog audit_log_;
   KeyRegistry keys_;
   WriteSetAssigner write_sets_;
+  LoadRegistry loads_;
   RpcService service_;
   TaskGroup tasks_;
 };

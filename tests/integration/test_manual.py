@@ -47,7 +47,7 @@ def test_mirror_and_monitoring_pages(start_cluster: Callable[..., Cluster], tmp_
     cluster = start_cluster()
     cluster.run("mkdir", "-p", "ridge:/run7/step-120")
     cluster.write_file("/run7/step-120/a.nc", b"contents")
-    for name in ("monitoring.md", "mirrors.md"):
+    for name in ("monitoring.md", "quotas.md", "mirrors.md"):
         run_page(name, tmp_path, cluster.environment)
     assert [mirror["kind"] for mirror in cluster.get_layout("/run7/step-120/a.nc")["mirrors"]] == ["data"] * 2
 

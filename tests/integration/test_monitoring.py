@@ -76,6 +76,7 @@ def test_metrics_follow_the_cluster_and_cover_the_alert_rules(start_cluster: Cal
         "ridge_cluster_disk_failed": 1,
     }
     assert expected_metrics.items() <= metrics.items()
+    assert metrics["ridge_user_written_bytes_total"] == metrics["ridge_client_written_bytes_total"] >= MIB
     assert set(re.findall(r"\bridge_\w+", ALERTS_PATH.read_text())) <= metrics.keys()
 
     cluster.run_local("wipe", server)

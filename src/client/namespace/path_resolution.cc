@@ -19,7 +19,10 @@ class PathWalker {
       return make_error(ErrorCode::kNameTooLong, "a path of {} bytes is longer than the limit of {}",
                         path.size(), kMaxPathLength);
     }
-    if (path.starts_with('/')) directory_id_ = kRootInode;
+    if (path.starts_with('/')) {
+      directory_id_ = kRootInode;
+      directory_path_.clear();
+    }
     if (path.ends_with('/') && remaining_names_.empty()) requires_directory_ = true;
     const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
     remaining_names_.insert(remaining_names_.end(), names.rbegin(), names.rend());
@@ -41,7 +44,8 @@ class PathWalker {
       std::string name = std::move(remaining_names_.back());
       remaining_names_.pop_back();
       if (remaining_names_.empty() && !is_dot_name(name)) co_return Link{directory_id_, std::move(name)};
-      RIDGE_CO_TRY(co_await resolve_component(name));
+      if (const Status status = co_await resolve_component(name); !status)
+        co_return add_search_context(status.error(), directory_path_);
     }
     co_return Link{directory_id_, {}};
   }
@@ -56,6 +60,7 @@ class PathWalker {
       RIDGE_CO_ASSIGN(const InodeReply directory,
                       co_await client_.get_inode(credentials_, directory_id_, {.access = kExecuteAccess}));
       directory_id_ = directory.attributes.parent_id;
+      directory_path_ += "/..";
       co_return {};
     }
     RIDGE_CO_ASSIGN(InodeReply entry, co_await client_.lookup_entry(credentials_, directory_id_, name));
@@ -67,18 +72,26 @@ class PathWalker {
       co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name));
     }
     directory_id_ = entry.attributes.inode_id;
+    directory_path_.append("/").append(name);
     co_return {};
   }
 
   NamespaceClient& client_;
   const Credentials& credentials_;
   InodeId directory_id_ = kRootInode;
+  std::string directory_path_;
   std::vector<std::string> remaining_names_;  // The next one is last.
   size_t followed_symlink_count_ = 0;
   bool requires_directory_ = false;
 };
 
 }  // namespace
+
+Error add_search_context(Error error, std::string_view directory_path) {
+  if (error.code != ErrorCode::kPermissionDenied) return error;
+  return add_context(std::move(error),
+                     fmt::format("cannot search {}", directory_path.empty() ? "/" : directory_path));
+}
 
 Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials credentials, std::string path,
                                       SymlinkMode symlink_mode, OpenOptions open) {

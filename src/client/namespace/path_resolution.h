@@ -25,4 +25,7 @@ Task<Result<Link>> resolve_parent(NamespaceClient& client, Credentials credentia
 Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials credentials, std::string path,
                                           uint32_t mode);
 
+// Names the directory in the kPermissionDenied of a lookup in it. An empty path is the root.
+Error add_search_context(Error error, std::string_view directory_path);
+
 }  // namespace ridge

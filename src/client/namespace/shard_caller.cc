@@ -140,6 +140,7 @@ Task<> ShardCaller::close() {
   tasks_.cancel_all();
   TaskGroup calls;
   for (const auto& [shard_id, session] : shard_sessions_) calls.spawn(close_shard_session(shard_id));
+  calls.spawn(connection_.get_load_reporter().send_report());
   co_await calls.join();
 }
 

@@ -6,6 +6,7 @@
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
+#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 namespace {
@@ -163,8 +164,11 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
   LayoutEditor& editor = edit.get_editor();
   const bool should_keep_snapshot = options.should_keep_snapshot && write.should_truncate;
+  const auto check_size = [&](uint64_t size) {
+    return state_.shard.get_quotas().check_size(transaction, inode, size);
+  };
   RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
-                           [&] { return editor.apply_write(std::move(write)); }));
+                           [&] { return editor.apply_write(std::move(write), std::cref(check_size)); }));
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
   state_.pacer.record_commit(deferred_bytes);
@@ -178,6 +182,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
 Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                                      SessionId truncating_session_id) {
   RIDGE_TRY(state_.write_holds.check_write(inode.id));
+  if (size <= kMaxFileSize) RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, size));
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
   RIDGE_TRY(run_truncation(editor, inode.contents.layout, truncating_session_id,

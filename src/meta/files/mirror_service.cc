@@ -7,6 +7,7 @@
 #include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 namespace {
@@ -177,6 +178,8 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
 
 Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                                  std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode) {
+  RIDGE_TRY(state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode),
+                                                   {inode.contents.layout.size, 1}));
   FileEdit edit(state_, transaction, inode);
   FileEdit new_edit(state_, transaction, new_inode);
   RIDGE_ASSIGN(new_inode.contents.layout,

@@ -12,7 +12,6 @@ constexpr size_t kMaxReportedViolationCount = 1000;
 constexpr size_t kStepInodeCount = 4 * ChunkGroup::kInodeCount;
 constexpr size_t kStepChunkCount = 4096;
 constexpr size_t kStepKeyCount = 512;
-constexpr InodeId kEndInodeId{UINT64_MAX};
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kOwnerTimeout = 10s;
 

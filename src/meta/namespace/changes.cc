@@ -10,9 +10,6 @@
 namespace ridge {
 namespace {
 
-// Shard 0 has no inodes, so no inode has this id.
-constexpr InodeId kDirectoryMoveLockId{1};
-
 Error make_conflict_error(InodeId inode_id) {
   return make_error(ErrorCode::kConflict, "inode {} changed while the operation was planned", inode_id);
 }
@@ -49,6 +46,13 @@ Status check_new_hard_link(const Inode& inode) {
   return {};
 }
 
+Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& inode, const Link& link) {
+  QuotaEnforcer& quotas = shard.get_quotas();
+  if (inode.links.empty()) RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
+  const Charge charge = get_charge(inode);
+  return quotas.check_growth(transaction, link.directory_id, charge.usage, charge.directory_id);
+}
+
 Status check_change(Namespace& services, RequestContext& context, const LinkChange& change) {
   const Result<Inode> inode = load_unlocked_inode(services.shard, context.transaction, change.inode_id);
   if (inode.has_error_code(ErrorCode::kStaleHandle)) {
@@ -57,6 +61,8 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
     return make_error(ErrorCode::kNotFound, "inode {} no longer exists", change.inode_id);
   }
   RIDGE_TRY(inode);
+  if (change.added_link && !inode->directory)
+    RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, *change.added_link));
   if (!change.removed_link) return check_new_hard_link(*inode);
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
   const bool changes_parent = inode->directory && change.added_link &&
@@ -69,14 +75,16 @@ void apply_change(Namespace& services, RequestContext& context, const LinkChange
   if (!inode) return;
   auto& links = inode->links;
   const bool was_unnamed = links.empty();
-  if (change.removed_link)
-    links.erase(std::remove(links.begin(), links.end(), *change.removed_link), links.end());
-  if (change.added_link) links.push_back(*change.added_link);
+  // A renamed link keeps its position, because quotas count a file where its first link is.
+  auto* position = std::ranges::find_if(links, [&](const Link& link) { return link == change.removed_link; });
+  if (position != links.end()) position = links.erase(position);
+  if (change.added_link) links.insert(position, *change.added_link);
   if (inode->type == FileType::kRegular && was_unnamed != links.empty())
     services.files.count_name_change(*inode);
   inode->change_time = context.now;
   if (links.empty()) {
     inode->former_directory_id = change.removed_link->directory_id;
+    inode->size_at_unlink = inode->contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, *inode);
     return;
   }
@@ -87,7 +95,9 @@ void apply_change(Namespace& services, RequestContext& context, const LinkChange
 Status check_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
   const Result<Inode> existing = load_unlocked_inode(services.shard, context.transaction, creation.inode.id);
   if (existing) return make_conflict_error(creation.inode.id);
-  return existing.has_error_code(ErrorCode::kStaleHandle) ? Status{} : existing.error();
+  if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
+  const Charge charge = get_charge(creation.inode);
+  return services.shard.get_quotas().check_growth(context.transaction, charge.directory_id, charge.usage);
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
@@ -156,6 +166,7 @@ Status check_changes(Namespace& services, RequestContext& context, const ShardCh
   Status status;
   if (changes.locks_directory_moves)
     status = services.shard.get_intent_locks().check_inode(kDirectoryMoveLockId);
+  if (changes.changes_quota_trees) status = services.shard.get_intent_locks().check_inode(kQuotaTableLockId);
   visit_changes(changes, [&](const auto& change) {
     if (status) status = check_change(services, context, change);
   });
@@ -164,6 +175,7 @@ Status check_changes(Namespace& services, RequestContext& context, const ShardCh
 
 void apply_changes(Namespace& services, RequestContext& context, const ShardChanges& changes) {
   visit_changes(changes, [&](const auto& change) { apply_change(services, context, change); });
+  if (changes.changes_quota_trees) services.quotas.record_directory_move(context.transaction);
 }
 
 void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked) {
@@ -177,6 +189,7 @@ void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked)
     locks.set_inode_lock(removal.directory_id, is_locked);
   for (const auto& update : changes.directory_updates) locks.set_inode_lock(update.directory_id, is_locked);
   if (changes.locks_directory_moves) locks.set_inode_lock(kDirectoryMoveLockId, is_locked);
+  if (changes.changes_quota_trees) locks.set_inode_lock(kQuotaTableLockId, is_locked);
 }
 
 void recall_leases(Shard& shard, const ShardChanges& changes) {

@@ -85,6 +85,7 @@ Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context,
   reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();
+  services.shard.get_inodes().mark_as_new(inode_id);
   if (inode.links.empty()) {
     services.lifetime.release_unlinked(context.transaction, inode);
   } else {
@@ -135,6 +136,8 @@ Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& con
     return Error{ErrorCode::kBusy, {}};
   }
   RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
+  RIDGE_TRY(
+      services.shard.get_quotas().check_growth(context.transaction, request.directory_id, {.file_count = 1}));
   InodeId inode_id = request.reserved_id;
   // A mount sends a create with a reserved id outside the kernel's directory lock, for another thread.
   const SessionId claiming_session_id = inode_id == InodeId{} ? context.session_id : SessionId{};
@@ -146,6 +149,8 @@ Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& con
   }
   Result<InodeReply> reply =
       store_new_inode(services, context, request, get_attributes(*slot.directory), inode_id);
+  if (reply.has_error_code(ErrorCode::kBusy) && request.reserved_id != InodeId{})
+    services.allocator.release_reserved_id(context.session_id, inode_id);
   if (reply && is_named) write_name(services, context, std::move(slot), {inode_id, request.type});
   if (reply && request.should_reserve_ids)
     reply->first_reserved_id = services.allocator.reserve_ids(context.transaction, context.session_id);
@@ -195,6 +200,8 @@ Task<Result<InodeReply>> create_by_plan(Namespace& services, const Identity& ide
   const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
     if (request.type == FileType::kDirectory)
       return InodeReply{.attributes = planned.attributes, .is_created = true};
+    RIDGE_TRY(services.shard.get_quotas().check_growth(context.transaction, request.directory_id,
+                                                       {.file_count = 1}));
     CreateRequest copy = request;  // Its contents are consumed, and a conflict starts another attempt.
     return store_new_inode(services, context, copy, planned.parent, planned.inode_id);
   };

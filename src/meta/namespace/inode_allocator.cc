@@ -81,6 +81,13 @@ Status InodeAllocator::claim_reserved_id(SessionId session_id, InodeId inode_id)
   return make_error(ErrorCode::kConflict, "inode id {} is not reserved for the session", inode_id);
 }
 
+void InodeAllocator::release_reserved_id(SessionId session_id, InodeId inode_id) {
+  for (Reservation& reservation : reservations_[session_id]) {
+    const uint64_t index = to_integer(inode_id) - to_integer(reservation.first_id);
+    if (index < kInodeRunLength) reservation.is_free[index] = true;
+  }
+}
+
 Task<Result<InodeId>> InodeAllocator::allocate_directory_id(ShardId shard_id) {
   const uint32_t shard_count = shard_.get_map().get_shard_count();
   if (shard_id == ShardId{} || to_integer(shard_id) > shard_count)

@@ -30,6 +30,8 @@ class InodeAllocator {
   InodeId reserve_ids(Transaction& transaction, SessionId session_id);
   // Returns kConflict unless `inode_id` is reserved for the session and has not been claimed.
   Status claim_reserved_id(SessionId session_id, InodeId inode_id);
+  // Undoes a claim, for a request that its sender will repeat.
+  void release_reserved_id(SessionId session_id, InodeId inode_id);
   // Takes an id for a directory. Unless `shard_id` names a shard, successive calls rotate over all shards.
   Task<Result<InodeId>> allocate_directory_id(ShardId shard_id);
 

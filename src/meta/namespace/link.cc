@@ -8,15 +8,14 @@ namespace {
 // Linux's fs.protected_hardlinks rule: a link must not pin a file that its creator could not change.
 Status check_link_target(const Caller& caller, const Attributes& target) {
   if (target.type == FileType::kDirectory) {
-    return make_error(ErrorCode::kNotPermitted, "directory inode {} cannot have a hard link",
-                      target.inode_id);
+    return make_error(ErrorCode::kNotPermitted, "a directory cannot have a hard link");
   }
   if (is_privileged(caller) || caller.credentials.user_id == target.user_id ||
       (target.type == FileType::kRegular && check_access(caller, target, kReadAccess | kWriteAccess))) {
     return {};
   }
-  return make_error(ErrorCode::kNotPermitted, "uid {} neither owns inode {} nor may read and write it",
-                    caller.credentials.user_id, target.inode_id);
+  return make_error(ErrorCode::kNotPermitted, "uid {} neither owns the file nor may read and write it",
+                    caller.credentials.user_id);
 }
 
 // Sets `target` to the attributes that the inode will have.

@@ -74,6 +74,7 @@ void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_set_xattr);
   add_operation(service, *this, handle_check_namespace);
   add_operation(service, *this, handle_inspect_entry);
+  quotas.add_handlers(service);
   service.add_handler(&file_locks, &FileLocks::handle_set_lock);
   service.add_handler(&file_locks, &FileLocks::handle_test_lock);
   service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);

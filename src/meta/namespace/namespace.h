@@ -9,6 +9,7 @@
 #include "meta/namespace/name_reservations.h"
 #include "meta/namespace/participant.h"
 #include "meta/namespace/partitioner.h"
+#include "meta/quota/quota_service.h"
 #include "protocol/partitioning.h"
 #include "rpc/server.h"
 
@@ -32,6 +33,7 @@ struct Namespace final : InodeCreator {
   NameReservations name_reservations;
   FileLocks file_locks;
   InodeLifetime lifetime;
+  QuotaService quotas{shard};
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;

@@ -73,6 +73,7 @@ struct ShardChanges {
   std::vector<DirectoryRemoval> directory_removals;
   std::vector<DirectoryUpdate> directory_updates;
   bool locks_directory_moves = false;  // The cluster-wide lock, on the root directory's shard.
+  bool changes_quota_trees = false;    // On kQuotaShard: a directory enters or leaves a tree with a quota.
 };
 
 struct TransactionId {

@@ -7,6 +7,8 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kQuotaPublicationTimeout = 5s;
+
 // The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
 Task<Status> check_no_cycle(Namespace& services, InodeId moved_id, InodeId new_parent_id) {
   absl::flat_hash_set<InodeId> visited_ids;
@@ -27,7 +29,8 @@ Task<Status> check_no_cycle(Namespace& services, InodeId moved_id, InodeId new_p
   co_return {};
 }
 
-Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& request) {
+Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& request,
+                         bool& changes_quota_trees) {
   const Link source_link{request.directory_id, request.name};
   const Link destination_link{request.new_directory_id, request.new_name};
   RIDGE_CO_ASSIGN(const InspectEntryReply source, inspect_own_entry(services, plan, source_link));
@@ -49,6 +52,12 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
     co_return source.entry.is_directory() ? make_not_directory_error(destination_link.name)
                                           : make_is_directory_error(destination_link.name);
   }
+  if (moves_directory) {
+    RIDGE_CO_ASSIGN(changes_quota_trees,
+                    co_await services.quotas.check_directory_move(source.entry.inode_id, request.directory_id,
+                                                                  request.new_directory_id));
+    if (changes_quota_trees) plan.changes[kQuotaShard].changes_quota_trees = true;
+  }
   plan_entry_change(services, plan, source_link, source, {});
   plan_entry_change(services, plan, destination_link, destination, source.entry);
   plan.changes[get_shard_id(source.entry.inode_id)].link_changes.push_back(
@@ -59,10 +68,14 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
 }  // namespace
 
 Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request) {
-  co_return co_await run_planned<EmptyReply>(
+  bool changes_quota_trees = false;
+  RIDGE_CO_TRY(co_await run_planned<EmptyReply>(
       services.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_rename(services, plan, request); },
-      [](RequestContext&) { return EmptyReply{}; });
+      [&](Plan& plan) { return plan_rename(services, plan, request, changes_quota_trees); },
+      [](RequestContext&) { return EmptyReply{}; }));
+  // kQuotaShard publishes the table too, so a timeout only delays the enforcement.
+  if (changes_quota_trees) co_await with_timeout(kQuotaPublicationTimeout, services.quotas.publish_table());
+  co_return EmptyReply{};
 }
 
 }  // namespace ridge

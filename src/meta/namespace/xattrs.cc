@@ -37,8 +37,8 @@ Status check_xattr_access(const Caller& caller, const Inode& inode, std::string_
   }
   const bool needs_privilege = !is_user_name || (inode.directory && is_removal_restricted(caller, inode));
   if (!is_type_allowed || (needs_privilege && !is_privileged(caller))) {
-    return make_error(ErrorCode::kNotPermitted, "uid {} may not change the extended attribute {} of inode {}",
-                      caller.credentials.user_id, quote_name(name), inode.id);
+    return make_error(ErrorCode::kNotPermitted, "uid {} may not change the extended attribute {}",
+                      caller.credentials.user_id, quote_name(name));
   }
   return check_access(caller, inode, access);
 }

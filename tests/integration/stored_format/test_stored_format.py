@@ -5,6 +5,7 @@ import json
 import random
 import re
 import shutil
+import stat
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -35,6 +36,10 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
     manifest = json.loads((cluster.directory / "manifest.json").read_text())
     mount_point = cluster.mount("--cache", 0)
     assert describe_tree(mount_point) == manifest
+    sizes = {status.st_ino: status.st_size * stat.S_ISREG(status.st_mode)
+             for status in map(Path.lstat, mount_point.rglob("*"))}
+    [usage] = cluster.run_json("quota", "set", "ridge:/")
+    assert (usage["used_bytes"], usage["file_count"]) == (sum(sizes.values()), len(sizes))
     layouts = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
     states = {mirror["state"] for layout in layouts for mirror in layout["mirrors"]}
     # Older programs refuse a directory by these fields (docs/formats/root.md and segments.md).

@@ -56,7 +56,8 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
                              make_page_cache_workload(scenario),
                              make_open_file_workload(),
                              make_create_workload(),
-                             make_deferred_create_workload(scenario)};
+                             make_deferred_create_workload(scenario),
+                             make_quota_workload()};
   std::vector<Workload*> workloads = {&files};
   std::vector<Workload*> weighted_workloads(4, &files);
   for (const std::unique_ptr<Workload>& workload : others) {

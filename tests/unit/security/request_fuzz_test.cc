@@ -10,6 +10,7 @@
 #include "protocol/collection_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/mirror_messages.h"
+#include "protocol/quota_messages.h"
 #include "protocol/root_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
@@ -43,6 +44,11 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<ChangeMirrorsRequest>,
                                 &RequestFuzzer::send_to_shard<CheckNamespaceRequest>,
                                 &RequestFuzzer::send_to_shard<CheckShardRequest>,
+                                &RequestFuzzer::send_to_shard<CheckUsageRequest>,
+                                &RequestFuzzer::send_to_shard<SetQuotaRequest>,
+                                &RequestFuzzer::send_to_shard<GetQuotaRequest>,
+                                &RequestFuzzer::send_to_shard<ListQuotasRequest>,
+                                &RequestFuzzer::send_to_shard<ListOwnerUsageRequest>,
                                 &RequestFuzzer::send_to_shard<CommitWriteRequest>,
                                 &RequestFuzzer::send_to_shard<CreateRequest>,
                                 &RequestFuzzer::send_to_shard<EvacuateTargetRequest>,
@@ -78,6 +84,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_root<ChangeServerRequest>,
                                 &RequestFuzzer::send_to_root<GetClusterStatusRequest>,
                                 &RequestFuzzer::send_to_root<GetMapRequest>,
+                                &RequestFuzzer::send_to_root<GetLoadRequest>,
+                                &RequestFuzzer::send_to_root<ReportLoadRequest>,
                                 &RequestFuzzer::send_to_root<ReportUnreachableRequest>,
                                 &RequestFuzzer::send_to_root<SetResyncPausedRequest>,
                                 &RequestFuzzer::send_to_target<CheckBlobsRequest>,

@@ -1,0 +1,20 @@
+#include "cli/accounts.h"
+
+#include <pwd.h>
+
+#include "config/quantities.h"
+
+namespace ridge {
+
+Result<uint32_t> parse_user(std::string_view text) {
+  if (const Result<uint32_t> user_id = parse_count(text, 0, UINT32_MAX)) return *user_id;
+  if (const passwd* account = ::getpwnam(std::string(text).c_str())) return account->pw_uid;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is neither a uid nor a user of this host", text);
+}
+
+std::string get_user_name(uint32_t user_id) {
+  const passwd* account = ::getpwuid(user_id);
+  return account != nullptr ? account->pw_name : std::to_string(user_id);
+}
+
+}  // namespace ridge

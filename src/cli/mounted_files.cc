@@ -1,0 +1,114 @@
+#include "cli/mounted_files.h"
+
+#include <sys/xattr.h>
+
+namespace ridge {
+namespace {
+
+using std::filesystem::file_type;
+using NamedType = std::pair<std::string, file_type>;
+
+constexpr size_t kDirectoryPageSize = 1024;
+
+// Returns no entries at the end.
+Result<std::vector<NamedType>> read_directory_page(
+    const std::string& path, std::optional<std::filesystem::directory_iterator>& iterator) {
+  std::vector<NamedType> entries;
+  std::error_code error;
+  if (!iterator) iterator.emplace(path, error);
+  for (; !error && *iterator != end(*iterator) && entries.size() < kDirectoryPageSize;
+       iterator->increment(error)) {
+    // These calls use the type in the directory entry.
+    const std::filesystem::directory_entry& entry = **iterator;
+    if (entry.is_symlink(error)) continue;
+    if (entry.is_directory(error)) entries.emplace_back(entry.path().filename(), file_type::directory);
+    if (entry.is_regular_file(error)) entries.emplace_back(entry.path().filename(), file_type::regular);
+  }
+  if (error) return make_system_error(error.value(), "cannot list the directory");
+  return entries;
+}
+
+}  // namespace
+
+Task<Result<std::string>> MountedFiles::read_attribute(std::string path, std::string name) {
+  return threads_.run([path = std::move(path), name = std::move(name)]() -> Result<std::string> {
+    std::array<char, kMaxXattrValueSize> buffer;
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(::getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size()));
+    if (size < 0) return make_system_error(errno, "cannot query the mount");
+    return std::string(buffer.data(), size);
+  });
+}
+
+Task<Status> MountedFiles::visit_entries(Selection selection, Visitor visitor) {
+  selected_type_ =
+      selection.types == Selection::Types::kDirectories ? file_type::directory : file_type::regular;
+  selection_ = selection;
+  visitor_ = std::move(visitor);
+  for (const Operand& operand : operands_) co_await report_operand(operand);
+  const Status status = co_await batch_.visit_operands(
+      [&](Operand operand) { return report_operand(operands_.emplace_back(std::move(operand))); }, 1);
+  co_await visits_.join();
+  co_return status;
+}
+
+Task<> MountedFiles::report_operand(Operand operand) {
+  if (const Status status = co_await visit_operand(operand); !status)
+    co_await batch_.report_failure(get_file_name(operand), status.error());
+}
+
+Task<Status> MountedFiles::visit_operand(Operand operand) {
+  if (operand.error) co_return *operand.error;
+  if (operand.mount_config_path.empty())
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "without a key, each PATH must be inside a RidgeFS mount");
+  const auto get_type = [path = operand.text]() -> Result<file_type> {
+    std::error_code error;
+    const file_type type = std::filesystem::status(path, error).type();
+    return error ? make_system_error(error.value(), "cannot resolve the path") : Result<file_type>(type);
+  };
+  RIDGE_CO_ASSIGN(const file_type type, co_await threads_.run(get_type));
+  const bool is_directory = type == file_type::directory;
+  if (type != selected_type_ && !(is_directory && selection_.is_recursive))
+    co_return make_type_error(selection_, is_directory);
+  if (!probes_.contains(operand.mount_config_path)) {
+    RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(operand, kProbeQuery));
+    probes_[operand.mount_config_path] = {operand, change_count};
+  }
+  co_await visit_tree(remove_trailing_slash(std::move(operand)), type);
+  co_return {};
+}
+
+Task<> MountedFiles::visit_tree(Operand root, file_type type) {
+  if (type == selected_type_) {
+    co_await visits_.join(kMaxConcurrentCallCount - 1);
+    visits_.spawn(visit_entry(root));
+  }
+  if (type != file_type::directory || !selection_.is_recursive) co_return;
+  const auto read_page = [path = root.text,
+                          iterator = std::make_shared<std::optional<std::filesystem::directory_iterator>>()] {
+    return read_directory_page(path, *iterator);
+  };
+  while (!batch_.is_stopping()) {
+    const Result<std::vector<NamedType>> page = co_await threads_.run(read_page);
+    if (!page) batch_.get_report().add_failure(get_file_name(root), page.error());
+    if (!page || page->empty()) co_return;
+    for (const auto& [name, entry_type] : *page)
+      co_await visit_tree({join_path(root.text, name), join_path(root.store_path, name)}, entry_type);
+  }
+}
+
+Task<> MountedFiles::visit_entry(Operand entry) {
+  co_await batch_.run_job(get_file_name(entry), visitor_(*this, entry));
+}
+
+Task<Result<bool>> MountedFiles::have_servers_changed() {
+  bool have_changed = false;
+  for (auto& [config_path, probe] : probes_) {
+    RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(probe.file, kProbeQuery));
+    have_changed |= std::exchange(probe.change_count, change_count) != change_count;
+  }
+  co_return have_changed;
+}
+
+}  // namespace ridge

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <filesystem>
+
+#include "cli/file_batch.h"
+#include "fuse/queries.h"
+
+namespace ridge {
+
+// What a command on files uses instead of a Session if it has no key: system calls on mounts.
+class MountedFiles {
+ public:
+  using Visitor = std::function<Task<Status>(MountedFiles&, const Operand&)>;
+
+  // Each call in progress occupies a thread.
+  static constexpr size_t kMaxConcurrentCallCount = 64;
+
+  explicit MountedFiles(FileBatch& batch) : batch_(batch) {}
+
+  // Like FileBatch::visit_entries(), for regular files or for directories. A second call visits the same
+  // operands.
+  Task<Status> visit_entries(Selection selection, Visitor visitor);
+  // Probes the servers again. Returns true if a blob may have become unreadable since the last probe.
+  Task<Result<bool>> have_servers_changed();
+
+  template <typename Value>
+  Task<Result<Value>> query(Operand file, std::string name) {
+    RIDGE_CO_ASSIGN(const std::string bytes, co_await read_attribute(std::move(file.text), std::move(name)));
+    RIDGE_CO_ASSIGN(QueryReply<Value> reply, decode<QueryReply<Value>>(bytes));
+    if (reply.error) co_return *reply.error;
+    co_return std::move(reply.value);
+  }
+
+ private:
+  struct Probe {
+    Operand file;
+    uint64_t change_count = 0;
+  };
+
+  Task<Result<std::string>> read_attribute(std::string path, std::string name);
+  Task<Status> visit_operand(Operand operand);
+  Task<> visit_tree(Operand root, std::filesystem::file_type type);
+  Task<> visit_entry(Operand entry);
+  Task<> report_operand(Operand operand);
+
+  FileBatch& batch_;
+  std::deque<Operand> operands_;
+  Selection selection_;
+  std::filesystem::file_type selected_type_{};
+  Visitor visitor_;
+  absl::btree_map<std::string, Probe> probes_;  // By the mount's configuration.
+  ThreadPool threads_{kMaxConcurrentCallCount + 1};
+  TaskGroup visits_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,29 @@
+#pragma once
+
+// Commands without a key ask a mount by reading extended attributes that are not stored. The mount acts with
+// the credentials of the reading process. Each value is an encoded QueryReply.
+
+#include <optional>
+
+#include "base/result.h"
+
+namespace ridge {
+
+inline constexpr char kQueryPrefix[] = "ridge.";
+// LayoutReport.
+inline constexpr char kLayoutQuery[] = "ridge.layout";
+// TreeReport.
+inline constexpr char kQuotaQuery[] = "ridge.quota";
+// Probes the servers, for the later queries too. The uint64_t changes if some blob may have become
+// unreadable.
+inline constexpr char kProbeQuery[] = "ridge.probe";
+// WaitOutcome. The name continues with a timeout in milliseconds.
+inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
+
+template <typename Value>
+struct QueryReply {
+  Value value{};
+  std::optional<Error> error;
+};
+
+}  // namespace ridge

@@ -1,0 +1,68 @@
+#include "fuse/query_service.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
+#include "admin/cluster_view.h"
+#include "admin/usage.h"
+#include "fuse/queries.h"
+
+namespace ridge {
+namespace {
+
+template <typename Value>
+std::string encode_reply(Result<Value> result) {
+  return encode(result ? QueryReply<Value>{.value = std::move(*result)}
+                       : QueryReply<Value>{.error = result.error()});
+}
+
+}  // namespace
+
+Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_id, std::string name,
+                                        std::string& reply) {
+  absl::string_view argument = name;
+  uint32_t timeout_ms = 0;
+  if (name == kLayoutQuery) {
+    reply = encode_reply(co_await describe_layout(credentials, inode_id));
+  } else if (name == kQuotaQuery) {
+    reply = encode_reply(co_await get_tree_report(client_.get_connection(), credentials, inode_id));
+  } else if (name == kProbeQuery) {
+    reply = encode_reply(co_await probe_servers());
+  } else if (absl::ConsumePrefix(&argument, kWaitQueryPrefix) && absl::SimpleAtoi(argument, &timeout_ms)) {
+    reply = encode_reply(co_await wait_for_resync(credentials, inode_id, timeout_ms * 1ms));
+  } else {
+    co_return make_error(ErrorCode::kNoAttribute, "there is no query {}", quote_name(name));
+  }
+  co_return {};
+}
+
+// A shard gives any layout to a mount's key, so this makes the check that it makes for a user key.
+Task<Result<std::shared_ptr<FileAdmin>>> QueryService::authorize_reader(const Credentials& credentials,
+                                                                        InodeId inode_id) {
+  RIDGE_CO_TRY(co_await client_.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
+  if (admin_ == nullptr) admin_ = std::make_shared<FileAdmin>(client_.get_shard_caller(), Credentials());
+  co_return admin_;
+}
+
+Task<Result<LayoutReport>> QueryService::describe_layout(const Credentials& credentials, InodeId inode_id) {
+  RIDGE_CO_ASSIGN(const auto admin, co_await authorize_reader(credentials, inode_id));
+  co_return co_await admin->describe_layout(inode_id);
+}
+
+Task<Result<WaitOutcome>> QueryService::wait_for_resync(const Credentials& credentials, InodeId inode_id,
+                                                        Duration timeout) {
+  RIDGE_CO_ASSIGN(const auto admin, co_await authorize_reader(credentials, inode_id));
+  co_return co_await admin->wait_for_resync(inode_id, get_time() + timeout);
+}
+
+Task<Result<uint64_t>> QueryService::probe_servers() {
+  const Semaphore::Permit permit = co_await probe_mutex_.acquire();
+  RIDGE_CO_ASSIGN(ClusterView view,
+                  co_await fetch_cluster_view(client_.get_connection(), ProbeMode::kSkipStraggler));
+  if (!has_same_readable_blobs(probed_map_, view.map)) ++change_count_;
+  probed_map_ = std::move(view.map);
+  admin_.reset();
+  co_return change_count_;
+}
+
+}  // namespace ridge

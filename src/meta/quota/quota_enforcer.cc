@@ -1,0 +1,177 @@
+#include "meta/quota/quota_enforcer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/simulation_hooks.h"
+#include "cluster/all_shards.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count};
+// The request that caused a reservation is repeated within this time, so no shard can release it earlier.
+constexpr Duration kMinReservationTime = 300ms;
+
+Usage get_maximum(Usage left, Usage right) {
+  return {std::max(left.byte_count, right.byte_count), std::max(left.file_count, right.file_count)};
+}
+
+Usage get_minimum(Usage left, Usage right) { return left + right - get_maximum(left, right); }
+
+// True if each member that grows and has a limit stays within `bound`.
+bool is_within_bound(Usage limit, Usage usage, Usage growth, Usage bound) {
+  return std::ranges::all_of(kMembers, [&](auto member) {
+    return limit.*member == 0 || growth.*member == 0 || usage.*member + growth.*member <= bound.*member;
+  });
+}
+
+}  // namespace
+
+Status check_limit(Usage limit, Usage usage, Usage growth) {
+  if (is_within_bound(limit, usage, growth, limit)) return {};
+  const bool has_bytes = is_within_bound(limit, usage, {.byte_count = growth.byte_count}, limit);
+  const auto member = has_bytes ? &Usage::file_count : &Usage::byte_count;
+  return make_error(ErrorCode::kQuotaExceeded,
+                    "disk quota exceeded: a directory above it may hold {} {}, has {} and would get {} more; "
+                    "see 'ridge quota'",
+                    limit.*member, has_bytes ? "files" : "bytes", usage.*member, growth.*member);
+}
+
+Result<TreeList> QuotaEnforcer::get_trees(Transaction& transaction, InodeId directory_id) {
+  if (directory_id == InodeId{}) return TreeList();
+  if (const TreeList* tree_ids = shard_.get_inodes().get_ledger().find_trees(transaction, directory_id))
+    return *tree_ids;
+  demand_ = {.directory_id = directory_id};
+  return make_error(ErrorCode::kBusy, "the quotas above the directory are not known yet");
+}
+
+Usage QuotaEnforcer::get_own_usage(Transaction& transaction, InodeId tree_id) {
+  return shard_.get_inodes()
+      .get_ledger()
+      .get_counter(transaction, {CounterKind::kTree, to_integer(tree_id)})
+      .usage;
+}
+
+Usage QuotaEnforcer::get_granted(const Reservation& reservation) const {
+  const bool is_valid =
+      reservation.table_version == tracker_.get_table().version &&
+      (reservation.is_usage_exact || get_time() < reservation.grant_time + kMinReservationTime);
+  return is_valid ? reservation.granted : Usage();
+}
+
+Status QuotaEnforcer::check_growth(Transaction& transaction, InodeId directory_id, Usage growth,
+                                   InodeId source_directory_id) {
+  if (tracker_.get_table().quotas.empty() || growth == Usage() || directory_id == source_directory_id)
+    return {};
+  RIDGE_ASSIGN(const TreeList tree_ids, get_trees(transaction, directory_id));
+  RIDGE_ASSIGN(const TreeList source_tree_ids, get_trees(transaction, source_directory_id));
+  for (const InodeId tree_id : tree_ids) {
+    const Quota* quota = tracker_.find_quota(tree_id);
+    if (quota == nullptr || std::ranges::count(source_tree_ids, tree_id) > 0 ||
+        is_within_bound(quota->limit, get_own_usage(transaction, tree_id), growth,
+                        get_granted(reservations_[tree_id])))
+      continue;
+    demand_ = {.tree_id = tree_id, .growth = growth};
+    return make_error(ErrorCode::kBusy, "the shards have not yet reserved the directory's quota");
+  }
+  return {};
+}
+
+Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, uint64_t size) {
+  const uint64_t old_size = inode.contents.layout.size;
+  return check_growth(transaction, get_parent_id(inode), {.byte_count = size - std::min(size, old_size)});
+}
+
+Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
+                                                                          GetReservationRequest request) {
+  RIDGE_CO_TRY(co_await tracker_.refresh_table(request.table_version));
+  if (request.should_release) RIDGE_CO_TRY(co_await tracker_.wait_for_prepared_changes());
+  Transaction& transaction = shard_.get_leadership().begin_transaction();
+  // A scan, unlike the cache, makes the reply wait for the commit of the counter.
+  const uint64_t id = to_integer(request.tree_id);
+  const Usage usage =
+      shard_.get_inodes().get_ledger().scan_counters(transaction, {CounterKind::kTree, id}, 1)[id].usage;
+  Reservation& reservation = reservations_[request.tree_id];
+  if (request.should_release)
+    reservation.granted =
+        get_time() < reservation.grant_time + kMinReservationTime ? reservation.required : Usage();
+  const GetReservationRequest::Reply reply{
+      usage, get_maximum(usage, get_maximum(get_granted(reservation), reservation.announced)),
+      tracker_.is_usage_exact(transaction)};
+  co_await shard_.get_leadership().commit_transaction();
+  co_return reply;
+}
+
+Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::poll_peers(InodeId tree_id, bool should_release) {
+  const GetReservationRequest request{tracker_.get_table().version, tree_id, should_release};
+  RIDGE_CO_ASSIGN(const auto replies, co_await call_all_shards(shard_.get_connection(), request));
+  GetReservationRequest::Reply sum{.is_usage_exact = true};
+  for (uint32_t index = 0; index < replies.size(); ++index) {
+    sum.is_usage_exact &= replies[index].is_usage_exact;
+    if (ShardId{index + 1} == shard_.get_id()) continue;
+    sum.usage += replies[index].usage;
+    sum.reservation += RIDGE_IS_BUG_PLANTED("quota-ignores-reservations") ? replies[index].usage
+                                                                          : replies[index].reservation;
+  }
+  co_return sum;
+}
+
+// Returns kBusy if the reservations of the other shards leave no room.
+Task<Status> QuotaEnforcer::reserve_growth(Quota quota, Usage growth, bool should_release) {
+  Reservation& reservation = reservations_[quota.tree_id];
+  const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), quota.tree_id);
+  // A create with contents demands a file and then bytes, and needs both when it is repeated.
+  const Usage required =
+      get_maximum(usage + growth, get_minimum(reservation.required, get_granted(reservation)));
+  // All shards together take at most half of the free space in advance.
+  const Usage used = reservation.peer_usage + required;
+  const Usage free_space = get_maximum(quota.limit, used) - used;
+  for (const auto member : kMembers)
+    reservation.announced.*member =
+        required.*member + free_space.*member / 2 / shard_.get_map().get_shard_count();
+  const absl::Cleanup end_announcement = [&] { reservation.announced = {}; };
+  const uint64_t table_version = tracker_.get_table().version;
+  const TimePoint poll_time = get_time();
+  RIDGE_CO_ASSIGN(const GetReservationRequest::Reply peers,
+                  co_await poll_peers(quota.tree_id, should_release));
+  reservation.peer_usage = peers.usage;
+  if (should_release) reservation.poll_time = poll_time;
+  const Usage available = get_maximum(quota.limit, peers.reservation) - peers.reservation;
+  if (!is_within_bound(quota.limit, usage, growth, available))
+    co_return make_error(ErrorCode::kBusy, "other shards have reserved the rest of the quota");
+  reservation.granted = get_minimum(reservation.announced, available);
+  reservation.required = get_minimum(required, available);
+  reservation.table_version = table_version;
+  reservation.grant_time = get_time();
+  reservation.is_usage_exact = peers.is_usage_exact;
+  co_return {};
+}
+
+Task<Status> QuotaEnforcer::satisfy_demand(Demand demand) {
+  if (demand.directory_id != InodeId{}) {
+    RIDGE_CO_TRY(co_await tracker_.resolve_directories({demand.directory_id}));
+    co_return {};
+  }
+  const TimePoint start_time = get_time();
+  Reservation& reservation = reservations_[demand.tree_id];
+  const Semaphore::Permit permit = co_await reservation.mutex.acquire();
+  for (int poll_count = 0;; ++poll_count) {
+    const Quota* quota = tracker_.find_quota(demand.tree_id);
+    const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), demand.tree_id);
+    if (quota == nullptr || is_within_bound(quota->limit, usage, demand.growth, get_granted(reservation)))
+      co_return {};
+    if (reservation.poll_time >= start_time)
+      RIDGE_CO_TRY(check_limit(quota->limit, usage + reservation.peer_usage, demand.growth));
+    if (poll_count == 2) {
+      // Shards that announce without a pause would refuse each other for ever.
+      co_await sleep_for(
+          get_random_duration(0s, shard_.get_map().get_shard_count() * (get_time() - reservation.poll_time)));
+      co_return {};
+    }
+    const Status status = co_await reserve_growth(*quota, demand.growth, poll_count > 0);
+    if (!status.has_error_code(ErrorCode::kBusy)) co_return status;
+  }
+}
+
+}  // namespace ridge

@@ -1,0 +1,196 @@
+#include "meta/quota/quota_service.h"
+
+#include "base/simulation_hooks.h"
+#include "meta/audit_scope.h"
+#include "meta/intent_locks.h"
+#include "meta/records.h"
+
+namespace ridge {
+
+QuotaService::QuotaService(Shard& shard) : shard_(shard) {
+  if (shard_.get_id() == kQuotaShard) tasks_.spawn(publish_changes());
+}
+
+void QuotaService::add_handlers(RpcService& service) {
+  service.add_handler(this, &QuotaService::set_quota);
+  service.add_handler(this, &QuotaService::get_quota);
+  service.add_handler(this, &QuotaService::list_quotas);
+  service.add_handler(this, &QuotaService::list_owners);
+  service.add_handler(this, &QuotaService::get_table);
+  service.add_handler(this, &QuotaService::get_tree_usage);
+  service.add_handler(&shard_.get_quotas(), &QuotaEnforcer::get_reservation);
+  service.add_handler(&checker_, &UsageChecker::handle_check);
+}
+
+void QuotaService::commit_table(Transaction& transaction, QuotaTable table, bool changes_trees) {
+  ++table.version;
+  if (changes_trees) table.tree_version = table.version;
+  tracker_.put_table(transaction, std::move(table));
+  table_changed_.notify_all();
+}
+
+Task<Status> QuotaService::publish_table() {
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  RIDGE_CO_TRY(co_await tracker_.collect_usage({}));
+  co_return {};
+}
+
+// The request that changed the table may have failed before it published the change.
+Task<> QuotaService::publish_changes() {
+  for (uint64_t published_version = 0;; co_await sleep_for(100ms)) {
+    while (tracker_.get_table().version == published_version) co_await table_changed_.wait();
+    const uint64_t version = tracker_.get_table().version;
+    co_await yield_now();
+    if (co_await publish_table()) published_version = version;
+  }
+}
+
+Task<Status> QuotaService::check_directory(InodeId inode_id) {
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await shard_.get_connection().call_shard(
+                                              get_shard_id(inode_id), GetInodeRequest{.inode_id = inode_id}));
+  if (reply.attributes.type == FileType::kDirectory) co_return {};
+  co_return make_error(ErrorCode::kNotDirectory, "only a directory can have a quota");
+}
+
+Task<std::vector<InodeId>> QuotaService::list_removed_trees() {
+  std::vector<InodeId> tree_ids;
+  for (const Quota& quota : std::vector(tracker_.get_table().quotas)) {
+    if ((co_await check_directory(quota.tree_id)).has_error_code(ErrorCode::kStaleHandle))
+      tree_ids.push_back(quota.tree_id);
+  }
+  co_return tree_ids;
+}
+
+Result<EmptyReply> QuotaService::apply_quota(Transaction& transaction, const SetQuotaRequest& request,
+                                             std::span<const InodeId> removed_tree_ids) {
+  // A move in progress has decided by the present table whether it changes any tree.
+  RIDGE_TRY(shard_.get_intent_locks().check_inode(kDirectoryMoveLockId));
+  const Quota* old_quota = tracker_.find_quota(request.tree_id);
+  const Usage old_limit = old_quota != nullptr ? old_quota->limit : Usage();
+  QuotaTable table = tracker_.get_table();
+  std::erase_if(table.quotas, [&](const Quota& quota) {
+    return quota.tree_id == request.tree_id || std::ranges::binary_search(removed_tree_ids, quota.tree_id);
+  });
+  if (!request.should_remove) {
+    if (table.quotas.size() >= kMaxQuotaCount)
+      return make_error(ErrorCode::kTooLarge, "a cluster can have at most {} quotas", kMaxQuotaCount);
+    const Usage limit{request.byte_limit.value_or(old_limit.byte_count),
+                      request.file_limit.value_or(old_limit.file_count)};
+    table.quotas.insert(std::ranges::lower_bound(table.quotas, request.tree_id, {}, &Quota::tree_id),
+                        {request.tree_id, limit});
+  }
+  commit_table(transaction, std::move(table), request.should_remove == (old_quota != nullptr));
+  return EmptyReply();
+}
+
+Task<Result<EmptyReply>> QuotaService::set_quota(const Identity& identity, SetQuotaRequest request) {
+  if (shard_.get_id() != kQuotaShard)
+    co_return make_error(ErrorCode::kInvalidArgument, "only shard {} changes quotas", kQuotaShard);
+  const AuditScope audit_scope(shard_, identity, request);
+  RIDGE_CO_TRY(co_await check_directory(request.tree_id));
+  std::vector<InodeId> removed_tree_ids;
+  if (tracker_.get_table().quotas.size() >= kMaxQuotaCount) removed_tree_ids = co_await list_removed_trees();
+  const auto apply = [&](RequestContext& context) {
+    return apply_quota(context.transaction, request, removed_tree_ids);
+  };
+  RIDGE_CO_TRY(co_await shard_.run_mutation<EmptyReply>(identity, request.header, InodeId{}, apply));
+  RIDGE_CO_TRY(co_await publish_table());
+  co_return EmptyReply();
+}
+
+Task<Result<std::vector<TreeReport>>> QuotaService::describe_trees(std::vector<InodeId> tree_ids) {
+  RIDGE_CO_ASSIGN(const std::vector<Usage> usages, co_await tracker_.collect_usage(tree_ids));
+  std::vector<TreeReport> reports;
+  for (size_t index = 0; index < usages.size(); ++index) {
+    const Quota* quota = tracker_.find_quota(tree_ids[index]);
+    reports.push_back(
+        {tree_ids[index], usages[index], quota != nullptr ? std::optional(quota->limit) : std::nullopt});
+  }
+  co_return reports;
+}
+
+Task<Result<TreeReport>> QuotaService::get_quota(const Identity& identity, GetQuotaRequest request) {
+  const auto check_request = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_TRY(shard_.get_intent_locks().check_inode(request.tree_id));
+    RIDGE_ASSIGN(const Inode* directory,
+                 shard_.get_inodes().load_directory(context.transaction, request.tree_id));
+    RIDGE_TRY(check_access(context.caller, *directory, kReadAccess));
+    return EmptyReply();
+  };
+  RIDGE_CO_TRY(
+      co_await shard_.run_read<EmptyReply>(identity, request.header, request.tree_id, check_request));
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees({request.tree_id}));
+  co_return reports.front();
+}
+
+Task<Result<ListQuotasRequest::Reply>> QuotaService::list_quotas(const Identity& /*identity*/,
+                                                                 ListQuotasRequest /*request*/) {
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  std::vector<InodeId> tree_ids;
+  std::ranges::transform(tracker_.get_table().quotas, std::back_inserter(tree_ids), &Quota::tree_id);
+  RIDGE_CO_ASSIGN(std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
+  co_return ListQuotasRequest::Reply{std::move(reports)};
+}
+
+Task<Result<ListOwnerUsageRequest::Reply>> QuotaService::list_owners(const Identity& /*identity*/,
+                                                                     ListOwnerUsageRequest request) {
+  RIDGE_CO_TRY(co_await tracker_.wait_until_exact());
+  const auto counters = shard_.get_inodes().get_ledger().scan_counters(
+      shard_.get_leadership().begin_transaction(), {CounterKind::kOwner, request.first_user_id},
+      RIDGE_STEP_SIZE(4096));
+  co_await shard_.get_leadership().commit_transaction();
+  ListOwnerUsageRequest::Reply reply;
+  for (const auto& [user_id, counter] : counters)
+    reply.owners.push_back({static_cast<uint32_t>(user_id), counter.usage});
+  co_return reply;
+}
+
+Task<Result<QuotaTable>> QuotaService::get_table(const Identity& identity, GetQuotaTableRequest request) {
+  const auto read_table = [&](RequestContext& context) -> Result<QuotaTable> {
+    RIDGE_TRY(shard_.get_intent_locks().check_inode(kQuotaTableLockId));
+    auto table =
+        load_record<QuotaTable>(context.transaction, make_key(KeyPrefix::kQuotaTable)).value_or(QuotaTable());
+    if (table.version <= request.known_version) table.quotas.clear();
+    return table;
+  };
+  co_return co_await shard_.run_read<QuotaTable>(identity, {}, InodeId{}, read_table);
+}
+
+Task<Result<GetTreeUsageRequest::Reply>> QuotaService::get_tree_usage(const Identity& /*identity*/,
+                                                                      GetTreeUsageRequest request) {
+  RIDGE_CO_TRY(co_await tracker_.refresh_table(request.table_version));
+  RIDGE_CO_TRY(co_await tracker_.wait_until_exact());
+  GetTreeUsageRequest::Reply reply;
+  for (const InodeId tree_id : request.tree_ids) {
+    RIDGE_CO_ASSIGN(reply.usages.emplace_back(), co_await tracker_.measure_tree(tree_id));
+  }
+  shard_.get_leadership().begin_transaction();
+  shard_.get_leadership().mark_transaction_as_write();
+  co_await shard_.get_leadership().commit_transaction();
+  co_return reply;
+}
+
+Task<Result<bool>> QuotaService::check_directory_move(InodeId directory_id, InodeId old_parent_id,
+                                                      InodeId new_parent_id) {
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  if (tracker_.get_table().quotas.empty() || RIDGE_IS_BUG_PLANTED("move-keeps-quota-trees")) co_return false;
+  RIDGE_CO_ASSIGN(const TreeList old_tree_ids, co_await tracker_.list_trees(old_parent_id));
+  RIDGE_CO_ASSIGN(const TreeList new_tree_ids, co_await tracker_.list_trees(new_parent_id));
+  std::vector<InodeId> tree_ids{directory_id};
+  std::ranges::copy_if(new_tree_ids, std::back_inserter(tree_ids),
+                       [&](InodeId tree_id) { return std::ranges::count(old_tree_ids, tree_id) == 0; });
+  if (tree_ids.size() == 1) co_return old_tree_ids != new_tree_ids;
+  RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
+  for (const TreeReport& tree : std::span(reports).subspan(1))
+    RIDGE_CO_TRY(check_limit(tree.limit.value_or(Usage()), tree.usage,
+                             reports.front().usage + Usage{.file_count = 1}));
+  co_return true;
+}
+
+void QuotaService::record_directory_move(Transaction& transaction) {
+  RIDGE_RECORD_BRANCH("directory moved between quota trees");
+  commit_table(transaction, tracker_.get_table(), true);
+}
+
+}  // namespace ridge

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "meta/quota/quota_enforcer.h"
+#include "meta/quota/usage_checker.h"
+#include "rpc/server.h"
+
+namespace ridge {
+
+// The requests about quotas and usage, and what a move of a directory means for them.
+class QuotaService {
+ public:
+  explicit QuotaService(Shard& shard);
+
+  void add_handlers(RpcService& service);
+
+  // The caller holds the lock on directory moves. Returns true if the move changes the directory's trees, and
+  // kQuotaExceeded if it does not fit a new one.
+  Task<Result<bool>> check_directory_move(InodeId directory_id, InodeId old_parent_id, InodeId new_parent_id);
+  // On kQuotaShard, in the transaction that applies such a move.
+  void record_directory_move(Transaction& transaction);
+  // Returns once every shard follows the present table.
+  Task<Status> publish_table();
+
+ private:
+  Task<Result<EmptyReply>> set_quota(const Identity& identity, SetQuotaRequest request);
+  Task<Result<TreeReport>> get_quota(const Identity& identity, GetQuotaRequest request);
+  Task<Result<ListQuotasRequest::Reply>> list_quotas(const Identity& identity, ListQuotasRequest request);
+  Task<Result<ListOwnerUsageRequest::Reply>> list_owners(const Identity& identity,
+                                                         ListOwnerUsageRequest request);
+  Task<Result<QuotaTable>> get_table(const Identity& identity, GetQuotaTableRequest request);
+  Task<Result<GetTreeUsageRequest::Reply>> get_tree_usage(const Identity& identity,
+                                                          GetTreeUsageRequest request);
+
+  Task<Status> check_directory(InodeId inode_id);
+  Task<std::vector<InodeId>> list_removed_trees();
+  Result<EmptyReply> apply_quota(Transaction& transaction, const SetQuotaRequest& request,
+                                 std::span<const InodeId> removed_tree_ids);
+  Task<Result<std::vector<TreeReport>>> describe_trees(std::vector<InodeId> tree_ids);
+  void commit_table(Transaction& transaction, QuotaTable table, bool changes_trees);
+  Task<> publish_changes();
+
+  Shard& shard_;
+  TreeTracker& tracker_ = shard_.get_quotas().get_tracker();
+  UsageChecker checker_{shard_, tracker_};
+  Condition table_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

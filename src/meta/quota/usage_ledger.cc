@@ -1,0 +1,157 @@
+#include "meta/quota/usage_ledger.h"
+
+#include <absl/hash/hash.h>
+
+#include "base/simulation_hooks.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kMaxCachedCounterCount = 32768;
+
+std::string make_counter_key(CounterKey key) { return make_key(KeyPrefix::kUsage, key.first, key.second); }
+
+uint64_t compute_weighted_sum(CounterKey key, Usage usage) {
+  return (absl::HashOf(key, 0) | 1) * usage.byte_count + (absl::HashOf(key, 1) | 1) * usage.file_count;
+}
+
+}  // namespace
+
+Charge get_charge(const Inode& inode) {
+  const uint64_t size = inode.contents.layout.size;
+  if (!inode.links.empty()) return {inode.links.front().directory_id, inode.user_id, {size, 1}};
+  return {inode.former_directory_id, inode.user_id, {size - std::min(size, inode.size_at_unlink), 0}};
+}
+
+void UsageLedger::Audit::add_charge(const Charge& charge) {
+  difference +=
+      compute_weighted_sum({CounterKind::kDirectory, to_integer(charge.directory_id)}, charge.usage) +
+      compute_weighted_sum({CounterKind::kOwner, charge.user_id}, charge.usage);
+}
+
+void UsageLedger::Audit::add_counter(CounterKey key, const UsageCounter& counter) {
+  difference -= compute_weighted_sum(key, counter.usage);
+  for (const InodeId tree_id : counter.tree_ids)
+    difference += compute_weighted_sum({CounterKind::kTree, to_integer(tree_id)}, counter.usage);
+}
+
+const UsageLedger::Header& UsageLedger::get_header(Transaction& transaction) {
+  if (!header_) header_ = load_record<Header>(transaction, make_key(KeyPrefix::kUsage)).value_or(Header());
+  return *header_;
+}
+
+void UsageLedger::put_header(Transaction& transaction, const Header& header) {
+  header_ = header;
+  transaction.put(make_key(KeyPrefix::kUsage), encode(header));
+}
+
+UsageLedger::CachedCounter& UsageLedger::load_counter(Transaction& transaction, CounterKey key) {
+  if (const auto cached = counters_.find(key); cached != counters_.end()) return cached->second;
+  return counters_[key] = {
+             load_record<UsageCounter>(transaction, make_counter_key(key)).value_or(UsageCounter())};
+}
+
+void UsageLedger::add_usage(Transaction& transaction, CounterKey key, Usage change) {
+  if (change == Usage()) return;
+  CachedCounter& cached = load_counter(transaction, key);
+  cached.counter.usage += change;
+  if (!std::exchange(cached.is_dirty, true)) dirty_keys_.push_back(key);
+  if (audit_ && key < audit_->end_key) audit_->add_counter(key, {change, cached.counter.tree_ids});
+  for (const InodeId tree_id : cached.counter.tree_ids)
+    add_usage(transaction, {CounterKind::kTree, to_integer(tree_id)}, change);
+}
+
+void UsageLedger::set_unresolved(Transaction& transaction, InodeId directory_id, bool is_unresolved) {
+  const CounterKey key{CounterKind::kUnresolved, to_integer(directory_id)};
+  add_usage(transaction, key, Usage{.file_count = is_unresolved} - get_counter(transaction, key).usage);
+  if (is_unresolved) unresolved_added_.notify_all();
+}
+
+void UsageLedger::add_directory_usage(Transaction& transaction, InodeId directory_id, Usage change) {
+  if (change == Usage()) return;
+  const CounterKey key{CounterKind::kDirectory, to_integer(directory_id)};
+  if (UsageCounter& counter = load_counter(transaction, key).counter; counter.usage == Usage()) {
+    const TreeList* tree_ids = find_trees(transaction, directory_id);
+    counter.tree_ids = tree_ids != nullptr ? *tree_ids : TreeList();
+    if (tree_ids == nullptr) set_unresolved(transaction, directory_id, true);
+  }
+  add_usage(transaction, key, change);
+}
+
+void UsageLedger::replace_charge(Transaction& transaction, InodeId inode_id, Charge old_charge,
+                                 const Charge& new_charge) {
+  if (old_charge == new_charge || inode_id >= get_header(transaction).counted_end_id) return;
+  if (RIDGE_IS_BUG_PLANTED("usage-ignores-chown")) old_charge.user_id = new_charge.user_id;
+  old_charge.usage = Usage() - old_charge.usage;
+  // In this order, a directory's counter does not pass through zero, where it loses its trees.
+  for (const Charge& charge : {new_charge, old_charge}) {
+    if (audit_ && inode_id < audit_->end_inode_id) audit_->add_charge(charge);
+    add_directory_usage(transaction, charge.directory_id, charge.usage);
+    add_usage(transaction, {CounterKind::kOwner, charge.user_id}, charge.usage);
+  }
+}
+
+absl::btree_map<uint64_t, UsageCounter> UsageLedger::scan_counters(Transaction& transaction,
+                                                                   CounterKey first_key, size_t limit) {
+  flush(transaction);
+  const std::string prefix = make_key(KeyPrefix::kUsage, first_key.first);
+  absl::btree_map<uint64_t, UsageCounter> counters;
+  transaction.scan(make_counter_key(first_key), get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view value) {
+                     key.remove_prefix(prefix.size());
+                     counters[take_key_component<uint64_t>(key)] = decode_record<UsageCounter>(value);
+                     return counters.size() < limit;
+                   });
+  return counters;
+}
+
+const TreeList* UsageLedger::find_trees(Transaction& transaction, InodeId directory_id) {
+  static const TreeList kNoTrees;
+  if (!has_quotas_) return &kNoTrees;
+  if (const auto known = known_trees_.find(directory_id); known != known_trees_.end()) return &known->second;
+  const UsageCounter& counter = get_counter(transaction, {CounterKind::kDirectory, to_integer(directory_id)});
+  const bool is_resolved =
+      counter.usage != Usage() &&
+      get_counter(transaction, {CounterKind::kUnresolved, to_integer(directory_id)}).usage == Usage();
+  return is_resolved ? &counter.tree_ids : nullptr;
+}
+
+bool UsageLedger::set_trees(Transaction& transaction, InodeId directory_id, const TreeList& tree_ids) {
+  const bool was_resolved = find_trees(transaction, directory_id) != nullptr;
+  if (known_trees_.size() >= kMaxCachedCounterCount) known_trees_.clear();
+  known_trees_[directory_id] = tree_ids;
+  set_unresolved(transaction, directory_id, false);
+  const CounterKey key{CounterKind::kDirectory, to_integer(directory_id)};
+  UsageCounter& counter = load_counter(transaction, key).counter;
+  const Usage usage = counter.usage;
+  const bool has_moved = usage != Usage() && counter.tree_ids != tree_ids;
+  if (has_moved) {
+    add_usage(transaction, key, Usage() - usage);
+    counter.tree_ids = tree_ids;
+    add_usage(transaction, key, usage);
+  }
+  flush(transaction);
+  return has_moved && was_resolved && usage.file_count > 0;
+}
+
+void UsageLedger::reset_trees(bool has_quotas) {
+  has_quotas_ = has_quotas;
+  known_trees_.clear();
+  unresolved_added_.notify_all();
+}
+
+void UsageLedger::flush(Transaction& transaction) {
+  for (const CounterKey& key : dirty_keys_) {
+    CachedCounter& cached = counters_.at(key);
+    cached.is_dirty = false;
+    if (cached.counter.usage == Usage())
+      transaction.erase(make_counter_key(key));
+    else
+      transaction.put(make_counter_key(key), encode(cached.counter));
+  }
+  dirty_keys_.clear();
+  if (counters_.size() > kMaxCachedCounterCount) counters_.clear();
+}
+
+}  // namespace ridge

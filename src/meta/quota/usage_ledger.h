@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "meta/inode.h"
+#include "protocol/quota_messages.h"
+#include "replica/transaction.h"
+#include "runtime/synchronization.h"
+
+namespace ridge {
+
+// The trees with a quota that contain a directory's entries, outermost first.
+using TreeList = absl::InlinedVector<InodeId, 2>;
+
+// What one inode adds to the counters.
+struct Charge {
+  InodeId directory_id{};
+  uint32_t user_id = 0;
+  Usage usage;
+
+  bool operator==(const Charge&) const = default;
+};
+
+Charge get_charge(const Inode& inode);
+
+enum class CounterKind : uint8_t {
+  kDirectory = 'd',
+  kOwner = 'o',
+  kTree = 't',
+  kUnresolved = 'u',  // Not zero while the trees of a directory's counter are unknown.
+};
+using CounterKey = std::pair<CounterKind, uint64_t>;
+
+struct UsageCounter {
+  Usage usage;
+  TreeList tree_ids;  // Of a directory: the tree counters that include `usage`.
+};
+
+// The usage of one shard's inodes by directory, owner and tree. The counters are committed with the inodes,
+// and written once for each log entry. Only the trees of a directory can be out of date.
+class UsageLedger {
+ public:
+  struct Header {
+    // Inodes from this id on are not counted yet, because an earlier format version stored them.
+    InodeId counted_end_id{};
+    uint64_t resolved_tree_version = 0;  // The QuotaTable::tree_version that all directories follow.
+  };
+
+  // A comparison in progress. It follows the changes of the inodes and counters that it has passed.
+  struct Audit {
+    InodeId end_inode_id{};
+    CounterKey end_key{};
+    uint64_t difference = 0;  // Of weighted sums. It ends at zero if all counters are right.
+
+    void add_charge(const Charge& charge);
+    void add_counter(CounterKey key, const UsageCounter& counter);
+  };
+
+  const Header& get_header(Transaction& transaction);
+  void put_header(Transaction& transaction, const Header& header);
+
+  void replace_charge(Transaction& transaction, InodeId inode_id, Charge old_charge,
+                      const Charge& new_charge);
+  // The result is valid until the next flush().
+  const UsageCounter& get_counter(Transaction& transaction, CounterKey key) {
+    return load_counter(transaction, key).counter;
+  }
+  // Returns up to `limit` counters of one kind that are not zero, by id.
+  absl::btree_map<uint64_t, UsageCounter> scan_counters(Transaction& transaction, CounterKey first_key,
+                                                        size_t limit);
+
+  // Returns null if they are unknown.
+  const TreeList* find_trees(Transaction& transaction, InodeId directory_id);
+  // Returns true if the directory has entries, and was taken to be in other trees.
+  bool set_trees(Transaction& transaction, InodeId directory_id, const TreeList& tree_ids);
+  // Forgets the trees of the directories without usage.
+  void reset_trees(bool has_quotas);
+
+  Condition& get_unresolved_condition() { return unresolved_added_; }
+  std::optional<Audit>& get_audit() { return audit_; }
+  void flush(Transaction& transaction);
+
+ private:
+  struct CachedCounter {
+    UsageCounter counter;
+    bool is_dirty = false;
+  };
+
+  CachedCounter& load_counter(Transaction& transaction, CounterKey key);
+  void add_usage(Transaction& transaction, CounterKey key, Usage change);
+  void add_directory_usage(Transaction& transaction, InodeId directory_id, Usage change);
+  void set_unresolved(Transaction& transaction, InodeId directory_id, bool is_unresolved);
+
+  std::optional<Header> header_;
+  absl::node_hash_map<CounterKey, CachedCounter> counters_;
+  std::vector<CounterKey> dirty_keys_;
+  bool has_quotas_ = true;
+  absl::node_hash_map<InodeId, TreeList> known_trees_;
+  Condition unresolved_added_;
+  std::optional<Audit> audit_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,150 @@
+#pragma once
+
+// Quotas and usage: see docs/quotas.md. A tree is all that is below a directory, and has that directory's id.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+// The shard that has the original of the QuotaTable. It also has the lock on directory moves.
+inline constexpr ShardId kQuotaShard = get_shard_id(kRootInode);
+inline constexpr size_t kMaxQuotaCount = 16384;
+
+// The operators wrap around, so a Usage can also be a negative difference.
+struct Usage {
+  uint64_t byte_count = 0;  // The sum of the sizes of the regular files.
+  uint64_t file_count = 0;  // Inodes of all types.
+
+  bool operator==(const Usage&) const = default;
+  Usage operator+(Usage other) const {
+    return {byte_count + other.byte_count, file_count + other.file_count};
+  }
+  Usage operator-(Usage other) const {
+    return {byte_count - other.byte_count, file_count - other.file_count};
+  }
+  void operator+=(Usage other) { *this = *this + other; }
+};
+
+struct Quota {
+  InodeId tree_id{};
+  Usage limit;  // A member that is zero has no limit.
+};
+
+struct QuotaTable {
+  uint64_t version = 0;
+  // The version of the last change after which some directory was in other trees with a quota than before.
+  uint64_t tree_version = 0;
+  std::vector<Quota> quotas;  // Sorted by tree_id.
+};
+
+// To kQuotaShard. It replies once every shard enforces the change. A limit that is not set stays as it is.
+// Errors: kNotDirectory; kTooLarge past kMaxQuotaCount.
+struct SetQuotaRequest {
+  static constexpr MethodId kMethod = 470;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId tree_id{};
+  std::optional<uint64_t> byte_limit;
+  std::optional<uint64_t> file_limit;
+  bool should_remove = false;
+};
+
+struct TreeReport {
+  InodeId tree_id{};
+  Usage usage;
+  std::optional<Usage> limit;  // Empty if the directory has no quota.
+};
+
+// To the directory's shard. It needs read access to the directory. Safe to retry.
+struct GetQuotaRequest {
+  static constexpr MethodId kMethod = 471;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = TreeReport;
+
+  RequestHeader header;
+  InodeId tree_id{};
+};
+
+// To any shard. It may list directories that were removed. Safe to retry.
+struct ListQuotasRequest {
+  static constexpr MethodId kMethod = 472;
+  static constexpr Role kMinimumRole = Role::kMount;
+  struct Reply {
+    std::vector<TreeReport> trees;
+  };
+};
+
+struct OwnerUsage {
+  uint32_t user_id = 0;
+  Usage usage;
+};
+
+// Lists one shard's usage by owner. Safe to retry.
+struct ListOwnerUsageRequest {
+  static constexpr MethodId kMethod = 473;
+  static constexpr Role kMinimumRole = Role::kMount;
+  struct Reply {
+    std::vector<OwnerUsage> owners;  // Sorted. Empty at the end of the listing.
+  };
+
+  uint64_t first_user_id = 0;
+};
+
+// Compares one shard's counters with its inodes. Repeat it with the same random id until it is finished.
+struct CheckUsageRequest {
+  static constexpr MethodId kMethod = 474;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  struct Reply {
+    bool is_finished = false;
+    std::vector<std::string> violations;
+  };
+
+  uint64_t check_id = 0;
+};
+
+// The remaining requests are between shards, and are safe to retry.
+
+// To kQuotaShard. The reply omits `quotas` unless it is newer than `known_version`.
+struct GetQuotaTableRequest {
+  static constexpr MethodId kMethod = 475;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = QuotaTable;
+
+  uint64_t known_version = 0;
+};
+
+// Returns the shard's part of each tree, once it has applied `table_version`. For a tree without a quota, it
+// visits all of its directories.
+struct GetTreeUsageRequest {
+  static constexpr MethodId kMethod = 476;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    std::vector<Usage> usages;
+  };
+
+  uint64_t table_version = 0;
+  std::vector<InodeId> tree_ids;
+};
+
+// Asks how much of a quota the shard may come to use without asking the other shards.
+struct GetReservationRequest {
+  static constexpr MethodId kMethod = 477;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    Usage usage;
+    Usage reservation;  // At least `usage`.
+    bool is_usage_exact = false;
+  };
+
+  uint64_t table_version = 0;
+  InodeId tree_id{};
+  bool should_release = false;  // The shard first gives up what it has reserved but not used.
+};
+
+}  // namespace ridge

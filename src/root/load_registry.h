@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/load_messages.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace ridge {
+
+// Sums the clients' load reports by client, user and job. It is not stored, so a failover resets it.
+class LoadRegistry {
+ public:
+  static constexpr size_t kMaxRowCount = 16384;  // Of one dimension.
+
+  Task<Result<EmptyReply>> add_report(const Identity& caller, ReportLoadRequest request);
+  Task<Result<GetLoadRequest::Reply>> get_load(const Identity& caller, GetLoadRequest request);
+
+ private:
+  struct Row {
+    Load total;
+    Load current_period;
+    Load previous_period;
+    TimePoint report_time;
+  };
+
+  void advance_period();
+  void add_load(LoadDimension dimension, std::string_view name, const Load& load);
+
+  std::array<absl::btree_map<std::string, Row>, kLoadDimensionNames.size()> tables_;
+  TimePoint period_start_time_ = get_time();
+  TimePoint previous_period_start_time_ = period_start_time_;
+};
+
+}  // namespace ridge
