@@ -29,6 +29,8 @@ def _enter_new_namespace() -> None:
         raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) failed; --cut-off-clients needs root")
     # The nodes listen on addresses in 127.0.0.0/8, which Linux otherwise routes only over `lo`.
     Path("/proc/sys/net/ipv4/conf/all/route_localnet").write_text("1")
+    # A new namespace inherits the host's value, with which the links may not answer ARP for those addresses.
+    Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("0")
 
 
 def enter_cluster_namespace() -> None:
