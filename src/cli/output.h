@@ -32,6 +32,7 @@ class Output {
   // Returns once everything is written.
   Task<> flush();
 
+  bool is_terminal() const { return is_terminal_; }
   Status get_status() const;
   // True if the reader has closed the pipe.
   bool is_pipe_broken() const { return error_number_ == EPIPE; }

@@ -2,6 +2,7 @@
 // request of each kind before and after. Times are virtual, and computation takes none. See docs/scaling.md.
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
