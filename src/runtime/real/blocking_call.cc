@@ -9,18 +9,12 @@ namespace ridge {
 namespace {
 
 constexpr Duration kSampleInterval = 50ms;
-constexpr Duration kUnlimitedStandbyTime = Duration::max() / 2;
 
 }  // namespace
 
 // Each thread that runs an event loop has one, so a standby thread may get its own.
 class BlockingCall::StandbyThread {
  public:
-  static StandbyThread& get_for_this_thread() {
-    thread_local StandbyThread standby;
-    return standby;
-  }
-
   ~StandbyThread() {
     std::unique_lock lock(mutex_);
     is_stopping_ = true;
@@ -35,7 +29,7 @@ class BlockingCall::StandbyThread {
     timeout_ = timeout;
     iteration_count_ = runtime.iteration_count_;
     is_in_call_ = true;
-    if (!std::exchange(has_new_call_, true) && !is_sampling_) state_changed_.notify_all();
+    if (!std::exchange(has_new_call_, true)) state_changed_.notify_all();
   }
 
   void end_call() {
@@ -53,9 +47,7 @@ class BlockingCall::StandbyThread {
       has_new_call_ = false;
       // Many short calls in one iteration hold up the loop as a long one does.
       const uint64_t sampled_iteration_count = iteration_count_;
-      is_sampling_ = true;
       state_changed_.wait_for(lock, kSampleInterval, [this] { return is_stopping_; });
-      is_sampling_ = false;
       if (!is_in_call_ || iteration_count_ != sampled_iteration_count) continue;
       is_running_loop_ = true;
       has_new_call_ = false;
@@ -74,7 +66,6 @@ class BlockingCall::StandbyThread {
   uint64_t iteration_count_ = 0;
   std::atomic<bool> is_in_call_ = false;
   bool has_new_call_ = false;
-  bool is_sampling_ = false;
   bool is_running_loop_ = false;
   bool is_stopping_ = false;
   std::thread thread_{&StandbyThread::watch_calls, this};
@@ -84,12 +75,9 @@ BlockingCall::BlockingCall(Duration standby_timeout) {
   if (get_current_domain() == TaskDomain::kShared) return;
   RealRuntime& runtime = get_real_runtime();
   if (runtime.get_blockable_domain() == TaskDomain::kShared) return;
-  standby_ = &StandbyThread::get_for_this_thread();
-  standby_->begin_call(runtime, standby_timeout);
-}
-
-BlockingCall::BlockingCall() : standby_(&StandbyThread::get_for_this_thread()) {
-  standby_->begin_call(get_real_runtime(), kUnlimitedStandbyTime);
+  thread_local StandbyThread standby;
+  standby_ = &standby;
+  standby.begin_call(runtime, standby_timeout);
 }
 
 BlockingCall::~BlockingCall() {

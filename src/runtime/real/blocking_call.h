@@ -15,8 +15,6 @@ class BlockingCall {
  public:
   // After `standby_timeout` the standby thread stops too, so that a hung disk looks like a paused process.
   explicit BlockingCall(Duration standby_timeout);
-  // For the event loop itself, with no coroutine on the stack. The standby thread runs all domains.
-  BlockingCall();
   BlockingCall(const BlockingCall&) = delete;
   ~BlockingCall();
 

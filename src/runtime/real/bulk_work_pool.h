@@ -14,12 +14,10 @@ class BulkWorkPool {
   BulkWorkPool();
 
   Task<> run(absl::FunctionRef<void()> function);
-  // True if such work has recently taken too much CPU time for the loop's own thread.
-  bool should_offload();
-  // Counts work that did not pass through run().
-  void record_cpu_time(Duration cpu_time) { window_cpu_time_ += cpu_time; }
 
  private:
+  bool should_offload();
+
   ThreadPool threads_;
   TimePoint window_start_time_;
   Duration window_cpu_time_{};  // Of the functions that ended since `window_start_time_`.

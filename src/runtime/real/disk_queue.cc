@@ -8,7 +8,6 @@
 #include <array>
 
 #include "base/assertion.h"
-#include "runtime/real/inline_caller.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -22,12 +21,6 @@ constexpr uint64_t kParallelTransferBytes = 6 * kMiB;
 constexpr uint32_t kParallelThreadCount = 6;
 constexpr Duration kRetryDelay = 10ms;
 constexpr int kMaxRetryCount = 100;
-// A transfer on another thread that ends within this time, thread switches included, starts inline transfers.
-constexpr Duration kMaxFastTransferTime = 1ms;
-// One that waits longer than this for its disk ends them for a multiple of its wait.
-constexpr Duration kMaxInlineWaitTime = 200us;
-constexpr int kInlinePauseFactor = 2000;
-constexpr Duration kMaxInlinePause = 60s;
 
 using IoVectors = absl::InlinedVector<iovec, 4>;
 
@@ -159,36 +152,15 @@ void DiskQueue::create_ring() {
   raise_max_thread_count(1 + worker_limit_.ring_count++ * kCompletionQueueSize);
 }
 
-Task<int64_t> DiskQueue::execute_once(const DiskTransfer& transfer) {
-  const auto make_blocking_call = [&] { return [transfer] { return execute_blocking(transfer); }; };
-  InlineState& state = inline_states_[transfer.is_write];
-  InlineCaller& inline_caller = get_real_runtime().get_inline_caller();
-  if (pending_bytes_ > transfer.memory.size()) {
-    inline_caller.decline_pending_call();
-  } else if (transfer.is_direct && state.is_disk_fast && get_time() >= state.resume_time) {
-    if (const auto result = co_await inline_caller.try_call(make_blocking_call())) {
-      if (result->wait_time > kMaxInlineWaitTime)
-        state = {.resume_time =
-                     get_time() + std::min(kInlinePauseFactor * result->wait_time, kMaxInlinePause)};
-      co_return result->value;
-    }
-  }
-  const TimePoint start_time = get_time();
-  auto attempt = ring_ ? ring_->execute(transfer) : thread_pool_.run(make_blocking_call());
-  const int64_t result = co_await attempt;
-  // A longer time proves nothing, because it includes the waits for other transfers and for a processor.
-  if (get_time() - start_time <= kMaxFastTransferTime && start_time >= state.resume_time)
-    state.is_disk_fast = true;
-  co_return result;
-}
-
 Task<int64_t> DiskQueue::execute(DiskTransfer transfer) {
   if (std::exchange(should_create_ring_, false)) create_ring();
   pending_bytes_ += transfer.memory.size();
   const absl::Cleanup finish = [&] { pending_bytes_ -= transfer.memory.size(); };
   if (pending_bytes_ >= kParallelTransferBytes) raise_max_thread_count(kParallelThreadCount);
   for (int retry_count = 0;; ++retry_count) {
-    const int64_t result = co_await execute_once(transfer);
+    auto attempt = ring_ ? ring_->execute(transfer)
+                         : thread_pool_.run([transfer] { return execute_blocking(transfer); });
+    const int64_t result = co_await attempt;
     // These errors do not come from the device, and the retry repeats the whole transfer.
     if ((result != -EINTR && result != -EAGAIN && result != -ENOMEM) || retry_count == kMaxRetryCount)
       co_return result;

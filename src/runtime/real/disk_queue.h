@@ -2,7 +2,6 @@
 
 #include <sys/uio.h>
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -21,7 +20,6 @@ struct DiskTransfer {
   uint64_t offset = 0;
   ByteChain memory;  // At most IOV_MAX slices.
   int flags = 0;     // Those of pwritev2().
-  bool is_direct = false;
 };
 
 // The kernel has one set of io_uring workers for all rings of a thread.
@@ -32,9 +30,6 @@ struct KernelWorkerLimit {
 
 // Executes disk reads and writes, with io_uring or, where the kernel refuses that, on helper threads. Syncs
 // do not pass through it, so a read never waits for the thread that a sync occupies.
-//
-// A lone direct transfer runs on the event loop instead, while the disk answers about as fast as a thread
-// switch.
 class DiskQueue {
  public:
   // The queues of one thread share `worker_limit`.
@@ -51,12 +46,6 @@ class DiskQueue {
  private:
   class Ring;
 
-  struct InlineState {
-    bool is_disk_fast = false;
-    TimePoint resume_time = TimePoint::min();
-  };
-
-  Task<int64_t> execute_once(const DiskTransfer& transfer);
   void create_ring();
   // Bounds the threads, of the kernel or our own, that execute transfers that block.
   void raise_max_thread_count(uint32_t max_thread_count);
@@ -64,7 +53,6 @@ class DiskQueue {
   bool should_create_ring_;
   KernelWorkerLimit& worker_limit_;
   uint64_t pending_bytes_ = 0;
-  std::array<InlineState, 2> inline_states_;  // By DiskTransfer::is_write.
   std::unique_ptr<Ring> ring_;
   ThreadPool thread_pool_{1};
 };

@@ -140,8 +140,7 @@ class RealDiskFile final : public DiskFile {
   }
 
   Task<int64_t> transfer(bool is_write, uint64_t offset, ByteChain memory, int flags = 0) {
-    return disk_queue_.execute(
-        {{file_, &file_->descriptor}, is_write, offset, std::move(memory), flags, file_->is_direct});
+    return disk_queue_.execute({{file_, &file_->descriptor}, is_write, offset, std::move(memory), flags});
   }
 
   Error make_transfer_error(int64_t result, std::string_view verb, uint64_t offset, size_t length) const {

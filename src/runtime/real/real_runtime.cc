@@ -11,7 +11,6 @@
 
 #include "base/assertion.h"
 #include "runtime/real/bulk_work_pool.h"
-#include "runtime/real/inline_caller.h"
 #include "runtime/real/real_file_system.h"
 #include "runtime/real/real_network.h"
 #include "runtime/real/resolver.h"
@@ -108,7 +107,6 @@ struct RealRuntime::Implementation {
   std::optional<Resolver> resolver{std::in_place};
   RealNetwork network{*resolver};
   std::optional<BulkWorkPool> bulk_work_pool{std::in_place};
-  InlineCaller inline_caller{*bulk_work_pool};
   std::optional<ThreadPool> thread_pool{kHelperThreadCount};
   std::optional<RealFileSystem> file_system;
 };
@@ -139,39 +137,28 @@ void RealRuntime::run_loop(Task<> task) {
 
 void RealRuntime::run_iteration() {
   ++iteration_count_;
-  const bool should_block = !has_ready_waiters() && !implementation_->inline_caller.has_pending_call();
-  if (should_block) {
+  if (!has_ready_waiters()) {
     implementation_->file_system->submit_queued_operations();
     if (const auto deadline = get_next_deadline()) implementation_->set_alarm(*deadline);
   }
   // Input is delivered before timeouts, so that a reply that arrived during a pause wins over its deadline.
-  implementation_->poller.poll_descriptors(should_block);
+  implementation_->poller.poll_descriptors(!has_ready_waiters());
   expire_timers();
   const TimePoint poll_deadline = get_time() + kMaxTimeWithoutPoll;
   do {
     run_ready_waiters();
-    if (!has_ready_waiters()) start_disk_transfers();
   } while (has_ready_waiters() && get_time() < poll_deadline);
-  start_disk_transfers();
-}
-
-void RealRuntime::start_disk_transfers() {
   implementation_->file_system->submit_queued_operations();
-  implementation_->inline_caller.run_pending_call();
 }
 
 void RealRuntime::run_other_domains(const std::atomic<bool>& is_in_call, TimePoint deadline) {
   const Scope scope(*this);
-  const auto run_until_return = [&] {
+  block_domain([&] {
     do {
       implementation_->set_alarm(deadline);
       run_iteration();
     } while (is_in_call && get_time() < deadline);
-  };
-  if (get_blockable_domain() == TaskDomain::kShared)
-    run_until_return();
-  else
-    block_domain(run_until_return);
+  });
 }
 
 void RealRuntime::post(absl::AnyInvocable<void()> function) {
@@ -192,7 +179,6 @@ Task<int> RealRuntime::wait_for_termination_signal() {
 
 ThreadPool& RealRuntime::get_thread_pool() { return *implementation_->thread_pool; }
 Poller& RealRuntime::get_poller() { return implementation_->poller; }
-InlineCaller& RealRuntime::get_inline_caller() { return implementation_->inline_caller; }
 TimePoint RealRuntime::get_time() const { return std::chrono::steady_clock::now(); }
 WallTime RealRuntime::get_wall_time() const { return std::chrono::system_clock::now(); }
 Network& RealRuntime::get_network() { return implementation_->network; }

@@ -14,8 +14,6 @@
 
 namespace ridge {
 
-class InlineCaller;
-
 struct RealRuntimeOptions {
   // When false, disk reads and writes take the path of a kernel that refuses io_uring.
   bool is_io_uring_enabled = true;
@@ -52,7 +50,6 @@ class RealRuntime final : public Runtime {
   // The pool of run_blocking().
   ThreadPool& get_thread_pool();
   Poller& get_poller();
-  InlineCaller& get_inline_caller();
 
   TimePoint get_time() const override;
   WallTime get_wall_time() const override;
@@ -67,7 +64,6 @@ class RealRuntime final : public Runtime {
 
   void run_loop(Task<> task);
   void run_iteration();
-  void start_disk_transfers();
   // Runs the loop on the calling thread, without the domain that is in a BlockingCall.
   void run_other_domains(const std::atomic<bool>& is_in_call, TimePoint deadline);
 
