@@ -270,7 +270,7 @@ Task<Status> FileWorkload::create_files(Client& client) {
   changeable_file_count_ = files_.size();
   if (!immediate_policy) co_return {};
   RIDGE_CO_ASSIGN(const InodeId directory_id,
-                  co_await create_directory(client, "immediate", *immediate_policy));
+                  co_await create_directory(client, "immediate", immediate_policy));
   co_return co_await create_file(client, "immediate", directory_id, *immediate_policy, true);
 }
 
