@@ -165,9 +165,9 @@ std::unique_ptr<SeekableCursor> make_layered_cursor(std::shared_ptr<const WriteB
                                                     std::unique_ptr<SeekableCursor> older,
                                                     std::string_view begin, std::string_view end) {
   // The erased ranges hide only `older`, so their layer is below the partitions.
-  static const WriteBuffer::Items kNoItems;
+  static const WriteBuffer::Items no_items;
   if (!buffer->get_erased_ranges().empty())
-    older = std::make_unique<LayeredCursor>(buffer, kNoItems, true, std::move(older), end);
+    older = std::make_unique<LayeredCursor>(buffer, no_items, true, std::move(older), end);
   for (const auto& [partition_id, partition] : buffer->find_partitions(begin, end))
     older = std::make_unique<LayeredCursor>(buffer, partition.sort_items(), false, std::move(older), end);
   return older;
