@@ -15,7 +15,7 @@ from harness import Cluster, parse_json_lines, run_ridge, wait_until
 from stored_files import describe_tree
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     directory = tmp_path / "cluster"
     directory.mkdir()
@@ -67,6 +67,12 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
         cluster.run_local("kill", server)
         assert describe_tree(mount_point) == manifest
         cluster.run_local("start", server)
+
+
+@pytest.mark.parametrize("cluster", ["0.3.0"], indirect=True)
+def test_quota_is_unchanged(cluster: Cluster) -> None:
+    [quota] = cluster.run_json("quota", "list")
+    assert quota["file_count"] == 50
 
 
 def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
