@@ -25,3 +25,7 @@ truncation. A mark from before it covers only the older bytes that remain.
 A merge gives all its bytes the newest generation. If another client saves part of a chunk, and resync merges it before the mark
 arrives, the shard cannot tell the two kinds of bytes apart, and spares them all. Only the log and `Client::close()` then report
 the failure. A hole that the next owner punched is not spared.
+
+This gap is easy to reach. A truncation to under half of a small file causes a merge, and so do two saves before the first is protected.
+The unit test met the second case once late redundancy waited for the next mutation (journal 332), and now waits for protection
+between them. That avoids the gap and does not close it. Closing it needs a merged layer to keep the generations of its ranges.

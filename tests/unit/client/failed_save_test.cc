@@ -115,6 +115,8 @@ SIMULATION_TEST_F(FailedSave, IsMarkedWhenTheMetadataServiceReturns) {
 SIMULATION_TEST_F(FailedSave, IsMarkedAfterTheLossOfALockExceptWhereTheNextOwnerWrote) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("abcdefghij")));
+  // Otherwise resync may merge this put with the next save, and a mark spares all merged bytes.
+  CO_ASSERT_OK(co_await wait_until_protected());
   CO_ASSERT_OK(co_await take_and_lose_lock(*file));
   CO_ASSERT_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
   CO_ASSERT_OK(co_await successor.write(0, to_chain("new")));
