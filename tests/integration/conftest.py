@@ -37,7 +37,8 @@ def manage_cluster(directory: Path) -> Iterator[Cluster]:
             for data_directory in directory.glob(pattern):
                 shutil.rmtree(data_directory, ignore_errors=True)
     for log_path in directory.glob("logs/*.log"):
-        assert not CRASH_PATTERN.search(log_path.read_text(errors="replace")), f"a node crashed; see {log_path}"
+        log_text = log_path.read_text(errors="replace")
+        assert not CRASH_PATTERN.search(log_text), f"a node crashed; see {log_path}"
 
 
 def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:

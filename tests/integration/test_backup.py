@@ -104,7 +104,7 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
 
 
 def test_diff_names_a_lost_server_that_may_hold_the_end_of_the_log(start_cluster: Callable[..., Cluster],
-                                                                  tmp_path: Path) -> None:
+                                                                   tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=4)
     cluster.write_file("/deleted", b"")
     cluster.run("backup", "create", tmp_path / "backup")
@@ -114,7 +114,8 @@ def test_diff_names_a_lost_server_that_may_hold_the_end_of_the_log(start_cluster
     cluster.run_local("wipe", "meta-0", "storage-0")
     restore_node(cluster, "meta-0", tmp_path / "backup")
     cluster.run_local("up")
-    assert b"may continue on storage-0" in cluster.run("backup", "diff", tmp_path / "backup", exit_code=1).stderr
+    diff = cluster.run("backup", "diff", tmp_path / "backup", exit_code=1)
+    assert b"may continue on storage-0" in diff.stderr
 
 
 def test_diff_names_the_files_that_a_restore_takes_back(

@@ -36,8 +36,8 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     cluster.run("mount", root)
 
     def run_as_user(*arguments: Argument, exit_code: int = 0) -> subprocess.CompletedProcess[bytes]:
-        result = subprocess.run([public_directory / "ridge", *map(str, arguments)], user=USER_ID, group=USER_ID,
-                                extra_groups=[], env={}, cwd=root, capture_output=True,
+        result = subprocess.run([public_directory / "ridge", *map(str, arguments)], user=USER_ID,
+                                group=USER_ID, extra_groups=[], env={}, cwd=root, capture_output=True,
                                 timeout=COMMAND_TIMEOUT_S)
         assert result.returncode == exit_code, result.stderr
         return result
@@ -47,7 +47,8 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     for name in ("run/step/a.nc", "run/b.nc", "private"):
         (root / name).write_bytes(b"x" * 100_000)
     (root / "private").chmod(0o600)
-    assert b"not yet protected" in run_as_user("resync", "wait", "run", "--timeout", "0.3s", exit_code=1).stderr
+    result = run_as_user("resync", "wait", "run", "--timeout", "0.3s", exit_code=1)
+    assert b"not yet protected" in result.stderr
     cluster.run("resync", "resume")
     rows = parse_json_lines(run_as_user("--json", "resync", "wait", "run").stdout)
     assert sorted(row["path"] for row in rows) == ["/run/b.nc", "/run/step/a.nc"]
@@ -77,7 +78,8 @@ def test_permission_errors_name_the_path_and_the_permission(
         ("stat", "closed/inner/file", f"cannot search {store_directory}/closed: "),
     ):
         path = f"ridge:{store_directory}/{name}"
-        error = shared_cluster.run("--config", tmp_path / "user.toml", command, path, exit_code=3).stderr.decode()
+        result = shared_cluster.run("--config", tmp_path / "user.toml", command, path, exit_code=3)
+        error = result.stderr.decode()
         assert path in error and expected in error and "inode" not in error
 
 
