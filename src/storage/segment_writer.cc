@@ -12,7 +12,7 @@ constexpr uint64_t kMinParallelBatchSize = 2 * kMiB;
 constexpr Duration kMaxFastBatchDuration = 15ms;
 // A slow disk also finishes small batches quickly, and the first large ones after an idle period.
 constexpr uint64_t kMinFastBatchBytes = 12 * kMiB;
-// Unused preallocated space is returned after this time without a write.
+// The hole at the end of an open segment is removed after this time without a write.
 constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
