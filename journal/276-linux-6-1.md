@@ -30,3 +30,5 @@ shared mapping, which 6.1 lacks, and no longer does there.
 at a load of 30, it passed. The cause is **not confirmed**. A stream of local writes makes the kernel discard the refresh's
 reply, and a repeated refresh holds each write for only 100 ms. If one attempt takes longer than that, the refresh starves
 until the lease expires.
+
+[343](343-linux-6-1-in-full.md) confirms this, and has the complete run.
