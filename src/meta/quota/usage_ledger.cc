@@ -107,8 +107,8 @@ absl::btree_map<uint64_t, UsageCounter> UsageLedger::scan_counters(Transaction& 
 }
 
 const TreeList* UsageLedger::find_trees(Transaction& transaction, InodeId directory_id) {
-  static const TreeList kNoTrees;
-  if (!has_quotas_) return &kNoTrees;
+  static const TreeList no_trees;
+  if (!has_quotas_) return &no_trees;
   if (const auto known = known_trees_.find(directory_id); known != known_trees_.end()) return &known->second;
   const UsageCounter& counter = get_counter(transaction, {CounterKind::kDirectory, to_integer(directory_id)});
   const bool is_resolved =

@@ -41,7 +41,7 @@ class QuotaWorkload final : public Workload {
       co_return;
     }
     std::vector<Task<Status>> changes;
-    for (int count = 0; count < 4; ++count) changes.push_back(change_file(client, draw_link(limited_ids_)));
+    while (changes.size() < 4) changes.push_back(change_file(client, draw_link(limited_ids_)));
     for (const Status& status : co_await when_all(std::move(changes))) {
       if (status.has_error_code(ErrorCode::kQuotaExceeded))
         increment_counter("refusal: quota exceeded");

@@ -168,7 +168,7 @@ SIMULATION_TEST_F(Requests, SlowDiskGetsOneBatchAtATimeAfterAFewFastOnes) {
   for (const TestBlob& blob : blobs) CO_ASSERT_OK(co_await store->put_blob(blob.make_put()));
   get_disk().set_conditions({.bytes_per_second = 4 * kMiB});
   std::vector<Task<Status>> puts;
-  for (int count = 0; count < 24; ++count)
+  while (puts.size() < 24)
     puts.push_back(store->put_blob(blobs.emplace_back(blobs.size(), 512 * kKiB).make_put()));
   for (const Status& status : co_await when_all(std::move(puts))) CO_ASSERT_OK(status);
   // Each parallel batch would have its own segment.
