@@ -20,12 +20,17 @@ the open would not do: saves between the open and the lock would count as newer,
 Any late mark extended a file that another client had truncated meanwhile. The layout now has the generation of its last
 truncation. A mark from before it covers only the older bytes that remain.
 
-## Left
+## Merged layers
 
-A merge gives all its bytes the newest generation. If another client saves part of a chunk, and resync merges it before the mark
-arrives, the shard cannot tell the two kinds of bytes apart, and spares them all. Only the log and `Client::close()` then report
-the failure. A hole that the next owner punched is not spared.
+The first version spared every layer that was newer than the mark. A merge gives all its bytes the newest generation, so it hid the failure.
+We guessed that this was rare, and only documented it. But a truncation to under half of a small file causes a merge, and so do two
+saves before the first is protected. A unit test failed on it, and was first changed to avoid the merge. It is restored.
 
-This gap is easy to reach. A truncation to under half of a small file causes a merge, and so do two saves before the first is protected.
-The unit test met the second case once late redundancy waited for the next mutation (journal 332), and now waits for protection
-between them. That avoids the gap and does not close it. Closing it needs a merged layer to keep the generations of its ranges.
+| Option | Verdict |
+| --- | --- |
+| Mark all merged bytes | Destroys bytes that another client's `fsync` confirmed |
+| A generation for each range of a layer | Grows without a bound, which merges exist to prevent |
+| A bounded history of saved ranges in the inode | Chosen. It also spares punched holes. A file that was saved once has none |
+
+If the history is too short, the mark covers the bytes of older layers. If there are none, it appends one lost byte. That lists the file and
+destroys nothing, although the later saves may have replaced all of the failed write.

@@ -36,6 +36,14 @@ Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
   return blobs;
 }
 
+// Returns the ranges of the file that `write` changes, unless it appends.
+RangeList list_written_ranges(const FileWrite& write, uint64_t file_size) {
+  if (write.should_truncate && file_size > 0) return {{0, kMaxFileSize}};
+  RangeList ranges;
+  for (const ChunkWrite& chunk : write.chunks) append_file_ranges(ranges, chunk.layer.ranges, chunk.index);
+  return ranges;
+}
+
 Status check_grant_count(size_t count) {
   if (count <= kMaxListedGrantCount) return {};
   return make_error(ErrorCode::kTooLarge, "a request lists {} grants; the limit is {}", count,
@@ -167,8 +175,17 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   const auto check_size = [&](uint64_t size) {
     return state_.shard.get_quotas().check_size(transaction, inode, size);
   };
+  const bool is_append = write.assumed_append_offset && !write.should_truncate;
+  const RangeList written_ranges = list_written_ranges(write, layout.size);
+  const uint64_t initial_size = layout.size;
+  const Generation initial_generation = layout.data_generation;
   RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
                            [&] { return editor.apply_write(std::move(write), std::cref(check_size)); }));
+  if (layout.data_generation != initial_generation) {
+    record_save(
+        inode.contents.save_history, session_id, layout.data_generation,
+        is_append && layout.size > initial_size ? RangeList{{initial_size, layout.size}} : written_ranges);
+  }
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
   state_.pacer.record_commit(deferred_bytes);
@@ -185,8 +202,12 @@ Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uin
   if (size <= kMaxFileSize) RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, size));
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
-  RIDGE_TRY(run_truncation(editor, inode.contents.layout, truncating_session_id,
-                           [&] { return editor.truncate(size); }));
+  const FileLayout& layout = inode.contents.layout;
+  const bool is_shrinking = size < layout.size;
+  RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
+  if (is_shrinking)
+    record_save(inode.contents.save_history, truncating_session_id, layout.data_generation,
+                {{size, kMaxFileSize}});
   edit.finish();
   return {};
 }
@@ -279,12 +300,13 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
       [&](RequestContext& context) { return apply_commit(context, request); });
 }
 
-Result<ChangeContentsReply> ContentService::apply_change(RequestContext& context, InodeId inode_id,
-                                                         absl::FunctionRef<Status(LayoutEditor&)> change) {
+Result<ChangeContentsReply> ContentService::apply_change(
+    RequestContext& context, InodeId inode_id,
+    absl::FunctionRef<Status(LayoutEditor&, InodeContents&)> change) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
   RIDGE_TRY(state_.write_holds.check_write(inode.id));
   FileEdit edit(state_, context.transaction, inode);
-  RIDGE_TRY(change(edit.get_editor()));
+  RIDGE_TRY(change(edit.get_editor(), inode.contents));
   edit.finish(get_write_queue_update(inode));
   record_content_change(context.caller, context.now, inode);
   state_.shard.get_inodes().store(context.transaction, inode);
@@ -294,7 +316,13 @@ Result<ChangeContentsReply> ContentService::apply_change(RequestContext& context
 
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
-  const auto change = [&](LayoutEditor& editor) { return editor.punch_hole(request.range); };
+  const auto change = [&](LayoutEditor& editor, InodeContents& contents) -> Status {
+    RIDGE_TRY(editor.punch_hole(request.range));
+    const ByteRange hole = intersect_range(request.range, {0, contents.layout.size});
+    if (!hole.empty())
+      record_save(contents.save_history, request.header.session_id, contents.layout.data_generation, {hole});
+    return {};
+  };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
       [&](RequestContext& context) -> Result<ChangeContentsReply> {
@@ -310,7 +338,9 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
 
 Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& identity,
                                                                MarkUnsavedRequest request) {
-  const auto change = [&](LayoutEditor& editor) { return editor.mark_unsaved(request.write); };
+  const auto change = [&](LayoutEditor& editor, const InodeContents& contents) {
+    return mark_unsaved_write(editor, contents.layout, contents.save_history, request.write);
+  };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
       [&](RequestContext& context) -> Result<ChangeContentsReply> {

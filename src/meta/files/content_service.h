@@ -41,7 +41,7 @@ class ContentService {
   Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
   // Runs a change of contents that commits no blobs.
   Result<ChangeContentsReply> apply_change(RequestContext& context, InodeId inode_id,
-                                           absl::FunctionRef<Status(LayoutEditor&)> change);
+                                           absl::FunctionRef<Status(LayoutEditor&, InodeContents&)> change);
 
   Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
   Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);

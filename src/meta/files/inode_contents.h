@@ -7,6 +7,7 @@
 
 #include "layout/chunk.h"
 #include "layout/file_layout.h"
+#include "meta/files/save_history.h"
 
 namespace ridge {
 
@@ -40,6 +41,7 @@ struct InodeContents {
   // The position in the change log at which the contents last changed. Zero before the first backup.
   uint64_t content_sequence = 0;
   uint64_t layout_change_id = 0;  // Of the last LayoutChange of these contents, or zero.
+  SaveHistory save_history;
 };
 
 }  // namespace ridge

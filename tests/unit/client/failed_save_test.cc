@@ -115,8 +115,6 @@ SIMULATION_TEST_F(FailedSave, IsMarkedWhenTheMetadataServiceReturns) {
 SIMULATION_TEST_F(FailedSave, IsMarkedAfterTheLossOfALockExceptWhereTheNextOwnerWrote) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("abcdefghij")));
-  // Otherwise resync may merge this put with the next save, and a mark spares all merged bytes.
-  CO_ASSERT_OK(co_await wait_until_protected());
   CO_ASSERT_OK(co_await take_and_lose_lock(*file));
   CO_ASSERT_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
   CO_ASSERT_OK(co_await successor.write(0, to_chain("new")));
@@ -133,13 +131,26 @@ SIMULATION_TEST_F(FailedSave, IsMarkedAfterTheLossOfALockExceptWhereTheNextOwner
 SIMULATION_TEST_F(FailedSave, DoesNotExtendAFileThatTheNextLockOwnerTruncated) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await take_and_lose_lock(*file));
-  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
   CO_ASSERT_OK(co_await other_client->set_attributes(root_user, file->get_inode_id(), {.size = 4}));
   CO_ASSERT_OK(co_await file->write(2, to_chain("xxxxxxxxxxxx")));
   file.reset();
   co_await sleep_for(1s);
   EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
   EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
+}
+
+SIMULATION_TEST_F(FailedSave, AppendsALostByteIfTheHistoryOfSavesIsTooShort) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await take_and_lose_lock(*file));
+  for (uint64_t size = 9; size >= 4; --size)
+    CO_ASSERT_OK(co_await other_client->set_attributes(root_user, file->get_inode_id(), {.size = size}));
+  co_await sleep_for(10s);
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
+  file.reset();
+  co_await sleep_for(1s);
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [4, 5)"));
+  EXPECT_TRUE(has_bytes(co_await read_range({0, 4}), "0123"));
+  EXPECT_OK(co_await check_consistency());
 }
 
 }  // namespace
