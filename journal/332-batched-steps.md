@@ -65,3 +65,14 @@ A script that makes one directory for each host must not put them all on one sha
   wakes for each request. In one session the mount's CPU fell from 940 to 600 µs, and that of the metadata nodes rose from 320 to 440. With
   batching the two took the same time, so the benchmark is unchanged.
 - Reading /proc for each create looked costly. It is 2.5% of the mount.
+
+## Result
+
+On a busy machine, with TLS in both versions, G20 is 1.2 to 2.1 times 22a004f and G3 is 12,200 to 12,600 files a second (docs/interface-performance.md).
+Both are missed, as is G4. These figures include the changes to the Raft round and the storage servers. Overwrites are not batched.
+
+Large files at 4+2 on the disk became slower. In three alternating runs, 2b1ff3c made 198 to 223 durable a second, and 22a004f 248 to 275.
+f369422 with all changes of this entry made 253 to 293, so the cause is a later commit.
+
+Nothing was tried for the writes of G18. On the mount's loop, wake-ups take about 20% and copies 5%. On its pool, `send`, the copy from
+/dev/fuse, parity, checksums and encryption take most of the time.
