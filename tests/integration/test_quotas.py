@@ -72,6 +72,19 @@ def test_file_limit_covers_directories_moves_and_nested_quotas(
     assert get_usage(shared_cluster, f"{store_directory}/outer") == (0, 3)
 
 
+def test_replacing_rename_into_a_full_tree_is_refused(shared_cluster: Cluster, store_directory: str) -> None:
+    source, tree = (f"{store_directory}/{name}" for name in ("source", "tree"))
+    shared_cluster.write_file(source, b"x" * 100)
+    # Successive directories are on different shards, so some replaced file is on another shard than `source`.
+    for index in range(3):
+        shared_cluster.run("mkdir", "-p", f"ridge:{tree}/{index}")
+        shared_cluster.write_file(f"{tree}/{index}/file", b"x")
+    shared_cluster.run("quota", "set", f"ridge:{tree}", "--bytes", 50)
+    for index in range(3):
+        refusal = shared_cluster.run("mv", f"ridge:{source}", f"ridge:{tree}/{index}/file", exit_code=3)
+        assert b"quota exceeded" in refusal.stderr
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change owners")
 def test_usage_follows_moves_links_owners_crashes_and_restores(start_cluster: Callable[..., Cluster],
                                                                tmp_path: Path) -> None:

@@ -12,6 +12,8 @@ namespace {
 constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count};
 // The request that caused a reservation is repeated within this time, so no shard can release it earlier.
 constexpr Duration kMinReservationTime = 300ms;
+// A prepared removal may be about to free space. But it may also belong to the rename that caused the poll.
+constexpr Duration kMaxPreparedChangeWait = 100ms;
 
 Usage get_maximum(Usage left, Usage right) {
   return {std::max(left.byte_count, right.byte_count), std::max(left.file_count, right.file_count)};
@@ -86,7 +88,8 @@ Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, u
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
                                                                           GetReservationRequest request) {
   RIDGE_CO_TRY(co_await tracker_.refresh_table(request.table_version));
-  if (request.should_release) RIDGE_CO_TRY(co_await tracker_.wait_for_prepared_changes());
+  if (request.should_release)
+    co_await with_timeout(kMaxPreparedChangeWait, tracker_.wait_for_prepared_changes());
   Transaction& transaction = shard_.get_leadership().begin_transaction();
   // A scan, unlike the cache, makes the reply wait for the commit of the counter.
   const uint64_t id = to_integer(request.tree_id);

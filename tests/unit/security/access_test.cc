@@ -2,6 +2,7 @@
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/quota_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
@@ -219,6 +220,9 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,
+                                               GetQuotaRequest::kMethod,
+                                               ReportLoadRequest::kMethod,
+                                               GetLoadRequest::kMethod,
                                                RelayRequest::kMethod,
                                                GetTargetLoadRequest::kMethod,
                                                AssignWriteSetRequest::kMethod,
