@@ -57,12 +57,20 @@ class _LifetimeIndex:
         return next((lifetime for lifetime in candidates if lifetime is not excluded), None)
 
 
+def _may_be_unsaved(read: _Access, write: _Access) -> bool:
+    """A mount returns its own buffered writes. Only a burst writer reads while one of its writes runs."""
+    is_buffered = write.operation.fields.get("interface") == "mount" and read.start < write.end
+    return is_buffered and read.operation.client == write.operation.client
+
+
 def _check_register(register: _Register) -> Iterator[str]:
     writes = {write.version: write for write in register.writes if write.version != EMPTY_VERSION}
     lifetimes = {version: _Lifetime(write, write) for version, write in writes.items()}
     for read in (read for read in register.reads if read.version != EMPTY_VERSION):
         if read.version not in writes or read.end < writes[read.version].start:
             yield f"P3 fabricated: no earlier write has version {read.version}: {read.operation}"
+            continue
+        if _may_be_unsaved(read, writes[read.version]):
             continue
         lifetime = lifetimes[read.version]
         lifetime.first = read if read.end < lifetime.first.end else lifetime.first

@@ -319,6 +319,11 @@ CASES = {
         [*LOST_BURST_FILE, make("layout", 2, 3, BURST, **IN_SYNC, fault_tolerance=0)],
         [*LOST_BURST_FILE, make("layout", 2, 3, BURST, **IN_SYNC, fault_tolerance=2)],
     ),
+    "write disappears after a read that its mount did not buffer": (
+        "P1 missing",
+        [make("put", 0, 9, version=1, interface="mount"), make_get(1, 1), make_get(3, 0)],
+        [make("put", 0, 9, version=1, interface="library"), make_get(1, 1), make_get(3, 0)],
+    ),
     "fsck fails": (
         "P5 requirement",
         [make("requirement", 0, 1, "")],
