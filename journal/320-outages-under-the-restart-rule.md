@@ -28,3 +28,7 @@ A damaged log or an empty disk plus a second restart still needs an override wit
 log, and B is an old copy that lacks an entry which only A and B had".
 
 The harness is stricter: any node may now restart during `meta-read-errors`, and during half of `meta-bit-rot`.
+
+It found one more wait, in 1 of 1,500 seeds of that fault. A restarted leader knew an older commit index than the start of the damaged replica's log, so its snapshot was
+refused. It committed nothing new, apparently because its other follower was still recovering. The replica's replies now carry its last committed position, which the leader
+adopts. The larger reply changes that seed's schedule, so the evidence is a test of that sequence in `raft_test`, which fails without the fix.
