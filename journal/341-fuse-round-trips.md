@@ -48,6 +48,17 @@ Seconds on idle 8-core virtual machines with Linux 7.3, TLS, at a quarter of the
 
 These three still stopped after a gap of 200 us. The final version has one threshold, 1 ms.
 
+## Result, and what remains
+
+docs/interface-performance.md has the final runs. Against 22a004f, the netCDF reads, `ncatted`, `ncks` and Fortran gain 10.5 to 13 times. These miss:
+
+| Job | Gain | What remains |
+| --- | --- | --- |
+| Parallel netCDF writes | 3.2 | The kernel serializes the ranks on the inode's lock, at about 40 us for a write. Reply threads did not change that. With `FOPEN_PARALLEL_DIRECT_WRITES`, a program with the same calls took 1.2 to 2.4 s against 0.9 to 1.4: writes that extend the file stay exclusive |
+| `ncrcat` | 4.2 | In a trace half of the time was inside the mount, with writes of 8 KiB at 75 us. The guess is page faults of new write buffers, because it writes each block twice. That was not confirmed |
+| `ls -lR`, `du` | 4.4, 3.3 | A busy host does not poll. The pair in which the host became idle gained 6.1 and 5.9, which overstates it |
+| `rm -rf` | 1.2 | One durable unlink at a time (journal/275) |
+
 ## Fewer round trips: nothing was safe
 
 | Option | Why not |

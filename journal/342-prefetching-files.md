@@ -27,6 +27,14 @@ The first two alone, with 25,000 files on 8 mounts, TLS, one run each on a busy 
 The other four came from timing patterns that nobody had tuned. The worst was `cat *` in a directory of 5,000 files, at 5 times the time of `tar` for
 each file. `cp -a` took 7 times as long as `tar`, and sent a `listxattr` for each file.
 
+**G12 is still missed.** Three alternating pairs on a shared machine gave 29,800 to 44,700 files a second, 1.5 times 22a004f in each. The best run spent 0.65 ms of CPU on a file,
+and the goal allows 0.5. Six FUSE requests remain for each file. In the mount, replies take 14% and page faults, mostly of the cache, 11%.
+
+**G18 for reads is not shown.** 16 ranks read files of 3.75 MB at 1,087, 997 and 2,868 MB/s, against 667, 1,412 and 2,026 for 2142576 and 641 to 826 for 22a004f. The load
+reached about 100 in these runs. The mount spends 2 ms of CPU on a MB: 24% in the copy to the reader, 18% in `memmove` with its page faults, 11% in `recv`, and 5% each in decryption and checksums.
+
+Python read 100 large files in one batch at 291 to 353 MB/s with TLS, and C at 1,320. That was found last, and is neither profiled nor fixed.
+
 ## Appends
 
 A read that reached buffered appends committed them first, because only the commit fixes their offset.
