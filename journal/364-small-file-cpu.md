@@ -42,7 +42,20 @@ The other cores were mostly not running the benchmark, so these costs are lower 
 Wrong guess: that the 20% in `fallocate` would go away. Most of it is page allocation, which moved into the write.
 
 On ext4 (`--scale 0.1`, an idle 8-core virtual machine, together with the huge pages of [363](363-huge-pages.md)), `small` took 2.66, 3.34 and 3.51 s against 3.51, 3.81 and 3.94 before.
-`large` took 1.43 and 1.58 s against 1.22 and 1.82. XFS, and the fragmentation of a hard disk, were not measured.
+`large` took 1.43 and 1.58 s against 1.22 and 1.82. With 4+2 on 18 servers and the disk of the idle 32-core machine, 800 large files took 5.13 and 4.62 s with holes,
+and 4.45 and 5.03 s with `fallocate`. XFS, and the fragmentation of a hard disk, were not measured.
+
+## At full size
+
+First bursts of commit 9f75bbd on an idle 32-core machine. The first of the three runs followed one on a starved host.
+
+| Burst | Protected, s | Multiple of the stream limit | CPU for a file, ms | Memory, GiB |
+| --- | --- | --- | --- | --- |
+| `large` | 6.13, 3.40, 3.55 | 3.9, 2.4, 2.3 | 46, 25, 26 | 11.6 to 11.7 |
+| `small` | 10.22, 8.21, 7.68 | 4.0, 3.4, 3.1 | 0.62, 0.50, 0.46 | 12.5 to 12.6 |
+
+G7, G14 and G16 are missed. The times are about a tenth above the 2.8 to 3.2 s and 6.9 to 7.5 s of d085fab, which ran on another machine and not alternately with these.
+The fingerprints of [360](360-receipts.md) explain up to 5% in `large`. The rest is unexplained.
 
 ## Other attempts
 
