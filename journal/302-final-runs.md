@@ -34,3 +34,9 @@ None of these is diagnosed.
 | No space for the redundancy of accepted files | 1100599, 1203072 |
 | A reserved name was taken without a fault | 900219, 902092, 903387, 1000024, 1101271, 1200751, 1200900, 1201739, 1202433, 1203074 |
 | An exclusive lease was waited out without a fault | 1203132 |
+
+## A wrong leased lookup
+
+On ff6ab01, seed 7 of `Model.LeasedLookupsAreCurrentUnderFaults` gets lookups that differ from the model. It passes without 6edc598, which is
+therefore reverted. That restores a rare wait of a group with a damaged store ([320](320-outages-under-the-restart-rule.md)).
+The cause is unknown. The commit may only have changed the timing, and then the fault is still present.
