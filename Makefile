@@ -8,7 +8,7 @@ TEST_ARGUMENTS ?=
 SEED_COUNT ?= 10000
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 
-.PHONY: all configure demo package test test-deployment simulate lint format clean
+.PHONY: all configure demo package test test-slow test-deployment simulate lint format clean
 
 all: configure
 	$(BUILD) --target ridge ridge_shared ridge_python
@@ -33,6 +33,11 @@ test: configure
 	@scripts/install-packages package
 	$(BUILD)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --no-tests=error $(TEST_ARGUMENTS)
+
+test-slow: all
+	@scripts/install-packages test
+	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -m slow \
+	  --numprocesses auto --durations 10 -q -p no:cacheprovider tests/integration
 
 test-deployment: package
 	@scripts/install-packages deployment

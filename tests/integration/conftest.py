@@ -18,6 +18,10 @@ CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|termina
 MAX_WORKER_COUNT = 12
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "slow: takes over 20 s, so only `make test-slow` runs it")
+
+
 def pytest_xdist_auto_num_workers() -> int:
     """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
     # Many tests wait for a timeout, so two more workers keep the cores busy.
