@@ -100,6 +100,8 @@ void Node::receive_append_reply(const Member& sender, const Message& message) {
   follower.read_sequence = std::max(follower.read_sequence, std::min(message.read_sequence, read_sequence_));
   if (message.is_state_machine_lost) {
     follower.is_probing = follower.needs_snapshot = true;
+    // Its snapshot must reach the start of its log, and no new entry may commit until it has one.
+    if (log_.contains(message.position)) commit_entries(message.position.index);
     return;
   }
   if (!message.is_accepted) return handle_rejection(follower, message);
@@ -157,9 +159,13 @@ void Node::advance_commit_index() {
     if (RIDGE_IS_BUG_PLANTED("spare-follower-counts-as-durable") && follower.is_spare) return durable_index_;
     return RIDGE_IS_BUG_PLANTED("commit-without-quorum") ? durable_index_ : follower.durable_index;
   });
-  if (index <= commit_index_ || index < term_start_index_) return;
+  if (index >= term_start_index_) commit_entries(index);
+}
+
+void Node::commit_entries(uint64_t last_index) {
+  if (last_index <= commit_index_) return;
   const bool was_changing_members = is_changing_members();
-  raise_commit_index(index);
+  raise_commit_index(last_index);
   if (spare_selection_index_ != 0 && commit_index_ >= spare_selection_index_) select_spare_followers();
   if (!was_changing_members || is_changing_members()) return;
   RIDGE_RECORD_BRANCH("membership change committed");

@@ -305,6 +305,7 @@ uint64_t Node::get_acknowledged_index() const {
 
 Message Node::make_append_reply() const {
   return {.type = MessageType::kAppendReply,
+          .position = log_.get_position(commit_index_),
           .read_sequence = leader_read_sequence_,
           .nonce = options_.nonce,
           .is_accepted = true,

@@ -193,6 +193,7 @@ class Node {
   void track_recovery(Follower& follower, const Message& message);
   void handle_rejection(Follower& follower, const Message& message);
   void advance_commit_index();
+  void commit_entries(uint64_t last_index);
   void select_spare_followers();
   bool should_defer_entries(const Follower& follower) const;
   void send_appends(Follower& follower);

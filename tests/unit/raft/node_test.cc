@@ -181,6 +181,28 @@ TEST(RaftNode, RestartedVotersLearnOfAMemberThatTheirLogsLack) {
   EXPECT_GT(commit_entry(group), index);
 }
 
+TEST(RaftNode, LeaderLearnsTheCommitIndexFromAReplicaWithoutAStateMachine) {
+  TestGroup group = start_group(3);
+  const uint64_t index = commit_entry(group);
+  TestGroup::Disk& disk = group.get_disk(2);
+  disk.snapshot.position = disk.log.previous = group.get_node(2).get_log().get_last_position();
+  disk.log.entries.clear();
+  for (const uint32_t number : {1, 2, 3}) group.restart_node(number);
+  group.get_node(2).mark_state_machine_lost();
+  // Node 3 restarts again before the new leader has committed an entry, so it cannot be readmitted without
+  // node 2.
+  group.is_link_blocked = [&](uint32_t, uint32_t receiver) {
+    return receiver == 3 && group.find_leader() != 0;
+  };
+  for (int count = 0; count < 30 && group.find_leader() == 0; ++count) group.run_ticks(1);
+  ASSERT_EQ(group.find_leader(), 1);
+  group.restart_node(3);
+  group.is_link_blocked = [](uint32_t, uint32_t) { return false; };
+  group.run_ticks(60);
+  ASSERT_FALSE(group.get_node(2).is_state_machine_lost());
+  EXPECT_GT(commit_entry(group), index);
+}
+
 TEST(RaftNode, FourOfFiveStartButThreeDoNot) {
   for (const uint32_t missing_count : {1, 2}) {
     TestGroup group = start_group(5);
