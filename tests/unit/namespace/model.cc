@@ -17,6 +17,9 @@ size_t NamespaceModel::count_links(InodeId inode_id) const {
 
 bool NamespaceModel::apply_operation(const Operation& operation) {
   if (operation.kind == Kind::kLookup && find_inode(operation.name) != operation.result_id) return false;
+  // A link of an inode without names to an existing name has two reasons to fail, and POSIX allows either.
+  if (operation.kind == Kind::kLink && operation.error_code == ErrorCode::kAlreadyExists)
+    return entries.contains(operation.name);
   return execute(operation) == operation.error_code;
 }
 
