@@ -6,12 +6,12 @@ namespace ridge {
 namespace {
 
 // What it takes to reuse a data mirror, cheapest first.
-enum class Reuse : uint8_t { kAsItIs, kWithoutParity, kWithNewParity, kImpossible };
+enum class Reuse : uint8_t { kWithNosyncParity, kAsItIs, kWithoutParity, kWithNewParity, kImpossible };
 
 Reuse assess_reuse(const FileLayout& layout, MirrorId mirror_id, Geometry geometry) {
   const Mirror* parity = find_parity_mirror(layout, mirror_id);
   if (parity == nullptr) return geometry.has_parity() ? Reuse::kWithNewParity : Reuse::kAsItIs;
-  if (!geometry.has_parity()) return Reuse::kWithoutParity;
+  if (!geometry.has_parity()) return parity->is_nosync ? Reuse::kWithNosyncParity : Reuse::kWithoutParity;
   return parity->geometry == geometry && !parity->is_nosync ? Reuse::kAsItIs : Reuse::kImpossible;
 }
 
@@ -21,7 +21,7 @@ MirrorChange make_removal(MirrorId mirror_id) {
 
 }  // namespace
 
-ConversionPlan plan_conversion(const FileLayout& layout, const Policy& policy) {
+Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& policy) {
   std::vector<std::pair<Reuse, MirrorId>> mirrors;
   for (const Mirror& mirror : layout.mirrors) {
     if (mirror.kind != MirrorKind::kData || mirror.is_nosync) continue;
@@ -32,6 +32,14 @@ ConversionPlan plan_conversion(const FileLayout& layout, const Policy& policy) {
   uint32_t missing_count = policy.data_mirror_count;
   for (const auto& [reuse, mirror_id] : mirrors) {
     if (missing_count == 0 || reuse == Reuse::kImpossible) {
+      if (const Mirror* parity = find_parity_mirror(layout, mirror_id);
+          parity != nullptr && parity->is_nosync) {
+        return make_error(
+            ErrorCode::kRefused,
+            "the conversion would delete mirror {} and its parity mirror {}, which has the nosync "
+            "flag; clear the flag or delete that mirror first",
+            mirror_id, parity->id);
+      }
       plan.removals.push_back(make_removal(mirror_id));
       continue;
     }

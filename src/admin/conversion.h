@@ -13,7 +13,8 @@ struct ConversionPlan {
   std::vector<MirrorChange> removals;
 };
 
-// Reuses the data mirrors that it can, and leaves those with nosync alone.
-ConversionPlan plan_conversion(const FileLayout& layout, const Policy& policy);
+// Reuses the data mirrors that it can, and leaves those with nosync alone. Returns kRefused if it would have
+// to delete a parity mirror with nosync.
+Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& policy);
 
 }  // namespace ridge

@@ -52,17 +52,20 @@ Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
   co_return ExitCode::kSuccess;
 }
 
-Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
+Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint deadline) {
   std::string cause;
   const ProgressLine progress([&] { return escape_for_terminal(cause); });
   while (true) {
-    const Status health = co_await check_metadata_health(context.session.get_connection());
-    if (health) break;
+    const Status health = co_await check_metadata_health(connection);
+    if (health || health.has_error_code(ErrorCode::kPermissionDenied)) co_return health;
     cause = health.error().message;
-    if (health.has_error_code(ErrorCode::kPermissionDenied)) co_return health.error();
-    if (get_time() >= context.deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", cause);
+    if (get_time() >= deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", cause);
     co_await sleep_for(kHealthPollInterval);
   }
+}
+
+Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
+  RIDGE_CO_TRY(co_await wait_for_metadata_health(context.session.get_connection(), context.deadline));
   if (context.is_json) context.output.write_json({{"result", "ok"}});
   co_return ExitCode::kSuccess;
 }
@@ -99,15 +102,20 @@ Task<Result<WaitResult>> wait_for_redundancy(ClusterConnection& connection, Wait
 Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<std::string> name, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
-  const auto meta_node = std::ranges::find(map->meta_nodes, *name, &MetaNodeInfo::name);
-  if (meta_node != map->meta_nodes.end()) {
-    RIDGE_CO_TRY(check_majority_remains(*map, *meta_node));
-    co_return co_await run_metadata_wait(context);
+  // A host may run a metadata node and a storage server with one name, and a removed node may have joined
+  // again.
+  bool is_meta_node = false;
+  for (const MetaNodeInfo& node : map->meta_nodes) {
+    if (node.name != *name) continue;
+    is_meta_node = true;
+    RIDGE_CO_TRY(check_majority_remains(*map, node));
   }
   if (!check_server_name(*map, *name)) {
+    if (is_meta_node) co_return co_await run_metadata_wait(context);
     co_return make_error(ErrorCode::kNotFound,
                          "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'", *name);
   }
+  if (is_meta_node) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, context.deadline));
   co_return co_await run_cluster_wait(wait_for_redundancy, context);
 }
 

@@ -41,23 +41,33 @@ Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> argument
 }
 
 Task<Status> send_server_action(ClusterConnection& connection, ServerAction action,
-                                const ServerArguments& arguments) {
+                                const ServerArguments& arguments, uint64_t evacuated_epoch = 0) {
   for (const std::string& name : arguments.names)
     RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
   for (const std::string& name : arguments.names) {
     RIDGE_CO_TRY(co_await send_operator_command(
-        connection, ChangeServerRequest{name, action, TargetId{arguments.target_id}}));
+        connection, ChangeServerRequest{.server_name = name,
+                                        .action = action,
+                                        .target_id = TargetId{arguments.target_id},
+                                        .evacuated_epoch = evacuated_epoch}));
   }
   co_return {};
+}
+
+Task<Result<WaitResult>> remove_after_drain(std::shared_ptr<ServerArguments> arguments, uint64_t map_epoch,
+                                            ClusterConnection& connection, WaitOptions options) {
+  RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_for_repair(connection, std::move(options)));
+  if (result.outcome == WaitOutcome::kProtected)
+    RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kRemove, *arguments, map_epoch));
+  co_return result;
 }
 
 Task<Result<ExitCode>> remove_servers(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kDrain, *arguments));
-  RIDGE_CO_ASSIGN(const ExitCode exit_code, co_await run_cluster_wait(wait_for_repair, context));
-  if (exit_code == ExitCode::kSuccess)
-    RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kRemove, *arguments));
-  co_return exit_code;
+  RIDGE_CO_TRY(co_await connection.refresh_map());
+  const uint64_t map_epoch = connection.get_map()->epoch;
+  co_return co_await run_cluster_wait(std::bind_front(remove_after_drain, arguments, map_epoch), context);
 }
 
 Task<Result<ExitCode>> change_disk(decltype(&attach_disk) change, std::shared_ptr<ServerArguments> arguments,

@@ -5,7 +5,7 @@
 
 namespace ridge {
 
-using ClusterWait = Task<Result<WaitResult>> (*)(ClusterConnection&, WaitOptions);
+using ClusterWait = std::function<Task<Result<WaitResult>>(ClusterConnection&, WaitOptions)>;
 
 // Runs wait_for_resync() or wait_for_repair() with a progress line, prints the outcome and returns its exit
 // code.

@@ -1,5 +1,7 @@
 #include "client/file_putter.h"
 
+#include <numeric>
+
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -64,6 +66,25 @@ struct Upload {
     } else {
       status = chunk.error();
     }
+  }
+
+  // Forgets the chunks that the shard would refuse, because a target failed or was drained since they were
+  // stored. Returns their indexes.
+  std::vector<ChunkIndex> remove_refused_chunks(const ClusterMap& map) {
+    const auto is_refused = [&](const BlobRef& blob) {
+      const TargetInfo* target = map.find_target(blob.target_id);
+      return target != nullptr && !is_target_usable(*target);
+    };
+    const auto has_refused_blob = [&](const Layer& layer) { return has_blob(layer, is_refused); };
+    std::vector<ChunkIndex> indexes;
+    std::erase_if(chunks, [&](const std::unique_ptr<StoredChunk>& chunk) {
+      const ChunkWrite& write = chunk->upload.get_shape();
+      if (!has_refused_blob(write.layer) && std::ranges::none_of(write.extra_layers, has_refused_blob))
+        return false;
+      indexes.push_back(write.index);
+      return true;
+    });
+    return indexes;
   }
 
   WritePath& write_path;
@@ -162,17 +183,24 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
                                                     const FileSource& source) {
   Upload upload{context_.write_path, shard_id, layout, source};
   TaskGroup group;
-  for (uint64_t offset = 0; offset < source.size && upload.status; offset += kChunkSize) {
-    const ByteRange range{offset, std::min(offset + kChunkSize, source.size)};
-    Semaphore::Permit permit = co_await context_.put_budget.acquire(std::max(range.size(), kMinChargedBytes));
-    if (range.end == source.size) {
-      co_await upload.store_chunk(range, std::move(permit));
-    } else {
-      group.spawn(upload.store_chunk(range, std::move(permit)));
+  std::vector<ChunkIndex> indexes(divide_rounding_up(source.size, kChunkSize));
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (; !indexes.empty();
+       indexes = upload.remove_refused_chunks(*context_.caller.get_connection().get_map())) {
+    for (const ChunkIndex index : indexes) {
+      if (!upload.status) break;
+      const ByteRange range = intersect_range(get_chunk_range(index), {0, source.size});
+      Semaphore::Permit permit =
+          co_await context_.put_budget.acquire(std::max(range.size(), kMinChargedBytes));
+      if (index == indexes.back()) {
+        co_await upload.store_chunk(range, std::move(permit));
+      } else {
+        group.spawn(upload.store_chunk(range, std::move(permit)));
+      }
     }
+    co_await group.join();
+    RIDGE_CO_TRY(upload.status);
   }
-  co_await group.join();
-  RIDGE_CO_TRY(upload.status);
   co_return std::move(upload.chunks);
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 // Grants that are not released in this time expire.
 constexpr Duration kReleaseTimeout = 2s;
+constexpr Duration kMapRefreshTimeout = 2s;
 
 WriteShapeOptions get_write_shape(const ConnectionOptions& options) {
   WriteShapeOptions shape = options.write_shape;
@@ -21,7 +22,9 @@ bool is_grant_lost(ErrorCode code) {
 // The chunks of one commit.
 class PendingCommit {
  public:
-  PendingCommit(StoredChunks chunks, FileWrite& write) : chunks_(std::move(chunks)) {
+  PendingCommit(StoredChunks chunks, FileWrite& write, ClusterConnection& connection)
+      : chunks_(std::move(chunks)), connection_(connection) {
+    write.map_epoch = connection.get_map()->epoch;
     for (std::unique_ptr<StoredChunk>& chunk : chunks_) {
       write.chunks.push_back(chunk->upload.get_write());
       if (write.chunks.back().redundancy_mode == RedundancyMode::kClaimed)
@@ -35,13 +38,16 @@ class PendingCommit {
       committer.add_chunk(inode_id, std::move(chunks_[index]), get_time() - start_time_);
   }
 
-  void record_failure(ErrorCode code) {
-    if (!is_grant_lost(code)) return;
+  Task<> record_failure(ErrorCode code) {
+    if (!is_grant_lost(code)) co_return;
     for (const std::unique_ptr<StoredChunk>& chunk : chunks_) chunk->blob_ids.retire_grants();
+    // The shard may have refused a target that this client's map still has as writable.
+    if (code == ErrorCode::kGrantClosed) co_await with_timeout(kMapRefreshTimeout, connection_.refresh_map());
   }
 
  private:
   StoredChunks chunks_;  // The claimed ones first.
+  ClusterConnection& connection_;
   size_t claimed_count_ = 0;
   TimePoint start_time_ = get_time();
 };
@@ -73,7 +79,7 @@ Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_
 }
 
 Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, StoredChunks chunks) {
-  PendingCommit pending(std::move(chunks), request.write);
+  PendingCommit pending(std::move(chunks), request.write, caller_.get_connection());
   LeaseCache::ChangeScope scope(names_.get_leases(), get_shard_id(request.inode_id), request.header);
   scope.add_inode(request.inode_id);
   Result<ChangeContentsReply> reply = co_await caller_.send_mutation(get_shard_id(request.inode_id), request);
@@ -81,15 +87,15 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
   if (reply)
     pending.record_success(request.inode_id, redundancy_committer_);
   else
-    pending.record_failure(reply.error().code);
+    co_await pending.record_failure(reply.error().code);
   co_return reply;
 }
 
 Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks, bool is_deferred) {
-  PendingCommit pending(std::move(chunks), *request.contents);
+  PendingCommit pending(std::move(chunks), *request.contents, caller_.get_connection());
   Result<InodeReply> reply = co_await names_.create(std::move(request), is_deferred);
   if (!reply)
-    pending.record_failure(reply.error().code);
+    co_await pending.record_failure(reply.error().code);
   else if (reply->is_written)
     pending.record_success(reply->attributes.inode_id, redundancy_committer_);
   co_return reply;

@@ -22,6 +22,17 @@ Status check_copy(const FileLayout& layout, const Chunk& chunk, const ChunkCopy&
     return make_violation("the layers of mirror {} do not match its ranges or generation {}", copy.mirror_id,
                           copy.generation);
   }
+  // A failed save is marked in one copy, and no other can reach its generation.
+  for (const Layer& layer : copy.layers) {
+    const auto has_layer_bytes = [&](const ChunkCopy& other) {
+      return &other != &copy && other.generation >= layer.generation;
+    };
+    if (copy.generation == chunk.generation && layer.units == BlobList{kUnsavedBlob} &&
+        std::ranges::any_of(chunk.copies, has_layer_bytes)) {
+      return make_violation("mirror {} lacks bytes {} of generation {}", copy.mirror_id,
+                            format_ranges(layer.ranges), layer.generation);
+    }
+  }
   const Mirror* parity_mirror = find_parity_mirror(layout, copy.mirror_id);
   for (const Layer& layer : copy.layers) {
     RIDGE_TRY(validate_layer(layer));

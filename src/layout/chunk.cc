@@ -73,6 +73,16 @@ Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometr
           .units = BlobList(unit_count)};
 }
 
+std::vector<Layer> make_unsaved_layers(Generation generation, const RangeList& ranges) {
+  std::vector<Layer> layers;
+  for (size_t first = 0; first < ranges.size(); first += kMaxLayerRangeCount) {
+    const size_t end = std::min(ranges.size(), first + kMaxLayerRangeCount);
+    layers.push_back(make_layer_shape(generation, {ranges.begin() + first, ranges.begin() + end}, {}));
+    layers.back().units = {kUnsavedBlob};
+  }
+  return layers;
+}
+
 RangeList get_folded_ranges(const ChunkCopy& copy) {
   return fill_gaps(copy.data_ranges, kAllocationBlockSize);
 }

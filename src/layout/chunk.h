@@ -35,7 +35,7 @@ struct BlobRef {
   bool operator==(const BlobRef&) const = default;
 };
 
-// The only unit of a layer whose bytes a client accepted but could not store. No target has it.
+// The only unit of a layer whose bytes were never stored in its copy. No target has it.
 inline constexpr BlobRef kUnsavedBlob{.is_missing = true};
 
 using BlobList = absl::InlinedVector<BlobRef, 1>;
@@ -115,6 +115,8 @@ struct Chunk {
   // Like `retained_copies`, for the candidate snapshot of the file's generation `candidate_generation`.
   std::vector<ChunkCopy> candidate_copies;
   Generation candidate_generation = 0;
+  // Layers up to this generation may have padding: zeros that a fold stored where other copies have a hole.
+  Generation padded_generation = 0;
 
   bool operator==(const Chunk&) const = default;
 };
@@ -153,6 +155,9 @@ RangeList get_unit_offsets(const Layer& layer, size_t unit_index);
 
 // Returns a layer for `ranges` whose data units have the shape for `geometry`, but no blobs yet.
 Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometry);
+
+// Returns layers of kUnsavedBlob that cover `ranges`.
+std::vector<Layer> make_unsaved_layers(Generation generation, const RangeList& ranges);
 
 // Returns the ranges of the one layer that replaces the layers of `copy`. Small holes are stored as zeros,
 // which bounds the range count.

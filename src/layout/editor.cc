@@ -7,6 +7,7 @@
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
 #include "layout/accounting.h"
+#include "layout/omitted_bytes.h"
 
 namespace ridge {
 namespace {
@@ -38,6 +39,7 @@ void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
     if (old_chunk != nullptr) store_.replace_chunk(old_chunk, nullptr);
     return;
   }
+  mark_omitted_bytes(chunk);
   chunk.flags = derive_chunk_flags(layout_, chunk, map_);
   account_chunk(layout_, chunk, 1);
   if (old_chunk == nullptr || *old_chunk != chunk) store_.replace_chunk(old_chunk, &chunk);

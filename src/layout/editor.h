@@ -58,6 +58,7 @@ struct FileWrite {
   uint64_t minimum_size = 0;       // Extends the file, for contents that end in a hole.
   // If set, the chunks were cut for a file of this size, and are shifted to its real end.
   std::optional<uint64_t> assumed_append_offset;
+  uint64_t map_epoch = 0;  // Of the writer's cluster map when it commits.
 };
 
 // Bytes that a client accepted from an application and could not store.
@@ -92,9 +93,9 @@ class LayoutEditor {
   // snapshot.
   void mark_resync_running() { is_resync_running_ = true; }
 
-  // Returns kConflict if an append would move a layer across a chunk boundary, or if the file has immediate
-  // sync and the write lacks redundancy. The writer then fetches the layout and stores the bytes again.
-  // `check_size` may refuse the size that results, before anything changes.
+  // Returns kConflict if an append is not cut at the chunk boundaries of its real offset, or if the file has
+  // immediate sync and the write lacks redundancy. The writer then fetches the layout and stores the bytes
+  // again. `check_size` may refuse the size that results, before anything changes.
   Status apply_write(FileWrite write, const std::function<Status(uint64_t)>& check_size = {});
   Status truncate(uint64_t size);
   Status punch_hole(ByteRange range);

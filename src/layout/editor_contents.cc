@@ -41,6 +41,16 @@ Status shift_append(ChunkWrite& write, uint64_t assumed_size, uint64_t size) {
   return {};
 }
 
+// One generation adds at most one layer to a chunk, so that a copy with that generation has all of it.
+Status shift_appended_chunks(std::span<ChunkWrite> writes, uint64_t assumed_size, uint64_t size) {
+  for (ChunkWrite& write : writes) RIDGE_TRY(shift_append(write, assumed_size, size));
+  if (std::ranges::adjacent_find(writes, {}, &ChunkWrite::index) == writes.end() ||
+      RIDGE_IS_BUG_PLANTED("append-pieces-share-a-chunk"))
+    return {};
+  return make_error(ErrorCode::kConflict, "an append cut for size {} has two pieces in one chunk at size {}",
+                    assumed_size, size);
+}
+
 // Calls visitor(mirror, layer) for the extra layers of `write`, which may be const. Returns false if a data
 // mirror without nosync has none.
 template <typename Layout, typename Write, typename Visitor>
@@ -200,11 +210,10 @@ Status LayoutEditor::apply_write(FileWrite write, const std::function<Status(uin
   RIDGE_TRY(check_write(write));
   const uint64_t initial_size = write.should_truncate ? 0 : layout_.size;
   uint64_t new_size = std::max(initial_size, write.minimum_size);
-  for (ChunkWrite& chunk_write : write.chunks) {
-    if (write.assumed_append_offset)
-      RIDGE_TRY(shift_append(chunk_write, *write.assumed_append_offset, initial_size));
+  if (write.assumed_append_offset)
+    RIDGE_TRY(shift_appended_chunks(write.chunks, *write.assumed_append_offset, initial_size));
+  for (const ChunkWrite& chunk_write : write.chunks)
     new_size = std::max(new_size, get_write_end(chunk_write));
-  }
   RIDGE_TRY(check_file_size(new_size));
   if (check_size) RIDGE_TRY(check_size(new_size));
 

@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
 #include "layout/merge_rule.h"
+#include "layout/omitted_bytes.h"
 
 namespace ridge {
 namespace {
@@ -150,6 +151,7 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
     }
     const bool is_parity_in_scope =
         parity_mirror != nullptr && is_mirror_in_scope(layout_, *parity_mirror, scope);
+    if (copy.has_new_data && copy.layer) record_padding(chunk, *copy.layer);
     is_accepted |= apply_to_candidate(chunk, result, copy, is_parity_in_scope);
     if (!apply_copy_result(chunk, result, std::move(copy), is_parity_in_scope)) continue;
     is_accepted = true;

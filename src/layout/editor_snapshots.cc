@@ -1,5 +1,7 @@
 // The LayoutEditor methods that take, advance, release and restore the snapshots of a file.
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -11,16 +13,25 @@ namespace {
 
 constexpr size_t kMaxChangedRangeCount = 16;
 
-// Returns `chunk` with the retained copies of `mirror_ids` as its current contents.
-Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation generation) {
-  chunk.generation = generation;
+// Returns `chunk` with the retained copies of `mirror_ids` as its current contents. Their generations become
+// new ones from `first_generation` on, so that no copy of the discarded contents counts as a source of their
+// bytes. Each keeps its order, because a layer states what its ranges held at its generation.
+Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation first_generation) {
+  absl::btree_map<Generation, Generation> new_generations;
   for (const MirrorId mirror_id : mirror_ids) {
     const auto retained_copy = std::ranges::find(chunk.retained_copies, mirror_id, &ChunkCopy::mirror_id);
     ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
     copy = retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id} : *retained_copy;
-    // With a new generation, no copy of the discarded contents counts as a source of these bytes.
-    copy.generation = generation;
-    for (Layer& layer : copy.layers) layer.generation = generation;
+    new_generations.try_emplace(copy.generation);
+    for (const Layer& layer : copy.layers) new_generations.try_emplace(layer.generation);
+  }
+  for (auto& [old_generation, new_generation] : new_generations) new_generation = first_generation++;
+  chunk.generation = new_generations.rbegin()->second;
+  if (chunk.padded_generation != 0) chunk.padded_generation = chunk.generation;
+  for (const MirrorId mirror_id : mirror_ids) {
+    ChunkCopy& copy = *find_copy(chunk, mirror_id);
+    copy.generation = chunk.generation;
+    for (Layer& layer : copy.layers) layer.generation = new_generations.at(layer.generation);
   }
   return chunk;
 }
@@ -112,7 +123,7 @@ Status LayoutEditor::restore_retained_snapshot() {
                       snapshot.mirror_ids.front(), snapshot.generation);
   }
 
-  const Generation generation = layout_.data_generation + 1;
+  Generation generation = layout_.data_generation + 1;
   std::vector<std::pair<Chunk, Chunk>> changes;
   uint64_t changed_lost_count = 0;
   for (const ByteRange range : snapshot.changed_ranges) {
@@ -122,7 +133,8 @@ Status LayoutEditor::restore_retained_snapshot() {
       normalize_chunk(layout_, chunk);
       changed_lost_count += old_chunk.flags.is_lost;
       if (chunk.generation > snapshot.generation)
-        chunk = restore_chunk(std::move(chunk), mirror_ids, generation);
+        chunk = restore_chunk(std::move(chunk), mirror_ids, layout_.data_generation + 1);
+      generation = std::max(generation, chunk.generation);
       if (const RangeList lost_ranges = find_lost_ranges(chunk, map_); !lost_ranges.empty()) {
         return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes {} of chunk {}",
                           snapshot.generation, format_ranges(lost_ranges), chunk.index);
@@ -141,7 +153,9 @@ Status LayoutEditor::restore_retained_snapshot() {
   layout_.data_generation = generation;
   layout_.size = snapshot.size;
   layout_.truncating_session_id = {};
-  std::erase_if(layout_.sweeps, [](const Sweep& sweep) { return sweep.kind == Sweep::Kind::kZero; });
+  std::erase_if(layout_.sweeps, [&](const Sweep& sweep) {
+    return sweep.kind == Sweep::Kind::kZero && sweep.generation > snapshot.generation;
+  });
   // The candidate is newer than the retained snapshot, so `changes` has all of its copies.
   remove_candidate_snapshot();
   for (auto& [old_chunk, chunk] : changes) {

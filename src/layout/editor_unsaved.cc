@@ -57,12 +57,8 @@ Status LayoutEditor::mark_unsaved(const UnsavedWrite& write) {
     for (const Layer& layer : copy.layers) {
       if (layer.generation > write.base_generation) ranges = subtract_ranges(ranges, layer.ranges);
     }
-    for (size_t first = 0; first < ranges.size(); first += kMaxLayerRangeCount) {
-      const size_t end = std::min(ranges.size(), first + kMaxLayerRangeCount);
-      Layer layer = make_layer_shape(0, {ranges.begin() + first, ranges.begin() + end}, {});
-      layer.units = {kUnsavedBlob};
+    for (Layer& layer : make_unsaved_layers(0, ranges))
       write_chunk({.index = chunk_write.index, .layer = std::move(layer)});
-    }
   }
   finish_content_change();
   return {};

@@ -5,6 +5,7 @@
 
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
+#include "layout/omitted_bytes.h"
 
 namespace ridge {
 namespace {
@@ -235,14 +236,18 @@ bool has_sweep(const FileLayout& layout, Sweep::Kind kind) {
 }
 
 void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation generation) {
-  if (layout.retained_snapshot && chunk.generation <= layout.retained_snapshot->generation) {
+  // A sweep that was pending when a snapshot was taken is a part of that snapshot.
+  const auto is_first_change_after = [&](const std::optional<RetainedSnapshot>& snapshot) {
+    return snapshot && chunk.generation <= snapshot->generation && snapshot->generation < generation;
+  };
+  if (is_first_change_after(layout.retained_snapshot)) {
     for (const ChunkCopy& copy : chunk.copies) {
       if (!copy.layers.empty() && is_in_snapshot(*layout.retained_snapshot, copy.mirror_id)) {
         chunk.retained_copies.push_back(copy);
       }
     }
   }
-  if (layout.candidate_snapshot && chunk.generation <= layout.candidate_snapshot->generation) {
+  if (is_first_change_after(layout.candidate_snapshot)) {
     chunk.candidate_copies = chunk.copies;
     chunk.candidate_generation = layout.candidate_snapshot->generation;
   }
@@ -250,6 +255,7 @@ void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation gener
 }
 
 void normalize_chunk(const FileLayout& layout, Chunk& chunk) {
+  mark_omitted_bytes(chunk);
   resolve_candidate_copies(layout, chunk);
   drop_removed_mirrors(layout, chunk);
   for (const Sweep& sweep : layout.sweeps) {

@@ -84,7 +84,9 @@ ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const
     });
   };
   std::ranges::for_each(chunk.copies, add_copy);
-  if (plan.copies.empty()) std::ranges::for_each(chunk.retained_copies, add_copy);
+  if (!plan.copies.empty()) return;
+  std::ranges::for_each(chunk.retained_copies, add_copy);
+  std::ranges::for_each(chunk.candidate_copies, add_copy);
 }
 
 void ChunkPlacement::add_unit(UnitSlot slot, DomainId domain_id) {

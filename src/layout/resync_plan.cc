@@ -43,7 +43,8 @@ void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterM
       const TargetInfo* target = map.find_target(blob.target_id);
       const bool must_move = (target != nullptr && target->is_draining) ||
                              std::ranges::count(scope.evacuated_target_ids, blob.target_id) > 0;
-      if ((is_blob_lost(blob, map) ? has_source(unit_index) : must_move) &&
+      // kUnsavedBlob has no checksum to rebuild it by, so its copy is written anew.
+      if (blob != kUnsavedBlob && (is_blob_lost(blob, map) ? has_source(unit_index) : must_move) &&
           std::ranges::count(blob_ids, blob.blob_id) == 0) {
         blob_ids.push_back(blob.blob_id);
       }
@@ -58,7 +59,9 @@ void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const Resy
   for (const ChunkCopy& copy : chunk.copies) plan_replacements(chunk, copy, map, scope, plan);
   // Retained copies are about to be released if resync can proceed.
   if (!plan.copies.empty()) return;
-  for (const ChunkCopy& copy : chunk.retained_copies) plan_replacements(chunk, copy, map, scope, plan);
+  for (const auto* copies : {&chunk.retained_copies, &chunk.candidate_copies}) {
+    for (const ChunkCopy& copy : *copies) plan_replacements(chunk, copy, map, scope, plan);
+  }
 }
 
 void plan_moves_of_misplaced_blobs(const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
@@ -231,6 +234,7 @@ Status validate_resync_scope(const FileLayout& layout, const ResyncScope& scope)
 bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const ResyncScope& scope) {
   if (scope.is_repair_only) return false;
   if (scope.only_mirror_ids.empty()) return !is_mirror_nosync(layout, mirror);
+  if (scope.should_skip_nosync && is_mirror_nosync(layout, mirror)) return false;
   return std::ranges::count(scope.only_mirror_ids, mirror.id) > 0;
 }
 

@@ -20,6 +20,8 @@ struct ResyncScope {
   std::vector<TargetId> evacuated_target_ids;
   // Folds the current copies, because writers wait for the chunk's record to shrink.
   bool should_fold = false;
+  // Leaves out the mirrors of `only_mirror_ids` that have the nosync flag.
+  bool should_skip_nosync = false;
 };
 
 // Refuses a scope that names an unknown mirror, or parity whose source is out of date and not named too.

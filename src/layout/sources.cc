@@ -81,14 +81,18 @@ Chunk isolate_layer(const Chunk& chunk, const Layer& layer) {
     const auto has_same_blobs = [&](const ChunkCopy& other) { return other.layers == copy.layers; };
     if (std::ranges::none_of(result.copies, has_same_blobs)) result.copies.push_back(std::move(copy));
   };
-  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     for (const ChunkCopy& copy : *copies) {
       for (const Layer& other : copy.layers) {
         if (other.generation == layer.generation && subtract_ranges(layer.ranges, other.ranges).empty()) {
           add_source({copy.mirror_id, other.generation, other.ranges, {other}});
         }
       }
-      if (copy.generation == layer.generation) add_source(copy);
+      // In format version 3, a restored layer has its copy's generation even if some of its bytes were
+      // zeroed.
+      if (copy.generation == layer.generation &&
+          subtract_ranges(layer.ranges, get_folded_ranges(copy)).empty())
+        add_source(copy);
     }
   }
   return result;
@@ -96,7 +100,7 @@ Chunk isolate_layer(const Chunk& chunk, const Layer& layer) {
 
 std::vector<UnitLocation> locate_blob(const Chunk& chunk, BlobId blob_id) {
   std::vector<UnitLocation> locations;
-  for (const auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+  for (const auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     for (const ChunkCopy& copy : *copies) {
       for (const Layer& layer : copy.layers) {
         for (size_t index = 0; index < get_stripe_width(layer); ++index) {

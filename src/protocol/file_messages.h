@@ -63,7 +63,8 @@ struct ChangeContentsReply {
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.
 // Errors: kGrantClosed and kConflict, after which the writer stores the bytes again with new blob ids.
-// After kConflict it first fetches the layout.
+// After kConflict it first fetches the layout. kGrantClosed is also for a blob on a failed or draining
+// target.
 struct CommitWriteRequest {
   static constexpr MethodId kMethod = 502;
   static constexpr Role kMinimumRole = Role::kUser;

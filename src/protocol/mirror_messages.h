@@ -24,6 +24,23 @@ enum class MirrorAction : uint8_t {
 
 inline constexpr Duration kMaxWriteHoldTime = 8s;
 
+// A file's mirrors. An id is never reused, and the kind and geometry of its mirror never change.
+struct MirrorSet {
+  std::vector<MirrorId> mirror_ids;
+  std::vector<MirrorId> nosync_mirror_ids;
+
+  bool operator==(const MirrorSet&) const = default;
+};
+
+inline MirrorSet get_mirror_set(const FileLayout& layout) {
+  MirrorSet set;
+  for (const Mirror& mirror : layout.mirrors) {
+    set.mirror_ids.push_back(mirror.id);
+    if (mirror.is_nosync) set.nosync_mirror_ids.push_back(mirror.id);
+  }
+  return set;
+}
+
 struct MirrorChange {
   MirrorAction action = MirrorAction::kAddDataMirrors;
   MirrorId mirror_id{};
@@ -38,6 +55,8 @@ struct MirrorChange {
   // If not zero, the shard first resyncs the file, and delays the commits of its writers meanwhile by at most
   // this time, or kMaxWriteHoldTime.
   Duration write_hold_time{};
+  // If set, the change fails with kConflict unless the file has exactly these mirrors.
+  std::optional<MirrorSet> expected_mirrors;
 };
 
 struct ChangeMirrorsReply {

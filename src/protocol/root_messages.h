@@ -173,11 +173,11 @@ enum class ServerAction : uint8_t {
   // Makes the targets kFailed now. One that is running stays so until it restarts, or until kEnable.
   kFail,
   kEnable,  // Undoes the others.
-  // kDrain and kFail, and reports leave the targets out for as long as they stay failed.
+  // kFail for drained targets, and reports leave them out for as long as they stay failed.
   kRemove,
 };
 
-// An OperatorCommand. Errors: kNotFound.
+// An OperatorCommand. Errors: kNotFound; kRefused for the removal of a target that may have blobs.
 struct ChangeServerRequest {
   static constexpr MethodId kMethod = 206;
   static constexpr Role kMinimumRole = Role::kAdmin;
@@ -187,6 +187,8 @@ struct ChangeServerRequest {
   ServerAction action = ServerAction::kDrain;
   TargetId target_id{};  // Zero for all targets of the server.
   uint64_t observed_epoch = 0;
+  // kRemove only: a wait for repair that began at this map epoch or later has succeeded.
+  uint64_t evacuated_epoch = 0;
 };
 
 // Moves the node's replicas to other nodes, for good. Keep it running until check_metadata_health() passes.

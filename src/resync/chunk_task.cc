@@ -55,7 +55,7 @@ ChunkPlacement& ChunkTask::get_placement(Generation generation) {
   const auto [entry, is_new] = placements_.try_emplace(generation);
   if (!is_new) return entry->second;
   Chunk chunk = chunk_;
-  for (auto* copies : {&chunk.copies, &chunk.retained_copies}) {
+  for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     for (ChunkCopy& copy : *copies)
       std::erase_if(copy.layers, [&](const Layer& layer) { return layer.generation != generation; });
   }

@@ -61,6 +61,7 @@ struct TargetRecord {
   Duration down_duration{};
   uint64_t command_epoch = 0;  // Of the last accepted ChangeServerRequest.
   bool is_removed = false;     // By ServerAction::kRemove. It implies kFailed.
+  uint64_t drain_epoch = 0;    // From which `is_drained_by_operator` has been set without a break.
 };
 
 }  // namespace ridge

@@ -32,6 +32,17 @@ bool has_disk(const RegisterTargetsRequest& request, uint64_t disk_id) {
   return std::ranges::count(request.targets, disk_id, &TargetRegistration::disk_id) > 0;
 }
 
+Status check_command(const ChangeServerRequest& request, const TargetRecord& target) {
+  RIDGE_TRY(check_command_order(request.observed_epoch, target.command_epoch));
+  if (request.action != ServerAction::kRemove ||
+      (target.is_drained_by_operator && target.drain_epoch <= request.evacuated_epoch))
+    return {};
+  return make_error(ErrorCode::kRefused,
+                    "{} was not removed: its target {} was enabled or added during the drain, and may hold "
+                    "blobs; to remove it, run 'ridge server remove' again",
+                    request.server_name, target.info.id);
+}
+
 }  // namespace
 
 Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Identity& /*caller*/,
@@ -74,13 +85,15 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
   if (request.action == ServerAction::kFail || request.action == ServerAction::kRemove)
     co_await monitor_.refresh_targets(target_ids);
   for (const TargetId id : target_ids) {
-    const Status order = check_command_order(request.observed_epoch, state_.get_target(id).command_epoch);
-    if (order) continue;
+    const Status status = check_command(request, state_.get_target(id));
+    if (status) continue;
     co_await state_.commit();
-    co_return order.error();
+    co_return status.error();
   }
   for (const TargetId id : target_ids) {
     TargetRecord target = state_.get_target(id);
+    if (request.action == ServerAction::kDrain && !target.is_drained_by_operator)
+      target.drain_epoch = state_.get_next_epoch();
     apply_server_action(target, request.action, monitor_.get_report(id).is_reachable);
     target.command_epoch = state_.get_next_epoch();
     state_.put_record(std::move(target), true);

@@ -93,6 +93,21 @@ bool has_unknown_target(const ResyncResult& result, const ClusterMap& map) {
   return is_unknown;
 }
 
+// The new blobs of a result replace readable ones, so their targets must be up too.
+Status check_destinations(std::span<const BlobRef> blobs, const ResyncChunkReply& reply,
+                          const MapTracker& tracker, const ClusterMap& map) {
+  for (const BlobRef& blob : blobs) {
+    const bool is_down = map.find_target(blob.target_id)->state == TargetState::kDown;
+    if ((!is_down && !tracker.refuses_new_blobs(blob.target_id)) ||
+        std::ranges::count(reply.abandoned_blobs, blob) > 0)
+      continue;
+    RIDGE_RECORD_BRANCH("resync onto an unwritable target refused");
+    return make_error(ErrorCode::kUnreachable, "new blob {} is on {}, which is down, failed or draining",
+                      blob.blob_id, get_server_name(map, blob.target_id));
+  }
+  return {};
+}
+
 // True if no byte of the chunk dates from `generation` or earlier.
 bool is_overwritten_since(const Chunk& chunk, Generation generation) {
   const std::vector<Layer>& layers = get_current_copy(chunk).layers;
@@ -192,6 +207,12 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
   if (!inode || (task.is_pausable && state_.is_resync_paused())) {
     state_.chunks.queue_dropped_blobs();
     return inode ? Attempt{make_pause_failure()} : Attempt();
+  }
+  MapTracker& tracker = state_.map_tracker;
+  if (const Status status = check_destinations(blobs, reply, tracker, tracker.update_map(*transaction));
+      !status) {
+    state_.chunks.queue_dropped_blobs();
+    return {make_retry(status.error())};
   }
 
   const uint64_t replaced_bytes = count_replaced_bytes(request.chunk, reply.result);

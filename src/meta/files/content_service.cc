@@ -1,5 +1,7 @@
 #include "meta/files/content_service.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -54,6 +56,13 @@ bool has_contents_to_retain(const FileLayout& layout) {
   return layout.chunk_counts.total > 0 || layout.retained_snapshot;
 }
 
+// `scope` is valid.
+bool has_nosync_mirror(const FileLayout& layout, const ResyncScope& scope) {
+  return std::ranges::any_of(scope.only_mirror_ids, [&](MirrorId mirror_id) {
+    return is_mirror_nosync(layout, *find_mirror(layout, mirror_id));
+  });
+}
+
 // A write cannot make a file placeable, and would otherwise cause a futile attempt each time.
 QueueUpdate get_write_queue_update(const Inode& inode) {
   const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
@@ -98,15 +107,23 @@ Status ContentService::verify_chunks(InodeId inode_id, FileWrite& write) {
   return {};
 }
 
-Status ContentService::check_targets(std::span<const BlobRef> blobs) {
-  const ClusterMap& map = state_.shard.get_map();
+Status ContentService::check_targets(Transaction& transaction, std::span<const BlobRef> blobs,
+                                     uint64_t writer_map_epoch) {
+  MapTracker& tracker = state_.map_tracker;
+  const ClusterMap& map = tracker.update_map(transaction);
   for (const BlobRef& blob : blobs) {
-    if (map.find_target(blob.target_id) != nullptr) continue;
+    const bool is_known = map.find_target(blob.target_id) != nullptr;
+    if (is_known && !tracker.refuses_new_blobs(blob.target_id)) continue;
+    if (is_known && writer_map_epoch <= map.epoch) {
+      RIDGE_RECORD_BRANCH("commit onto a failed or draining target refused");
+      return make_error(ErrorCode::kGrantClosed, "new blob {} is on {}, which is failed or draining",
+                        blob.blob_id, get_server_name(map, blob.target_id));
+    }
     const bool may_exist = blob.target_id != TargetId{};
     if (may_exist && map_refresh_.size() == 0) map_refresh_.spawn(refresh_map());
     return make_error(may_exist ? ErrorCode::kBusy : ErrorCode::kInvalidArgument,
-                      "blob {} is on target {}, which the shard's map does not have", blob.blob_id,
-                      blob.target_id);
+                      "blob {} is on target {}, which the shard's map does not have as a usable target",
+                      blob.blob_id, blob.target_id);
   }
   return {};
 }
@@ -148,7 +165,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
     return make_error(ErrorCode::kInvalidArgument, "a commit needs a session");
   }
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
-  RIDGE_TRY(check_targets(blobs));
+  RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
   RIDGE_TRY(state_.write_holds.check_write(inode.id));
   if (Status status = check_backpressure(inode, write); !status) {
@@ -280,9 +297,15 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;
   const Generation old_generation = layout.data_generation;
-  RIDGE_TRY(
+  const bool is_append = request.write.assumed_append_offset.has_value();
+  if (is_append) RIDGE_TRY(append_reservations_.check_append(inode.id, context.session_id));
+  uint64_t byte_count = 0;
+  for (const ChunkWrite& chunk : request.write.chunks) byte_count += count_bytes(chunk.layer.ranges);
+  const Status status =
       write_file(context.transaction, inode, context.session_id, std::move(request.write),
-                 {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing}));
+                 {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing});
+  if (is_append) append_reservations_.record_result(inode.id, context.session_id, byte_count, status);
+  RIDGE_TRY(status);
   if (layout.data_generation != old_generation || should_truncate) {
     record_content_change(context.caller, context.now, inode);
     inode.modification_time =
@@ -295,6 +318,8 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
 
 Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
                                                                CommitWriteRequest request) {
+  if (request.write.assumed_append_offset)
+    co_await append_reservations_.wait_for_release(request.inode_id, request.header.session_id);
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
       [&](RequestContext& context) { return apply_commit(context, request); });
@@ -391,16 +416,29 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
 
 Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identity,
                                                           ResyncFileRequest request) {
-  const PassOptions options{.scope = {.only_mirror_ids = std::move(request.only_mirror_ids)},
-                            .first_index = request.first_chunk_index,
-                            .deadline = get_time() + kResyncRequestTime};
+  PassOptions options{.scope = {.only_mirror_ids = std::move(request.only_mirror_ids)},
+                      .first_index = request.first_chunk_index,
+                      .deadline = get_time() + kResyncRequestTime};
+  std::optional<AuditRecord> audit_record;  // Set if the request overwrites a mirror with nosync.
   const auto check_request = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
     RIDGE_TRY(validate_resync_scope(inode.contents.layout, options.scope));
+    if (!has_nosync_mirror(inode.contents.layout, options.scope)) return EmptyReply();
+    audit_record = make_audit_record(identity, request.header.credentials.user_id, "mirror resync",
+                                     fmt::format("--only {}", fmt::join(options.scope.only_mirror_ids, ",")));
+    audit_record->inode_id = inode.id;
+    if (!inode.links.empty()) audit_record->link = inode.links.front();
+    RIDGE_TRY(check_owner(context.caller, inode));
     return EmptyReply();
   };
-  RIDGE_CO_TRY(
-      co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request));
+  const Result<EmptyReply> verdict =
+      co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request);
+  options.scope.should_skip_nosync = !audit_record;
+  if (audit_record) {
+    if (!verdict) audit_record->error = verdict.error();
+    co_await state_.shard.get_audit_log().commit_record(std::move(*audit_record));
+  }
+  RIDGE_CO_TRY(verdict);
   PassResult result;
   if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(request.inode_id)) {
     result = co_await pass_runner_.run_pass(std::move(*inode), options);

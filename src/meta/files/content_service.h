@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/files/append_reservations.h"
 #include "meta/files/resync_scheduler.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/write_verifier.h"
@@ -34,7 +35,7 @@ class ContentService {
   Status check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent);
   // Removes background redundancy that does not match, and so leaves it to resync.
   Status verify_chunks(InodeId inode_id, FileWrite& write);
-  Status check_targets(std::span<const BlobRef> blobs);
+  Status check_targets(Transaction& transaction, std::span<const BlobRef> blobs, uint64_t writer_map_epoch);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
@@ -57,6 +58,7 @@ class ContentService {
   ResyncScheduler& scheduler_;
   SpaceReporter& space_reporter_;
   WriteVerifier verifier_{state_.shard.get_receipts()};
+  AppendReservations append_reservations_;
   TaskGroup map_refresh_;
 };
 

@@ -19,6 +19,10 @@ MapTracker::MapTracker(Transaction& transaction, ClusterConnection& connection, 
     : connection_(connection),
       grants_(grants),
       record_(load_record<Record>(transaction, make_key(FileKey::kTargetMarks)).value_or(Record())) {
+  if (!std::exchange(record_.has_checked_copies, true) && !record_.marks.empty()) {
+    for (TargetMark& mark : record_.marks) mark.needs_recheck = true;
+    store_record(transaction);
+  }
   adopt_map(transaction);
 }
 
@@ -54,11 +58,20 @@ void MapTracker::adopt_map(Transaction& transaction) {
       record_.marks.push_back(
           {target.state == TargetState::kFailed, target.is_draining, target.reconcile_sequence});
     }
+    TargetMark& mark = record_.marks[index];
+    const bool refuses_blobs =
+        !is_target_usable(target) || (mark.refuses_blobs && map_->epoch < record_.map_epoch);
+    is_changed |= std::exchange(mark.refuses_blobs, refuses_blobs) != refuses_blobs;
   }
   changed_.notify_all();
   if (!is_changed) return;
   record_.map_epoch = get_required_epoch();
   store_record(transaction);
+}
+
+bool MapTracker::refuses_new_blobs(TargetId target_id) const {
+  return record_.marks.at(to_integer(target_id) - 1).refuses_blobs &&
+         !RIDGE_IS_BUG_PLANTED("commit-onto-removed-target");
 }
 
 void MapTracker::record_committed_blob(Transaction& transaction, const BlobRef& blob) {

@@ -33,6 +33,9 @@ class MapTracker {
   // Rises when a target appears or changes its state, which may let parked files proceed.
   uint64_t get_placement_version() const { return placement_version_; }
 
+  // True if the target is failed or draining in the newest map that any leader of the shard has adopted. No
+  // new blob may be committed there, because the wait for its repair or drain may have ended.
+  bool refuses_new_blobs(TargetId target_id) const;
   // Notes a new blob. If it may have been stored before its target last lost blobs, then a pass may have come
   // too early to see it, and another is due.
   void record_committed_blob(Transaction& transaction, const BlobRef& blob);
@@ -69,11 +72,13 @@ class MapTracker {
     bool has_late_blob = false;
     bool is_in_pass = false;
     bool is_verified_in_pass = false;
+    bool refuses_blobs = false;  // Unlike the first two, a new leader's older map does not clear it.
   };
 
   struct Record {
     uint64_t map_epoch = 0;
-    std::vector<TargetMark> marks;  // Parallel to ClusterMap::targets.
+    std::vector<TargetMark> marks;    // Parallel to ClusterMap::targets.
+    bool has_checked_copies = false;  // False in format version 3, which lacked mark_omitted_bytes().
   };
 
   void adopt_map(Transaction& transaction);

@@ -51,6 +51,11 @@ Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
 // A split is only checked.
 Status apply_change(LayoutEditor& editor, const FileLayout& layout, const MirrorChange& change,
                     std::span<const MirrorId> unconfirmed_mirror_ids) {
+  if (change.expected_mirrors && *change.expected_mirrors != get_mirror_set(layout) &&
+      !RIDGE_IS_BUG_PLANTED("convert-from-fetched-layout")) {
+    RIDGE_RECORD_BRANCH("mirrors changed during a conversion");
+    return make_error(ErrorCode::kConflict, "another command changed the file's mirrors");
+  }
   const auto data_mirror_count =
       static_cast<uint32_t>(std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind));
   switch (change.action) {
@@ -77,18 +82,42 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
                     to_integer(change.action), to_integer(change.sync_mode));
 }
 
-bool has_unreadable_bytes(const FileState& state, Transaction& transaction, const Inode& inode) {
+// Decides from the present map, because the stored flags lag behind a target that has returned.
+Status check_restore_is_needed(const FileState& state, Transaction& transaction, const Inode& inode,
+                               const ClusterMap& map) {
   const FileLayout& layout = inode.contents.layout;
-  if (layout.chunk_counts.lost > 0) return true;
+  const auto is_readable = [&](const Chunk& chunk) {
+    const ChunkHealth health = assess_chunk(layout, chunk, map);
+    return health.lost_ranges.empty() && health.unavailable_ranges.empty();
+  };
+  Error error =
+      make_error(ErrorCode::kRefused,
+                 "generation {} is not lost, and a restore would discard it; if its server is gone, run "
+                 "'ridge server fail' first",
+                 layout.data_generation);
   // A chunk that needs no work has all its redundancy, and the snapshot has nothing better for it.
   for (const ChunkIndex index :
        ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
     Chunk chunk = *state.chunks.load_chunk(transaction, inode, index);
     normalize_chunk(layout, chunk);
-    const ChunkHealth health = assess_chunk(layout, chunk, state.shard.get_map());
-    if (!health.lost_ranges.empty() || !health.unavailable_ranges.empty()) return true;
+    if (is_readable(chunk)) continue;
+    if (const auto& snapshot = layout.retained_snapshot;
+        snapshot && chunk.generation <= snapshot->generation) {
+      error =
+          make_error(ErrorCode::kRefused, "retained generation {} has lost bytes in the unchanged chunk {}",
+                     snapshot->generation, index);
+      continue;
+    }
+    visit_blobs(chunk, [&](BlobRef& blob) {
+      if (is_blob_available({.target_id = blob.target_id}, map) &&
+          state.map_tracker.is_unverified(blob.target_id))
+        blob.is_missing = false;
+    });
+    if (!is_readable(chunk)) return {};
+    error = make_error(ErrorCode::kBusy,
+                       "the missing blobs of chunk {} may be back; run 'ridge repair wait' first", index);
   }
-  return false;
+  return error;
 }
 
 }  // namespace
@@ -214,7 +243,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
     reply.new_inode_id = new_inode->id;
   } else if (change.is_dry_run) {
     ReadOnlyChunkStore store(state_, context.transaction, inode);
-    LayoutEditor editor(layout, store, state_.shard.get_map());
+    LayoutEditor editor(layout, store, state_.map_tracker.update_map(context.transaction));
     RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
   } else {
     FileEdit edit(state_, context.transaction, inode);
@@ -278,12 +307,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
 Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, InodeId inode_id) {
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, inode_id));
   FileEdit edit(state_, context.transaction, inode);
-  if (!has_unreadable_bytes(state_, context.transaction, inode)) {
-    return make_error(ErrorCode::kRefused,
-                      "generation {} is not lost, and a restore would discard it; if its server is gone, run "
-                      "'ridge server fail' first",
-                      inode.contents.layout.data_generation);
-  }
+  const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();
+  RIDGE_TRY(check_restore_is_needed(state_, context.transaction, inode, *map));
   RIDGE_TRY(edit.get_editor().restore_retained_snapshot());
   ++restore_count_;
   record_content_change(context.caller, context.now, inode);

@@ -24,8 +24,10 @@ void WriterResyncService::add_handlers(RpcService& service) {
 
 void WriterResyncService::attach_redundancy(RequestContext& context, Inode& inode, ChunkWrite write) {
   const std::vector<BlobRef> blobs = list_redundant_blobs(write);
+  const ClusterMap& map = state_.map_tracker.update_map(context.transaction);
   const auto is_valid = [&](const BlobRef& blob) {
-    return !blob.is_missing && state_.shard.get_map().find_target(blob.target_id) != nullptr;
+    return !blob.is_missing && map.find_target(blob.target_id) != nullptr &&
+           !state_.map_tracker.refuses_new_blobs(blob.target_id);
   };
   if (blobs.empty() || !std::ranges::all_of(blobs, is_valid) ||
       !state_.grants.check_claim(context.session_id, blobs) || !verifier_.verify_write(inode.id, write))

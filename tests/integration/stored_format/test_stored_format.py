@@ -15,21 +15,26 @@ from harness import Cluster, parse_json_lines, run_ridge, wait_until
 from stored_files import describe_tree
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
-def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    directory = tmp_path / "cluster"
+@contextlib.contextmanager
+def extract_cluster(archive_name: str, directory: Path) -> Iterator[Cluster]:
     directory.mkdir()
-    archive = Path(__file__).with_name(f"{request.param}.tar.xz")
+    archive = Path(__file__).with_name(f"{archive_name}.tar.xz")
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory], check=True)
     # Concurrent runs need different loopback addresses.
     host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
     for path in directory.glob("*.toml"):
         path.write_text(re.sub(r"127(\.\d+){3}", host, path.read_text()))
     with contextlib.closing(Cluster(directory)) as opened_cluster:
+        yield opened_cluster
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    with extract_cluster(request.param, tmp_path / "cluster") as opened_cluster:
         opened_cluster.run_local("up")
         opened_cluster.run("repair", "wait", "--timeout", "2m")
         yield opened_cluster
-    shutil.rmtree(directory)
 
 
 def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
@@ -73,6 +78,27 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
 def test_quota_is_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "list")
     assert quota["file_count"] == 50
+
+
+@pytest.mark.parametrize("cluster", ["0.3.0-incomplete-mirror"], indirect=True)
+def test_incomplete_mirror_is_repaired(cluster: Cluster) -> None:
+    for mirror_id in (1, 2):
+        contents = cluster.run("mirror", "read", "--mirror-id", mirror_id, "ridge:/log").stdout
+        assert (contents.count(b"b"), contents.count(b"a")) == (100, 1_000_000)
+    cluster.run("mirror", "verify", "ridge:/log")
+    cluster.run("fsck")
+
+
+def test_incomplete_mirror_is_not_read_after_the_loss_of_the_other(tmp_path: Path) -> None:
+    with extract_cluster("0.3.0-incomplete-mirror", tmp_path / "cluster") as cluster:
+        [layout] = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
+        complete_servers, incomplete_servers = (set(mirror["servers"]) for mirror in layout["mirrors"])
+        cluster.run_local("wipe", *(complete_servers - incomplete_servers))
+        cluster.run_local("up")
+        cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
+        assert "/log" in [file["path"] for file in cluster.run_json("lost", "list", exit_code=None)]
+        assert cluster.run("cat", "ridge:/log", exit_code=None).returncode != 0
+        assert b"mirror 2 lacks bytes [100, 1000000)" in cluster.run("fsck", exit_code=1).stdout
 
 
 def test_retained_snapshot_is_restored(cluster: Cluster) -> None:

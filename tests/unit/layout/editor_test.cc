@@ -34,6 +34,38 @@ TEST_F(Editor, ReportsFaultToleranceOfEachLayout) {
   EXPECT_EQ(make_file({.data_mirror_count = 2, .geometry = {8, 2}}).get_fault_tolerance(), 2);
 }
 
+TEST_F(Editor, SnapshotIncludesAPendingHolePunch) {
+  constexpr uint64_t kLastCell = uint64_t{200} * 8;
+  Cells cells{{kLastCell + 1, 1}};
+  for (uint64_t cell = 0; cell <= kLastCell; cell += 8) cells[cell] = 1;
+  // The truncation changes either all chunks that the punch has yet to visit, or only the last.
+  for (const uint64_t size : {uint64_t{0}, kLastCell * kCellSize}) {
+    FakeFile file(disks, {.data_mirror_count = 2, .sync_mode = SyncMode::kImmediate});
+    ASSERT_TRUE(file.write(cells, false, true));
+    ASSERT_TRUE(file.edit().punch_hole({0, (kLastCell + 1) * kCellSize}));
+    file.edit().set_truncating_session(SessionId{1});
+    ASSERT_TRUE(file.edit().truncate(size));
+    ASSERT_TRUE(file.edit().restore_retained_snapshot());
+    file.resync();
+    EXPECT_EQ(file.read_mirror(MirrorId{1}), (Cells{{kLastCell + 1, 1}}));
+    EXPECT_TRUE(is_file_protected(file.layout));
+  }
+}
+
+TEST_F(Editor, DrainMovesTheBlobsOfTheCandidateSnapshot) {
+  FakeFile file(disks, {.data_mirror_count = 2});
+  ASSERT_TRUE(file.write({{0, 1}}));
+  const TargetId target_id = get_top_layer(file, 1).units.front().target_id;
+  disks.map.targets[to_integer(target_id) - 1].is_draining = true;
+  file.is_resync_running = true;
+  ASSERT_TRUE(file.write({{0, 2}}));
+  ASSERT_TRUE(file.layout.candidate_snapshot);
+  EXPECT_EQ(file.layout.chunk_counts.needing_repair, 1);
+  file.resync({.is_repair_only = true});
+  EXPECT_FALSE(
+      has_blob(file.store.chunks.at(0), [&](const BlobRef& blob) { return blob.target_id == target_id; }));
+}
+
 TEST_F(Editor, RefusesToDeleteTheOnlyFreshDataMirror) {
   FakeFile file = make_file({.data_mirror_count = 2, .geometry = {2, 1}});
   ASSERT_TRUE(file.write({{0, 2}}));

@@ -37,6 +37,28 @@ SIMULATION_TEST_F(Audit, RecordsEachDecisionOnceAndSurvivesACrash) {
   EXPECT_EQ(records[2].arguments, fmt::format("--mirror-id 2 -f inode:{}/new", kRootInode));
 }
 
+SIMULATION_TEST_F(Audit, RecordsTheResyncOfANosyncMirrorWhichOnlyTheOwnerMayRequest) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await owner->get_shard_caller().call_mutation(
+      get_shard_id(private_id), SetAttributesRequest{.inode_id = private_id, .change = {.mode = 0666}}));
+  FileAdmin owner_admin(owner->get_shard_caller(), {});
+  FileAdmin writer_admin(other_user->get_shard_caller(), {});
+  const std::vector<MirrorId> mirror_ids{MirrorId{2}};
+  CO_ASSERT_OK(co_await writer_admin.resync_mirrors(private_id, mirror_ids));
+  CO_ASSERT_OK(co_await owner_admin.change_mirrors(
+      private_id,
+      {.action = MirrorAction::kSetFlags, .mirror_id = MirrorId{2}, .flags = {.is_nosync = true}}));
+  EXPECT_ERROR(co_await writer_admin.resync_mirrors(private_id, mirror_ids), ErrorCode::kNotPermitted);
+  EXPECT_OK(co_await owner_admin.resync_mirrors(private_id, mirror_ids));
+
+  const std::vector<AuditRecord> records = co_await list_audit_records("mirror resync");
+  CO_ASSERT_EQ(records.size(), 2U);
+  EXPECT_EQ(records[0].user_id, 1002U);
+  EXPECT_TRUE(records[0].error);
+  EXPECT_EQ(records[1].arguments, "--only 2");
+  EXPECT_FALSE(records[1].error);
+}
+
 SIMULATION_TEST_F(Audit, RecordsPoliciesRestoresAndAdministrativeCommands) {
   CO_ASSERT_OK(co_await start());
   EXPECT_ERROR(co_await FileAdmin(owner->get_shard_caller(), {}).restore_file(private_id),

@@ -1,0 +1,54 @@
+// `mirror convert` beside other changes of the same file's mirrors.
+
+#include "runtime/task_group.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+class Conversion : public FileCluster {
+ protected:
+  Task<> convert_file(Policy policy) { EXPECT_OK(co_await admin->convert_mirrors(file.id, policy)); }
+
+  // Returns once the conversion of two mirrors to 2+1 has added its parity mirror.
+  Task<> start_conversion(TaskGroup& tasks) {
+    co_await start_cluster({.storage_count = 6});
+    file = co_await put_protected_file("file", 1'000'000, kTwoMirrors);
+    for (const std::string& name : cluster->get_storage_names())
+      cluster->get_host(name).get_disk().set_conditions({.latency = {50ms, 50ms}});
+    tasks.spawn(convert_file(kParityPolicy));
+    while ((co_await describe_layout(file)).mirrors.size() == 2) co_await sleep_for(1ms);
+  }
+
+  TestFile file;
+};
+
+SIMULATION_TEST_F(Conversion, KeepsRedundancyBesideTheOppositeConversion) {
+  TaskGroup tasks;
+  co_await start_conversion(tasks);
+  tasks.spawn(convert_file(kTwoMirrors));
+  co_await tasks.join();
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(Conversion, ReplacesAMirrorThatGetsNosync) {
+  TaskGroup tasks;
+  co_await start_conversion(tasks);
+  CO_ASSERT_OK(co_await set_flags(file, 1, {.is_nosync = true}));
+  co_await tasks.join();
+  EXPECT_EQ(co_await get_states(file), "no-sync in-sync no-sync in-sync");
+}
+
+SIMULATION_TEST_F(Conversion, KeepsParityWithNosync) {
+  co_await start_cluster({.storage_count = 8});
+  file = co_await put_protected_file("file", 100'000, kParityPolicy);
+  CO_ASSERT_OK(co_await set_flags(file, 2, {.is_nosync = true}));
+  EXPECT_TRUE(
+      (co_await admin->convert_mirrors(file.id, {.geometry = {3, 1}})).has_error_code(ErrorCode::kRefused));
+  co_await convert_file(kTwoMirrors);
+  EXPECT_EQ(co_await get_states(file), "in-sync no-sync in-sync");
+}
+
+}  // namespace
+}  // namespace ridge

@@ -1,0 +1,47 @@
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+class LostRestore : public FileCluster {};
+
+SIMULATION_TEST_F(LostRestore, IsRefusedBeforeTheShardHasRecheckedAReturnedServer) {
+  co_await start_cluster({.storage_count = 2});
+  std::vector<TestFile> files = co_await put_files(3000, 10, kTwoMirrors);
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await set_paused(true);
+  for (TestFile& file : files) co_await overwrite_file(file, 10);
+  const TestFile& file = *std::ranges::max_element(files, {}, &TestFile::id);
+  const std::string server_name = co_await get_server(file, 1);
+  co_await change_server(server_name, ServerAction::kFail);
+  CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
+  co_await change_server(server_name, ServerAction::kEnable);
+  EXPECT_TRUE((co_await admin->restore_file(file.id)).has_error_code(ErrorCode::kRefused));
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(LostRestore, LeavesATruncatedFileRepairable) {
+  co_await start_cluster({.storage_count = 10});
+  TestFile file = co_await put_protected_file("file", 1'000'000, kParityPolicy);
+  co_await truncate_file(file, 900'000);
+  co_await punch_hole(file, {1000, 1100});
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await set_paused(true);
+  TestFile lost_version = file;
+  co_await overwrite_file(lost_version, 1000);
+  co_await destroy_server(co_await get_server(file, 1));
+  CO_ASSERT_OK(co_await admin->restore_file(file.id));
+  co_await set_paused(false);
+  CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  CO_ASSERT_OK(co_await add_mirror(file));
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  const LayoutReport report = co_await describe_layout(file);
+  for (const std::string& name : report.mirrors.front().server_names) {
+    co_await destroy_server(name);
+    CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  }
+  co_await expect_contents(file);
+}
+
+}  // namespace
+}  // namespace ridge
