@@ -13,7 +13,34 @@ constexpr uint64_t kWorkingBytesPerThread = 256 * kMiB;
 constexpr uint64_t kMaxWarningBytes = 16 * kGiB;
 constexpr uint64_t kMaxReserveBytes = 64 * kMiB;
 
+uint64_t get_full_threshold(const DiskSpace& space, uint32_t thread_count) {
+  return std::min(space.total_bytes / 4, thread_count * kWorkingBytesPerThread);
+}
+
+MetaDiskState get_disk_state(const DiskSpace& space, uint32_t thread_count) {
+  const uint64_t full_bytes = get_full_threshold(space, thread_count);
+  const uint64_t low_bytes = std::max(2 * full_bytes, std::min(space.total_bytes / 10, kMaxWarningBytes));
+  return space.available_bytes < full_bytes  ? MetaDiskState::kFull
+         : space.available_bytes < low_bytes ? MetaDiskState::kLow
+                                             : MetaDiskState::kNormal;
+}
+
 }  // namespace
+
+Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t thread_count) {
+  TimePoint end_time = get_time();
+  for (Duration duration{};; co_await sleep_for(kCheckInterval)) {
+    const Result<DiskSpace> space = co_await get_runtime().get_file_system().query_space(directory);
+    const MetaDiskState state = space ? get_disk_state(*space, thread_count) : MetaDiskState::kNormal;
+    // Compaction gets half of the time on a full disk, and a tenth on one that is filling.
+    const Duration pause = std::max<Duration>(duration, 1s) * (state == MetaDiskState::kFull ? 1 : 9);
+    if (state == MetaDiskState::kNormal || get_time() < end_time + pause) continue;
+    const TimePoint start_time = get_time();
+    co_await store.reclaim_space();
+    end_time = get_time();
+    duration = end_time - start_time;
+  }
+}
 
 MetaDiskMonitor::MetaDiskMonitor(std::string directory, uint32_t thread_count)
     : directory_(std::move(directory)), thread_count_(thread_count) {
@@ -29,11 +56,8 @@ Task<> MetaDiskMonitor::run() {
 Task<Status> MetaDiskMonitor::check_space() {
   FileSystem& file_system = get_runtime().get_file_system();
   RIDGE_CO_ASSIGN(const DiskSpace space, co_await file_system.query_space(directory_));
-  const uint64_t full_bytes = std::min(space.total_bytes / 4, thread_count_ * kWorkingBytesPerThread);
-  const uint64_t low_bytes = std::max(2 * full_bytes, std::min(space.total_bytes / 10, kMaxWarningBytes));
-  const MetaDiskState state = space.available_bytes < full_bytes  ? MetaDiskState::kFull
-                              : space.available_bytes < low_bytes ? MetaDiskState::kLow
-                                                                  : MetaDiskState::kNormal;
+  const uint64_t full_bytes = get_full_threshold(space, thread_count_);
+  const MetaDiskState state = get_disk_state(space, thread_count_);
   if (std::exchange(state_, state) < state) {
     spdlog::warn("the metadata disk of {} is {}: {} MiB are free, and new files are refused below {} MiB",
                  directory_, state == MetaDiskState::kFull ? "full" : "filling", space.available_bytes / kMiB,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "layout/cluster_map.h"
+#include "replica/store.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -23,5 +24,8 @@ class MetaDiskMonitor {
   bool has_allocated_reserve_ = false;
   TaskGroup tasks_;
 };
+
+// Whenever the disk of `directory` is short of space, frees that of the store's erased keys. Never returns.
+Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t thread_count);
 
 }  // namespace ridge

@@ -35,6 +35,9 @@ class MetaThread {
     replica_options.log_directory = get_log_directory(options_, thread_index_);
     replica_options.self = {identity_.node_id, address_};
     replica_options.is_store_replaced = is_store_replaced;
+    // The log may need the space in order to open.
+    TaskGroup reclaim_task;
+    reclaim_task.spawn(reclaim_store_space(*store_, options_.data_directory, identity_.thread_count));
     RIDGE_CO_ASSIGN(replica_host_, co_await ReplicaHost::open(replica_options, server_, replica_client_,
                                                               *store_, [this](Leadership& leadership) {
                                                                 return std::make_unique<GroupService>(

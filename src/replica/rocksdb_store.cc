@@ -9,6 +9,7 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <atomic>
+#include <bit>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -20,10 +21,12 @@
 #include "base/key_encoding.h"
 #include "replica/block_verifier.h"
 #include "replica/empty_ranges.h"
+#include "replica/rocksdb_environment.h"
 #include "replica/store.h"
 #include "replica/write_buffer.h"
 #include "replica/write_list.h"
 #include "runtime/real/thread_pool.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 namespace {
@@ -39,6 +42,20 @@ constexpr Duration kRateSampleInterval = 500ms;
 constexpr uint64_t kMinBurstBytesPerSample = kMiB;
 // A seek that takes longer has probably passed many tombstones.
 constexpr Duration kSlowSeekDuration = 20us;
+
+// With this much free space, compactions have RocksDB's default sizes.
+constexpr uint64_t kAmpleFreeBytes = 4 * kGiB;
+constexpr uint64_t kMinFreeBytes = 8 * kMiB;
+
+// A compaction frees its inputs only at its end, so it must fit in the free space.
+std::unordered_map<std::string, std::string> make_compaction_options(bool is_burst, uint64_t free_bytes) {
+  const uint64_t budget_bytes = std::bit_floor(std::clamp(free_bytes, kMinFreeBytes, kAmpleFreeBytes));
+  return {{"level0_file_num_compaction_trigger",
+           std::to_string(is_burst ? kBurstCompactionFileCount : kIdleCompactionFileCount)},
+          {"max_bytes_for_level_base", std::to_string(std::min(budget_bytes / 4, 256 * kMiB))},
+          {"target_file_size_base", std::to_string(budget_bytes / 64)},
+          {"max_compaction_bytes", std::to_string(budget_bytes / 64 * 25)}};
+}
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -59,6 +76,13 @@ class BackgroundStatus final : public rocksdb::EventListener {
     record_status(convert_status(*status));
   }
 
+  void OnCompactionCompleted(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& job) override {
+    is_compaction_blocked_ = job.status.IsNoSpace();
+  }
+
+  // True if the last compaction failed for a lack of space.
+  bool is_compaction_blocked() const { return is_compaction_blocked_; }
+
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
                             bool* should_recover) override {
     *should_recover = false;
@@ -77,6 +101,7 @@ class BackgroundStatus final : public rocksdb::EventListener {
  private:
   mutable std::mutex mutex_;
   Status status_;
+  std::atomic<bool> is_compaction_blocked_ = false;
 };
 
 using FailureHandler = std::function<void(const Error&)>;
@@ -215,6 +240,7 @@ class RocksDbStore final : public KeyValueStore {
     unsampled_bytes_ += buffer_->get_size_bytes() - old_size_bytes;
     for (const StoreWrite& write : batch) {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
+      has_unreclaimed_erasures_ |= write.kind != StoreWrite::Kind::kPut;
     }
     if (buffer_->get_size_bytes() >= buffer_bytes_) start_ingestion();
     return true;
@@ -228,6 +254,20 @@ class RocksDbStore final : public KeyValueStore {
       co_await sleep_for(kStoreRetryInterval);
     }
     co_return {};
+  }
+
+  Task<> reclaim_space() override {
+    if (!std::exchange(has_unreclaimed_erasures_, false)) co_return;
+    // The flush may wait for the space that the compaction frees.
+    const bool is_flushed = (co_await with_timeout(1s, flush())).has_value();
+    const bool is_compacted = co_await compaction_thread_.run([this] {
+      rocksdb::CompactRangeOptions options;
+      options.exclusive_manual_compaction = false;
+      options.allow_write_stall = true;
+      options.canceled = &is_closing_;
+      return database_->CompactRange(options, nullptr, nullptr).ok();
+    });
+    has_unreclaimed_erasures_ |= !is_flushed || !is_compacted;
   }
 
   Task<Status> verify_files() override {
@@ -282,7 +322,9 @@ class RocksDbStore final : public KeyValueStore {
 
   // Runs on a background thread, for one buffer at a time.
   Status ingest_buffer(const WriteBuffer& buffer) {
-    while (!is_closing_ && count_level_zero_files() > kMaxLevelZeroFileCount)
+    // A compaction that does not fit may need this buffer's erasures.
+    while (!is_closing_ && !background_status_->is_compaction_blocked() &&
+           count_level_zero_files() > kMaxLevelZeroFileCount)
       std::this_thread::sleep_for(10ms);
     if (is_closing_) return {};
     const std::string path = database_->GetName() + "/ingestion.tmp";
@@ -295,6 +337,7 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
+    const TableRetentionScope retention_scope;
     return convert_status(database_->IngestExternalFile({path}, options));
   }
 
@@ -318,19 +361,19 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   // Runs on a thread of its own.
-  void defer_compaction_in_bursts(const std::stop_token& stop_token) {
+  void adjust_compaction(const std::stop_token& stop_token) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any timer;
-    int file_count = kIdleCompactionFileCount;
+    auto options = make_compaction_options(false, kAmpleFreeBytes);
     while (
         !timer.wait_for(lock, stop_token, kRateSampleInterval, [&] { return stop_token.stop_requested(); })) {
       const bool is_burst = unsampled_bytes_.exchange(0) >= kMinBurstBytesPerSample;
-      const int next_file_count = is_burst ? kBurstCompactionFileCount : kIdleCompactionFileCount;
-      if (next_file_count == file_count) continue;
-      if (database_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(next_file_count)}})
-              .ok())
-        file_count = next_file_count;
+      uint64_t free_bytes = 0;
+      if (!database_->GetEnv()->GetFreeSpace(database_->GetName(), &free_bytes).ok()) continue;
+      auto next_options = make_compaction_options(is_burst, free_bytes);
+      if (next_options != options && database_->SetOptions(next_options).ok())
+        options = std::move(next_options);
     }
   }
 
@@ -350,9 +393,11 @@ class RocksDbStore final : public KeyValueStore {
   uint64_t ingested_count_ = 0;
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
+  bool has_unreclaimed_erasures_ = true;
+  ThreadPool compaction_thread_{1};
   ThreadPool snapshot_threads_{2};
   std::atomic<uint64_t> unsampled_bytes_ = 0;
-  std::jthread burst_detector_{std::bind_front(&RocksDbStore::defer_compaction_in_bursts, this)};
+  std::jthread burst_detector_{std::bind_front(&RocksDbStore::adjust_compaction, this)};
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& limits) {
@@ -378,9 +423,6 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   options.max_open_files = -1;      // BlockVerificationScope requires it.
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 4 * kMiB;
   options.max_manifest_file_size = 64 * kMiB;
   options.advise_random_on_open = false;  // The kernel reads ahead for scans.
   options.bytes_per_sync = kMiB;
@@ -407,10 +449,12 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   if (!options.handle_read_failure)
     options.handle_read_failure = [](const Error& error) { RIDGE_ASSERT(false, "{}", error.message); };
   const std::shared_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(make_verifying_file_system(
-      options.file_system ? options.file_system : rocksdb::FileSystem::Default(), options.read_timeout));
+      make_retaining_file_system(options.file_system ? options.file_system : rocksdb::FileSystem::Default()),
+      options.read_timeout));
   const auto background_status = std::make_shared<BackgroundStatus>();
   rocksdb::Options database_options = make_database_options(options);
   database_options.env = environment.get();
+  database_options.info_log = make_rocksdb_logger(directory);
   database_options.listeners.push_back(background_status);
   // Otherwise a store that lost its file CURRENT would open as an empty one.
   database_options.create_if_missing = !has_tables(directory);

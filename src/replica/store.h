@@ -69,6 +69,8 @@ class KeyValueStore {
   [[nodiscard]] virtual bool try_write(std::span<const StoreWrite> batch) = 0;
   // Makes the batches that were written before this call durable.
   virtual Task<Status> flush() = 0;
+  // Tries to free the disk space of the erased keys, which may rewrite the whole store.
+  virtual Task<> reclaim_space() { co_return; }
   // Reads all stored blocks. Fails with kCorrupt if one is damaged or unreadable.
   virtual Task<Status> verify_files() = 0;
   // Returns the first error of a background write or compaction. After one, the store must be reopened.

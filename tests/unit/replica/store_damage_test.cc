@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Fails one table read or one write, selected by its index.
+// Fails one table read or one write or sync, selected by its index.
 class FailingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   FailingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
@@ -36,13 +36,15 @@ class FailingFileSystem final : public rocksdb::FileSystemWrapper {
                                     std::unique_ptr<rocksdb::FSWritableFile>* file,
                                     rocksdb::IODebugContext* context) override {
     rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<WritableFile>(std::move(*file), remaining_write_count);
+    if (status.ok())
+      *file = std::make_unique<WritableFile>(std::move(*file), remaining_write_count, remaining_sync_count);
     return status;
   }
 
   // The operation that finds zero fails.
   std::atomic<int> remaining_read_count = -1;
   std::atomic<int> remaining_write_count = -1;
+  std::atomic<int> remaining_sync_count = -1;
 
  private:
   struct ReadableFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
@@ -58,14 +60,22 @@ class FailingFileSystem final : public rocksdb::FileSystemWrapper {
   };
 
   struct WritableFile final : rocksdb::FSWritableFileOwnerWrapper {
-    WritableFile(std::unique_ptr<rocksdb::FSWritableFile> file, std::atomic<int>& count)
-        : FSWritableFileOwnerWrapper(std::move(file)), remaining_count(count) {}
+    WritableFile(std::unique_ptr<rocksdb::FSWritableFile> file, std::atomic<int>& count,
+                 std::atomic<int>& sync_count)
+        : FSWritableFileOwnerWrapper(std::move(file)),
+          remaining_sync_count(sync_count),
+          remaining_count(count) {}
     using FSWritableFileOwnerWrapper::Append;
     rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                              rocksdb::IODebugContext* context) override {
       if (remaining_count-- == 0) return rocksdb::IOStatus::IOError("injected");
       return target()->Append(data, options, context);
     }
+    rocksdb::IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+      if (remaining_sync_count-- == 0) return rocksdb::IOStatus::IOError("injected");
+      return target()->Sync(options, context);
+    }
+    std::atomic<int>& remaining_sync_count;
     std::atomic<int>& remaining_count;
   };
 };
@@ -265,6 +275,26 @@ TEST_F(StoreDamageTest, WriteErrorsFailTheFlushAndKeepTheStore) {
     expect_no_wrong_result(false);
   }
   EXPECT_GE(failed_flush_count, 2) << "expected failures of the table and of the manifest";
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_F(StoreDamageTest, SyncErrorsFailTheFlushAndKeepTheStore) {
+  const Model original_model = model_;
+  // A flush whose last sync failed may have taken effect.
+  earlier_models_ = {original_model};
+  int failed_flush_count = 0;
+  for (int sync_index = 0; sync_index == failed_flush_count; ++sync_index) {
+    restore_original_files();
+    model_ = original_model;
+    ASSERT_OK(open_store());
+    file_system_->remaining_sync_count = sync_index;
+    const Status status = write_keys(3, "third value ");
+    file_system_->remaining_sync_count = -1;
+    failed_flush_count += !status;
+    ASSERT_OK(open_store());
+    expect_no_wrong_result(!status);
+  }
+  EXPECT_GE(failed_flush_count, 3) << "expected a failure of the table, and two of the manifest";
   EXPECT_EQ(failure_count_, 0);
 }
 

@@ -1,0 +1,63 @@
+"""Metadata disks that the store itself fills."""
+
+import contextlib
+import itertools
+import os
+
+import pytest
+from disk_images import move_to_disk_image, requires_loop_devices
+from harness import wait_until
+
+LINK_COUNT = 500
+
+
+@pytest.mark.slow
+@requires_loop_devices
+@pytest.mark.parametrize("meta_count", [1, 3])
+def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta_count):
+    cluster = start_cluster(storage_count=1, meta_count=meta_count)
+    names = [f"meta-{index}" for index in range(meta_count)]
+    cluster.run_local("kill", *names)
+    source_directory = tmp_path / "source"
+    source_directory.mkdir()
+    for _ in range(LINK_COUNT):
+        (source_directory / os.urandom(120).hex()).symlink_to(os.urandom(2000).hex())
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            (cluster.directory / name / "reserve").unlink(missing_ok=True)
+            stack.enter_context(move_to_disk_image(cluster.directory / name, tmp_path / name, 200 << 20))
+        cluster.run_local("start", *names)
+        cluster.run("mkdir", "ridge:/data")
+        cluster.write_file("/saved", b"saved contents")
+        for index in itertools.count():
+            result = cluster.run("cp", "-r", source_directory, f"ridge:/data/{index}", exit_code=None)
+            # Less than 120 MB of links fill the disk only for the time of a compaction.
+            if result.returncode != 0 and index >= 60:
+                assert b"metadata disk" in result.stderr
+                break
+        assert all(node["pid"] for node in cluster.list_nodes().values())
+
+        cluster.run("rm", "-r", "ridge:/data")
+        wait_until(lambda: not cluster.get_status()["low_space_meta_nodes"], "the space is free")
+        wait_until(lambda: cluster.run("mkdir", "ridge:/new", exit_code=None).returncode == 0, "mkdir works")
+        assert cluster.read_file("/saved") == b"saved contents"
+
+
+@requires_loop_devices
+def test_node_starts_on_a_disk_without_a_free_block(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/saved", b"saved contents")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
+        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+            while filler.write(bytes(1024)):
+                pass
+        start = cluster.spawn("local", "start", cluster.directory, "meta-0")
+        log_path = cluster.directory / "logs/meta-0.log"
+        wait_until(lambda: start.poll() is not None or log_path.read_text().count("stops and recovers") > 4,
+                   "the node has tried to open its stores")
+        (disk / "filler").unlink()
+        assert start.wait() == 0
+        assert cluster.read_file("/saved") == b"saved contents"
