@@ -45,7 +45,14 @@ Task<> TargetSupervisor::recover_from_errors() {
   TimePoint open_time = get_time();
   for (Duration interval = kMinCheckInterval;;) {
     if (get_time() > open_time + kIntervalResetTime) interval = kMinCheckInterval;
-    co_await sleep_for(target_ ? interval : kMinCheckInterval);
+    const TimePoint check_time = get_time() + interval;
+    do {
+      co_await sleep_for(kMinCheckInterval);
+      if (target_ && co_await target_->is_disk_dead()) {
+        spdlog::error("closed the target in {}: its disk fails reads and writes", options_.directory);
+        target_.reset();
+      }
+    } while (target_ && get_time() < check_time);
     if (target_) {
       if (target_->get_status().write_failure.empty()) continue;
       if (!co_await target_->test_disk()) continue;

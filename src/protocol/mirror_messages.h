@@ -62,11 +62,12 @@ struct MirrorChange {
 struct ChangeMirrorsReply {
   FileLayout previous_layout;  // The one from which the shard decided.
   std::vector<MirrorId> added_mirror_ids;
-  InodeId new_inode_id{};  // kSplit only.
+  InodeId new_inode_id{};   // kSplit only.
+  bool is_pending = false;  // Nothing is decided yet. Send the request again, with the same header.
 };
 
-// A mutation for the file's owner. Before it removes a data mirror, the shard asks the targets for the blobs
-// of the others. A refusal is kRefused, or kAlreadyExists for `new_link`.
+// A mutation for the file's owner. Before it removes a mirror, the shard has the targets read and verify the
+// blobs of the other data mirrors. A refusal is kRefused, or kAlreadyExists for `new_link`.
 struct ChangeMirrorsRequest {
   static constexpr MethodId kMethod = 520;
   static constexpr Role kMinimumRole = Role::kUser;

@@ -32,10 +32,11 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     if (!index_.is_current(blob)) continue;
     if (file.has_error_code(ErrorCode::kNotFound))
       co_return report_damage(blob, {ErrorCode::kCorrupt, "the segment file is missing"});
-    // Such as a lack of descriptors, which says nothing about the blob.
-    if (!file) co_return Error{ErrorCode::kIo, file.error().message};
+    // A lack of descriptors says nothing about the blob.
+    if (file.has_error_code(ErrorCode::kBusy)) co_return Error{ErrorCode::kIo, file.error().message};
 
-    Result<Record> record = co_await read_location(**file, blob, start, size);
+    Result<Record> record = file ? Error{} : file.error();
+    if (file) record = co_await read_location(**file, blob, start, size);
     if (record) {
       if (location->is_damaged && size == location->blob_size) index_.set_damaged(blob, false);
       co_return record;

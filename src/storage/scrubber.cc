@@ -63,6 +63,7 @@ Task<> Scrubber::run_passes() {
     }
     if (std::exchange(is_superblock_due_, false)) {
       const Status status = co_await engine_.directory->rewrite_superblock();
+      engine_.directory->record_write_status(status);
       if (!status) spdlog::warn("cannot rewrite the superblock: {}", status.error().message);
       continue;
     }

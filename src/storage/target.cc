@@ -217,6 +217,14 @@ void Target::start(RpcServer& server, ClusterConnection& connection) {
 
 Task<Status> Target::test_disk() { return implementation_->store->get_directory().rewrite_superblock(); }
 
+Task<bool> Target::is_disk_dead() {
+  const storage::TargetDirectory& directory = implementation_->store->get_directory();
+  if (!(co_await directory.probe_disk()).has_error_code(ErrorCode::kIo)) co_return false;
+  // The write moves the superblock off a bad sector.
+  if (!(co_await test_disk()).has_error_code(ErrorCode::kIo)) co_return false;
+  co_return (co_await directory.probe_disk()).has_error_code(ErrorCode::kIo);
+}
+
 TargetStatus Target::get_status() { return implementation_->store->get_status(); }
 
 Duration Target::get_writer_idle_time() const { return implementation_->service->get_writer_idle_time(); }

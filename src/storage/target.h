@@ -56,6 +56,8 @@ class Target {
 
   // Succeeds if the disk takes a durable write. A target with a write failure must then be opened again.
   Task<Status> test_disk();
+  // True if the disk fails both reads and writes with an I/O error. A working disk serves one read.
+  Task<bool> is_disk_dead();
 
   // Cheap enough for each heartbeat.
   TargetStatus get_status();

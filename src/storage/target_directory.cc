@@ -85,6 +85,13 @@ Task<Status> TargetDirectory::rewrite_superblock() {
   co_return co_await write_state_file(get_superblock_path(), superblock_);
 }
 
+Task<Status> TargetDirectory::probe_disk() const {
+  RIDGE_CO_ASSIGN(const auto file,
+                  co_await get_file_system().open(get_superblock_path(), {.is_direct = true}));
+  RIDGE_CO_TRY(co_await file->read(0, kDiskBlockSize));
+  co_return {};
+}
+
 std::string TargetDirectory::get_segment_path(SegmentId segment_id) const {
   return path_ + "/" + get_segment_name(segment_id);
 }

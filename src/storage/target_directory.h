@@ -30,6 +30,8 @@ class TargetDirectory {
   Task<Status> assign_target_id(TargetId target_id);
   // Restores both copies from memory. A check by reading could be answered from the page cache.
   Task<Status> rewrite_superblock();
+  // Reads the superblock's block from the disk, bypassing the page cache.
+  Task<Status> probe_disk() const;
 
   std::string get_segment_path(SegmentId segment_id) const;
   DiskPosition get_position(SegmentId segment_id, uint64_t offset) const;

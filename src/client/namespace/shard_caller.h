@@ -44,6 +44,9 @@ class ShardCaller {
       request.header.required_incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
     }
     auto reply = co_await connection_.call_shard(shard_id, request);
+    if constexpr (requires { reply->is_pending; }) {
+      while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
+    }
     if constexpr (requires { reply->attributes; }) {
       if (reply && request.header.required_incarnation != 0) lock_fences_.record_change(reply->attributes);
     }

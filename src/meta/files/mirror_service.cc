@@ -13,6 +13,10 @@ namespace ridge {
 namespace {
 
 constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
+// A request waits this long for its confirmation, and must then be repeated.
+constexpr Duration kConfirmationWaitTime = 2s;
+// A confirmation ends if its request is not repeated for this long.
+constexpr Duration kConfirmationIdleTimeout = 30s;
 
 // Reads a file's chunks and discards changes, for a dry run.
 class ReadOnlyChunkStore final : public ChunkStore {
@@ -122,8 +126,8 @@ Status check_restore_is_needed(const FileState& state, Transaction& transaction,
 
 }  // namespace
 
-// What the targets said about the blobs of a file's data mirrors. Blobs that were committed since count as
-// confirmed: their targets have just acknowledged them.
+// What the targets found when they read the blobs of a file's data mirrors. Blobs that were committed since
+// count as confirmed: their targets have just acknowledged them.
 struct MirrorService::Confirmation {
   struct MirrorBlobs {
     TargetSet target_ids;
@@ -134,6 +138,13 @@ struct MirrorService::Confirmation {
   uint64_t restore_count = 0;
   bool is_complete = false;
   std::optional<Inode> cached_inode;  // Only for a planted bug.
+};
+
+struct MirrorService::ConfirmationJob {
+  TimePoint expiry_time;
+  std::optional<Confirmation> result;
+  Event finished;
+  TaskGroup task;
 };
 
 void MirrorService::add_handlers(RpcService& service, InodeCreator& inode_creator) {
@@ -149,8 +160,9 @@ Result<Inode> MirrorService::load_owned_file(Transaction& transaction, const Cal
   return inode;
 }
 
-Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& identity,
-                                                               const ChangeMirrorsRequest& request) {
+Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity,
+                                                               ChangeMirrorsRequest request,
+                                                               const TimePoint& expiry_time) {
   const Caller caller = make_caller(identity, request.header.credentials);
   Confirmation confirmation{.restore_count = restore_count_};
   for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
@@ -159,7 +171,7 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
     {
       const BackgroundTransaction transaction(state_.leadership);
       const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
-      if (!inode) co_return confirmation;
+      if (!inode || get_time() > expiry_time) co_return confirmation;
       if (RIDGE_IS_BUG_PLANTED("split-from-cached-layout")) confirmation.cached_inode = *inode;
       const ChunkTable::Page page =
           state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
@@ -173,7 +185,7 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
         }
       }
     }
-    const BlobCheck check = co_await check_blobs(state_.connection, blobs);
+    const BlobCheck check = co_await check_blobs(state_.connection, blobs, /*should_read=*/true);
     for (size_t index = 0; index < blobs.size(); ++index) {
       Confirmation::MirrorBlobs& mirror = confirmation.mirrors[mirror_ids[index]];
       mirror.target_ids.insert(blobs[index].target_id);
@@ -184,6 +196,25 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(const Identity& i
   }
   confirmation.is_complete = true;
   co_return confirmation;
+}
+
+Task<std::optional<MirrorService::Confirmation>> MirrorService::wait_for_confirmation(
+    const Identity& identity, const ChangeMirrorsRequest& request) {
+  if (get_time() >= next_job_sweep_time_) {
+    next_job_sweep_time_ = get_time() + kConfirmationWaitTime;
+    absl::erase_if(confirmation_jobs_,
+                   [](const auto& entry) { return get_time() > entry.second->expiry_time; });
+  }
+  const ConfirmationKey key{request.header.session_id, request.header.sequence, request.inode_id,
+                            request.change.mirror_id};
+  const auto [entry, is_new] = confirmation_jobs_.try_emplace(key, std::make_shared<ConfirmationJob>());
+  const std::shared_ptr<ConfirmationJob> job = entry->second;
+  job->expiry_time = get_time() + kConfirmationIdleTimeout;
+  if (is_new)
+    job->task.spawn(
+        store_result(confirm_blobs(identity, request, job->expiry_time), job->result, &job->finished));
+  if (co_await job->finished.wait_until(get_time() + kConfirmationWaitTime)) confirmation_jobs_.erase(key);
+  co_return job->result;
 }
 
 Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
@@ -281,7 +312,9 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
   Confirmation confirmation;
   std::optional<WriteHolds::Hold> hold;
   if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
-    confirmation = co_await confirm_blobs(identity, request);
+    std::optional<Confirmation> result = co_await wait_for_confirmation(identity, request);
+    if (!result) co_return ChangeMirrorsReply{.is_pending = true};
+    confirmation = std::move(*result);
   }
   // A confirmation is complete only for the file's owner.
   if (change.write_hold_time > 0s && confirmation.is_complete) {

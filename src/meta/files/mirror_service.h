@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "meta/files/resync_pass.h"
 #include "meta/inode_creator.h"
 #include "protocol/mirror_messages.h"
@@ -16,8 +18,15 @@ class MirrorService {
 
  private:
   struct Confirmation;
+  struct ConfirmationJob;
+  using ConfirmationKey = std::tuple<SessionId, uint64_t, InodeId, MirrorId>;
 
-  Task<Confirmation> confirm_blobs(const Identity& identity, const ChangeMirrorsRequest& request);
+  Task<Confirmation> confirm_blobs(Identity identity, ChangeMirrorsRequest request,
+                                   const TimePoint& expiry_time);
+  // Returns nullopt while the targets are still reading. A repetition of the request waits for the same
+  // reads.
+  Task<std::optional<Confirmation>> wait_for_confirmation(const Identity& identity,
+                                                          const ChangeMirrorsRequest& request);
   Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation) const;
   Result<Inode> load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id);
   // The decision that follows reports a failure.
@@ -36,6 +45,8 @@ class MirrorService {
   PassRunner& pass_runner_;
   InodeCreator* inode_creator_ = nullptr;
   uint64_t restore_count_ = 0;
+  TimePoint next_job_sweep_time_;
+  absl::btree_map<ConfirmationKey, std::shared_ptr<ConfirmationJob>> confirmation_jobs_;
 };
 
 }  // namespace ridge

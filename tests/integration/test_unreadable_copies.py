@@ -1,0 +1,56 @@
+"""A copy that is corrupt or on a dead disk does not count, although no client has read it."""
+
+import pytest
+from disk_images import move_to_disk_image, requires_loop_devices, shut_down_file_system
+from file_trees import corrupt_stored_bytes, make_bytes, read_files, write_files
+from harness import wait_until
+
+
+@pytest.mark.parametrize("action", ["delete", "split"])
+def test_last_intact_copy_is_not_removed(start_cluster, action):
+    cluster = start_cluster(storage_count=3)
+    contents = make_bytes(100_000)
+    cluster.write_file("/file", contents)
+    cluster.wait_for_resync()
+    [server] = cluster.get_layout("/file")["mirrors"][1]["servers"]
+    assert corrupt_stored_bytes(cluster.directory / server, contents[5000:5032]) == 1
+    [result] = cluster.run_json("mirror", action, "--mirror-id", 1, "ridge:/file", exit_code=3)
+    assert result["result"] == "refused"
+    assert cluster.read_file("/file") == contents
+
+    command = ["mirror", action, "--mirror-id", 1, "ridge:/file"]
+    wait_until(lambda: cluster.run(*command, exit_code=None).returncode == 0, "mirror 2 is repaired")
+    assert cluster.read_file("/file") == contents
+
+
+@requires_loop_devices
+def test_dead_disk_does_not_count_and_is_repaired(start_cluster, tmp_path):
+    cluster = start_cluster("--capacity", "128M", "--failure-delay", "5s", storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    files = write_files(tmp_path / "source", 60)
+    for name in ("kept", "reduced"):
+        cluster.run("cp", "-r", tmp_path / "source", f"ridge:/{name}")
+    cluster.wait_for_resync()
+    cluster.run_local("kill", "storage-0")
+    disk = cluster.directory / "storage-0/target-0"
+    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
+        cluster.run_local("start", "storage-0")
+        cluster.run("repair", "wait", "--timeout", "2m")
+        removals = [(layout["path"], 3 - mirror["id"])
+                    for layout in cluster.run_json("layout", "-r", "ridge:/reduced")
+                    for mirror in layout["mirrors"] if mirror["servers"] == ["storage-0"]]
+        shut_down_file_system(disk)
+        path, mirror_id = removals[0]
+        contents = cluster.run("mirror", "read", "--mirror-id", mirror_id, f"ridge:{path}").stdout
+        cluster.run("mirror", "delete", "--mirror-id", mirror_id, f"ridge:{path}", exit_code=None)
+        assert cluster.read_file(path) == contents
+
+        def is_reported():
+            status = cluster.get_status()
+            return "storage-0" in str([status["failed_disks"], status["down_servers"], status["failed_servers"]])
+
+        wait_until(is_reported, "the status names the disk")
+        cluster.run("repair", "wait", "--timeout", "2m")
+        cluster.run_local("kill", "storage-1")
+        cluster.run("cp", "-r", "ridge:/kept", tmp_path / "download")
+        assert read_files(tmp_path / "download") == files

@@ -1,0 +1,54 @@
+// A copy whose disk fails must not count, although no request has met the failure yet.
+
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+class UnreadableCopy : public FileCluster {
+ protected:
+  Task<SimulatedDisk*> get_disk(const TestFile& file, uint32_t mirror_id) {
+    co_return &cluster->get_host(co_await get_server(file, mirror_id)).get_disk();
+  }
+};
+
+SIMULATION_TEST_F(UnreadableCopy, DoesNotAllowTheRemovalOfTheReadableOne) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 2});
+  for (const bool is_split : {false, true}) {
+    const TestFile file = co_await put_protected_file(is_split ? "split" : "delete", 100'000, kTwoMirrors);
+    SimulatedDisk* disk = co_await get_disk(file, 2);
+    disk->set_conditions({.read_error_probability = 1});
+    auto removal = is_split ? split_mirror(file, 1, "new") : delete_mirror(file, 1);
+    EXPECT_ERROR(co_await removal, ErrorCode::kRefused);
+    co_await expect_contents(file);
+    disk->set_conditions({});
+  }
+}
+
+SIMULATION_TEST_F(UnreadableCopy, VerificationMayOutlastTheRequestTimeout) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 2});
+  const TestFile file = co_await put_protected_file("large", 10 * kChunkSize, kTwoMirrors);
+  SimulatedDisk* disk = co_await get_disk(file, 2);
+  disk->set_conditions({.bytes_per_second = 512 * kKiB});
+  const TimePoint start_time = get_time();
+  EXPECT_OK(co_await delete_mirror(file, 1));
+  EXPECT_GT(get_time() - start_time, ConnectionOptions().shard_timeout);
+  EXPECT_EQ(co_await get_states(file), "in-sync");
+}
+
+SIMULATION_TEST_F(UnreadableCopy, IdleDeadDiskIsRepaired) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 3});
+  const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
+  const std::string first_server = co_await get_server(file, 1);
+  co_await sleep_for(30s);
+  (co_await get_disk(file, 2))
+      ->set_conditions(
+          {.read_error_probability = 1, .write_error_probability = 1, .sync_error_probability = 1});
+  co_await sleep_for(10s);
+  EXPECT_EQ(co_await wait_for_repair(30min), WaitOutcome::kProtected);
+  co_await destroy_server(first_server);
+  co_await expect_contents(file);
+}
+
+}  // namespace
+}  // namespace ridge
