@@ -105,6 +105,8 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryC
   for (const auto& [name, entry] : creation.entries) {
     context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
   }
+  for (const auto& [key, session_id] : creation.reserved_names)
+    std::ignore = services.name_reservations.reserve_name(key, session_id);
 }
 
 Result<Inode*> load_planned_directory(Namespace& services, RequestContext& context, InodeId directory_id) {

@@ -1,6 +1,10 @@
 #include "meta/namespace/name_reservations.h"
 
+#include <algorithm>
+
+#include "base/key_encoding.h"
 #include "base/simulation_hooks.h"
+#include "meta/keys.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/runtime.h"
 
@@ -31,6 +35,17 @@ Status NameReservations::claim_name(const std::string& key, SessionId session_id
   }
   reservations_.erase(entry);
   return {};
+}
+
+std::vector<ReservedName> NameReservations::list_reserved_names(InodeId directory_id) const {
+  const std::string prefix = make_key(KeyPrefix::kEntry, directory_id);
+  std::vector<ReservedName> names;
+  for (const auto& [key, reservation] : reservations_) {
+    if (key.starts_with(prefix) && get_time() < reservation.end_time)
+      names.push_back({key, reservation.session_id});
+  }
+  std::ranges::sort(names, {}, &ReservedName::entry_key);
+  return names;
 }
 
 }  // namespace ridge

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "meta/namespace/peer_messages.h"
 
 namespace ridge {
 
@@ -18,6 +19,8 @@ class NameReservations {
   Status reserve_name(const std::string& key, SessionId session_id);
   // Call it before the name is added. Ends the reservation of `session_id`, and returns kBusy for any other.
   Status claim_name(const std::string& key, SessionId session_id);
+  // Returns the reservations in one directory, sorted by key.
+  std::vector<ReservedName> list_reserved_names(InodeId directory_id) const;
 
  private:
   struct Reservation {

@@ -55,7 +55,7 @@ Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
       file_locks(shard),
       lifetime(shard, files, file_locks),
       coordinator(*this),
-      partitioner(shard, coordinator),
+      partitioner(shard, coordinator, name_reservations),
       participant(*this) {}
 
 void Namespace::add_handlers(RpcService& service) {

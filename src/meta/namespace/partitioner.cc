@@ -26,7 +26,8 @@ constexpr size_t kMaxConcurrentTouchCount = 1024;
 
 }  // namespace
 
-Partitioner::Partitioner(Shard& shard, Coordinator& coordinator) : shard_(shard), coordinator_(coordinator) {
+Partitioner::Partitioner(Shard& shard, Coordinator& coordinator, const NameReservations& name_reservations)
+    : shard_(shard), coordinator_(coordinator), name_reservations_(name_reservations) {
   tasks_.spawn(send_modification_times());
 }
 
@@ -134,7 +135,10 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
   copy.links.clear();
   copy.xattr_list_size = 0;
   copy.xattr_total_size = 0;
-  std::vector<DirectoryCreation> partitions(partition_count, DirectoryCreation{copy});
+  std::vector<DirectoryCreation> partitions(
+      partition_count,
+      DirectoryCreation{.inode = copy,
+                        .reserved_names = name_reservations_.list_reserved_names(directory.id)});
   std::vector<std::string> moved_keys;
   const auto assign_entry = [&](DirectoryCursor position, std::string_view name, EntryRecord entry) {
     const uint32_t index = get_partition_index(position, partition_count);

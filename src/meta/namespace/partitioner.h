@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "meta/namespace/coordinator.h"
+#include "meta/namespace/name_reservations.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -15,7 +16,7 @@ namespace ridge {
 // inodes stay where they are.
 class Partitioner {
  public:
-  Partitioner(Shard& shard, Coordinator& coordinator);
+  Partitioner(Shard& shard, Coordinator& coordinator, const NameReservations& name_reservations);
 
   // An entry of the directory has changed.
   void record_change(const Inode& directory, SessionId session_id);
@@ -40,6 +41,7 @@ class Partitioner {
 
   Shard& shard_;
   Coordinator& coordinator_;
+  const NameReservations& name_reservations_;
   absl::flat_hash_map<InodeId, Candidate> candidates_;
   size_t attempt_count_ = 0;  // In progress.
   absl::btree_map<InodeId, WallTime> unsent_times_;

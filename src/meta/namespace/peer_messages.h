@@ -41,10 +41,16 @@ struct LinkChange {
   bool requires_ownership = false;  // `removed_link` is in a sticky directory of another user.
 };
 
+struct ReservedName {
+  std::string entry_key;
+  SessionId session_id{};
+};
+
 // Creates a directory, or one partition of an existing one.
 struct DirectoryCreation {
   Inode inode;
   std::vector<NamedEntry> entries;
+  std::vector<ReservedName> reserved_names;  // Of the whole directory. Their time starts again.
 };
 
 // Removes a directory, or one of its partitions, which must be empty.
