@@ -5,6 +5,8 @@ from disk_images import move_to_disk_image, requires_loop_devices, shut_down_fil
 from file_trees import corrupt_stored_bytes, make_bytes, read_files, write_files
 from harness import wait_until
 
+FAILURE_KEYS = ("failed_disks", "down_servers", "failed_servers")
+
 
 @pytest.mark.parametrize("action", ["delete", "split"])
 def test_last_intact_copy_is_not_removed(start_cluster, action):
@@ -47,7 +49,7 @@ def test_dead_disk_does_not_count_and_is_repaired(start_cluster, tmp_path):
 
         def is_reported():
             status = cluster.get_status()
-            return "storage-0" in str([status["failed_disks"], status["down_servers"], status["failed_servers"]])
+            return "storage-0" in str([status[key] for key in FAILURE_KEYS])
 
         wait_until(is_reported, "the status names the disk")
         cluster.run("repair", "wait", "--timeout", "2m")
