@@ -124,7 +124,8 @@ Object convert_attributes(const ridge_attributes& attributes) {
 
 Object convert_result(uint32_t operation, const ridgefs::Result& result, ResultCopier& copier) {
   if (result->error_number != 0) return make_os_error(result->error_number, result->error_message);
-  if (operation == RIDGE_GET) return copier.start_copy(result);
+  if (operation == RIDGE_GET)
+    return Object(Py_BuildValue("OK", copier.start_copy(result).get(), result->attributes.size));
   if (operation == RIDGE_STAT) return convert_attributes(result->attributes);
   if (operation != RIDGE_LIST) return make_none();
   Object entries(PyList_New(0));
@@ -162,7 +163,8 @@ void submit_requests(ridgefs::Queue& queue, PyObject* tuples, size_t end_index,
   call_without_gil([&] { queue.submit(requests); });
 }
 
-// Returns one value for each request, in order. A failed request has an OSError as its value.
+// Returns one value for each request, in order. A failed request has an OSError as its value, and a GET has
+// its bytes and the size of the file.
 Object execute_requests(PyObject* client, PyObject* arguments) {
   PyTypeObject& tuple_type = PyTuple_Type;
   PyObject* requests = nullptr;
@@ -256,8 +258,8 @@ Object truncate_file(PyObject* file, PyObject* arguments) {
   return make_none();
 }
 
-Object get_file_size(PyObject* file, PyObject* /*arguments*/) {
-  return Object(PyLong_FromSize_t(get_file(file).call_method(&File::get_attributes).size));
+Object get_file_attributes(PyObject* file, PyObject* /*arguments*/) {
+  return convert_attributes(get_file(file).call_method(&File::get_attributes));
 }
 
 template <auto Method>
@@ -324,7 +326,7 @@ Object create_module() {
                                        make_method<read_bytes>("read"),
                                        make_method<write_buffer>("write"),
                                        make_method<truncate_file>("truncate"),
-                                       make_method<get_file_size>("get_size"),
+                                       make_method<get_file_attributes>("get_attributes"),
                                        make_method<call_file_method<&File::sync>>("sync"),
                                        make_method<call_file_method<&File::publish>>("publish"),
                                        make_method<close_file>("close"),
@@ -357,6 +359,8 @@ Object create_module() {
       {"REMOVE", RIDGE_REMOVE},
       {"REMOVE_DIRECTORY", RIDGE_REMOVE_DIRECTORY},
       {"RENAME", RIDGE_RENAME},
+      {"UPLOAD", RIDGE_UPLOAD},
+      {"COPY", RIDGE_COPY},
       {"EXCLUSIVE", RIDGE_EXCLUSIVE},
       {"CREATE_PARENTS", RIDGE_CREATE_PARENTS},
       {"NO_FOLLOW", RIDGE_NO_FOLLOW},

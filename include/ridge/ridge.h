@@ -71,6 +71,10 @@ typedef enum ridge_operation {
   RIDGE_REMOVE_DIRECTORY,
   // Atomically renames `path` to `new_path`. Flags: RIDGE_EXCLUSIVE, RIDGE_CREATE_PARENTS.
   RIDGE_RENAME,
+  // RIDGE_PUT of the local regular file `path` as `new_path`, in bounded memory and with the same flags.
+  RIDGE_UPLOAD,
+  // The same for one version of the stored file `path`. It fails if that file changes meanwhile.
+  RIDGE_COPY,
 } ridge_operation;
 
 enum {
@@ -122,7 +126,7 @@ typedef struct ridge_result {
   int error_number;           // Zero, or a positive errno value.
   const char* error_message;  // Empty on success.
   void* user_data;
-  ridge_attributes attributes;  // After PUT, GET, STAT and MAKE_DIRECTORY.
+  ridge_attributes attributes;  // After PUT, UPLOAD, COPY, GET, STAT and MAKE_DIRECTORY.
   uint64_t data_size;           // After GET.
   const ridge_entry* entries;   // After LIST, in no particular order.
   size_t entry_count;

@@ -5,11 +5,16 @@ from __future__ import annotations
 import errno
 import io
 import os
-from typing import TYPE_CHECKING, Any
+import sys
+import threading
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, SupportsIndex, TypeVar
 
 from fsspec.spec import AbstractBufferedFile
 
+from ridgefs import _binding
 from ridgefs.connection import encode_path, get_client
+from ridgefs.errors import convert_read_errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -26,9 +31,17 @@ _OPEN_FLAGS = {
     "ab": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
     "a+b": os.O_RDWR | os.O_CREAT | os.O_APPEND,
 }
-# A read of this size takes little longer than the round trip of a smaller one.
-READ_BUFFER_BYTES = 64 * 1024
 WRITE_BUFFER_BYTES = 1024 * 1024
+_MAX_READ_ATTEMPT_COUNT = 16
+# The library reads up to this many bytes with one layout, and so from one version.
+_MAX_ATOMIC_READ_BYTES = 64 * 1024 * 1024
+_PEEK_BYTES = 4096
+
+Value = TypeVar("Value")
+
+
+def make_change_error(path: str) -> OSError:
+    return OSError(errno.EBUSY, f"{path}: the file changed during every attempt to read it")
 
 
 class RawFile(io.RawIOBase):
@@ -50,15 +63,31 @@ class RawFile(io.RawIOBase):
             raise ValueError(f"mode {mode!r} is not supported in a transaction")
         client = get_client(fs.settings)
         if self._is_unnamed:
-            self._file = client.open_unnamed(encode_path(path))
+            self._handle = client.open_unnamed(encode_path(path))
         else:
-            self._file = client.open(encode_path(path), self._flags)
+            self._handle = client.open(encode_path(path), self._flags)
+        self._process_id = os.getpid()
         self._is_open = True
+        self._inode = self._handle.get_attributes().inode if self.mode == "rb" else None
         self._position = self.size if self._flags & os.O_APPEND else 0
 
     @property
+    def _file(self) -> _binding.File:
+        """A forked child opens a read-only file again."""
+        if self._inode is not None and self._is_open and self._process_id != os.getpid():
+            handle = get_client(self.fs.settings).open(encode_path(self.path), self._flags)
+            if handle.get_attributes().inode != self._inode:
+                raise OSError(errno.ESTALE, "the name was replaced after the parent opened it", self.path)
+            self._handle, self._process_id = handle, os.getpid()
+        return self._handle
+
+    @property
     def size(self) -> int:
-        return self._file.get_size()
+        return self._file.get_attributes().size
+
+    @property
+    def generation(self) -> int:
+        return self._file.get_attributes().data_generation
 
     def readable(self) -> bool:
         return self._flags & os.O_ACCMODE != os.O_WRONLY
@@ -89,13 +118,52 @@ class RawFile(io.RawIOBase):
         self._position += size
         return size
 
-    def read_range(self, start: int, end: int) -> bytes:
-        return self._file.read(max(end - start, 0), start)
+    def _read_one_version(self, read_contents: Callable[[int], Value]) -> Value:
+        """Repeats `read_contents`, which takes the size, until the file does not change during the call."""
+        attributes = self._file.get_attributes()
+        for _ in range(_MAX_READ_ATTEMPT_COUNT):
+            value = read_contents(attributes.size)
+            generation, attributes = attributes.data_generation, self._file.get_attributes()
+            if attributes.data_generation == generation:
+                return value
+        raise make_change_error(self.path)
 
-    def readall(self) -> bytes:
-        data = self.read_range(self._position, self.size)
+    def read_range(self, start: int, end: int) -> bytes:
+        if end - start <= _MAX_ATOMIC_READ_BYTES:
+            return self._file.read(max(end - start, 0), start)
+        return self._read_one_version(lambda size: self._file.read(max(min(end, size) - start, 0), start))
+
+    def _read_to_end(self, start: int) -> bytes:
+        # The size may be that of an older version, so only a short read proves that the end was reached.
+        read_size = max(self.size - start, 0) + 1
+        while read_size <= _MAX_ATOMIC_READ_BYTES:
+            data = self._file.read(read_size, start)
+            if len(data) < read_size:
+                return data
+            read_size = max(2 * read_size, self.size - start + 1)
+        return self.read_range(start, sys.maxsize)
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        start = self._position
+        data = self._read_to_end(start) if size is None or size < 0 else self.read_range(start, start + size)
         self._position += len(data)
         return data
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        """A line longer than one read is read again from its start, so that it is of one version."""
+        max_size = sys.maxsize if size is None or size < 0 else size
+        read_size = _PEEK_BYTES
+        while True:
+            data = self.read_range(self._position, self._position + min(read_size, max_size))
+            line_size = data.find(b"\n") + 1
+            if line_size > 0 or len(data) < read_size:
+                line = data[:line_size] if line_size > 0 else data
+                self._position += len(line)
+                return line
+            read_size *= 4
 
     def write(self, data: ReadableBuffer, /) -> int:
         size = self._file.write(data, self._position)
@@ -130,12 +198,13 @@ class RawFile(io.RawIOBase):
         """Releases the handle, which deletes an unnamed file."""
         if self._is_open:
             self._is_open = False
-            self._file.close()
+            if self._inode is None or self._process_id == os.getpid():
+                self._file.close()
 
     def __repr__(self) -> str:
         return f"<ridgefs.RawFile {self.path!r}, mode {self.mode!r}>"
 
-    def __reduce__(self) -> tuple[Any, ...]:
+    def __reduce_ex__(self, protocol: SupportsIndex, /) -> tuple[Any, ...]:
         return _get_reopen_call(self, 0, self._position)
 
 
@@ -168,22 +237,70 @@ class _BufferedMixin(io.BufferedIOBase):
         self.raw.commit()
 
     def discard(self) -> None:
-        self.close()
-        self.raw.discard()
+        try:
+            self.close()
+        finally:
+            self.raw.discard()
 
-    def __reduce__(self) -> tuple[Any, ...]:
+
+class _PickleMixin:
+    """It precedes the classes of the io module, which refuse pickling from Python 3.12 on."""
+
+    def __reduce_ex__(self: Any, protocol: SupportsIndex, /) -> tuple[Any, ...]:
         return _get_reopen_call(self.raw, None, self.tell())
 
 
-class _Reader(io.BufferedReader, _BufferedMixin):  # type: ignore[misc]
+class _DirectReadMixin:
+    """Bypasses the read buffer, whose bytes could be older than another client's save."""
+
+    raw: RawFile
+    flush: Callable[[], None]
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._position_lock = threading.RLock()
+
+    def _call_raw(self, method: Callable[[Any], Value], argument: Any) -> Value:
+        with self._position_lock:
+            self.flush()
+            return method(argument)
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return self._call_raw(self.raw.read, size)
+
+    def readinto(self, buffer: WriteableBuffer, /) -> int:
+        return self._call_raw(self.raw.readinto, buffer)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return self._call_raw(self.raw.readline, size)
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self.read(io.DEFAULT_BUFFER_SIZE if size < 0 else size)
+
+    readinto1 = readinto
+
+    def peek(self, size: int = 0, /) -> bytes:
+        self.flush()
+        return self.raw.read_range(self.raw.tell(), self.raw.tell() + _PEEK_BYTES)
+
+
+class _Reader(_PickleMixin, io.BufferedReader, _BufferedMixin):  # type: ignore[misc]
     pass
 
 
-class _Writer(io.BufferedWriter, _BufferedMixin):  # type: ignore[misc]
+class _Writer(_PickleMixin, io.BufferedWriter, _BufferedMixin):  # type: ignore[misc]
     pass
 
 
-class _ReaderWriter(io.BufferedRandom, _BufferedMixin):  # type: ignore[misc]
+class _ReaderWriter(_PickleMixin, io.BufferedRandom, _BufferedMixin):  # type: ignore[misc]
+    pass
+
+
+class _DirectReader(_DirectReadMixin, _Reader):  # type: ignore[misc]
+    pass
+
+
+class _DirectReaderWriter(_DirectReadMixin, _ReaderWriter):  # type: ignore[misc]
     pass
 
 
@@ -196,7 +313,8 @@ class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
                          cache_options=cache_options, size=raw.size)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        return self._raw.read_range(start, end)
+        with convert_read_errors():
+            return self._raw.read_range(start, end)
 
     def close(self) -> None:
         super().close()
@@ -204,12 +322,14 @@ class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
 
 
 def add_buffer(raw: RawFile, block_size: int | None) -> io.IOBase:
-    """A `block_size` of zero returns `raw`, and None selects the default."""
+    """A `block_size` of zero returns `raw`, and None buffers only writes."""
     if block_size == 0:
         return raw
     if not raw.readable():
         return _Writer(raw, block_size or WRITE_BUFFER_BYTES)
-    return (_ReaderWriter if raw.writable() else _Reader)(raw, block_size or READ_BUFFER_BYTES)
+    if block_size is None:
+        return _DirectReaderWriter(raw, WRITE_BUFFER_BYTES) if raw.writable() else _DirectReader(raw, 1)
+    return (_ReaderWriter if raw.writable() else _Reader)(raw, block_size)
 
 
 def _get_reopen_call(raw: RawFile, block_size: int | None, position: int) -> tuple[Any, ...]:

@@ -14,12 +14,15 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import fsspec
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import Callback
 from fsspec.utils import stringify_path
 
-from ridgefs import _binding, local_transfer
+from ridgefs import _binding, local_transfer, patterns, ranges
 from ridgefs.connection import (Request, Settings, decode_name, encode_path, execute_requests,
                                 raise_first_error)
+from ridgefs.errors import MISSING_ERRORS, convert_read_errors
 from ridgefs.file import CachingReader, RawFile, add_buffer
+from ridgefs.transaction import RidgeTransaction
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -32,16 +35,6 @@ _FSSPEC_VERSION = tuple(int(part) for part in fsspec.__version__.split(".")[:2])
 # The inherited glob and expand_path rely on the find of their own version.
 _DOES_FIND_INCLUDE_ROOT = _FSSPEC_VERSION >= (2023, 9)
 _DEFAULT_RANGE_ERROR_MODE = "return" if _FSSPEC_VERSION >= (2023, 1) else "raise"
-_MISSING_ERRORS = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
-_MAX_FILE_BYTES = 1 << 60
-_COPY_BUFFER_BYTES = 8 * 1024 * 1024
-
-
-class ReadError(Exception):
-    """`cat` could not read a file that may exist. `__cause__` is the OSError.
-
-    It is not an OSError, because Zarr treats every OSError as an absent chunk and substitutes fill values.
-    """
 
 
 def _make_info(path: str, attributes: _binding.Attributes, is_link: bool = False) -> Info:
@@ -76,6 +69,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def __init__(self, config: Path | None = None, auto_mkdir: bool = True,
                  unavailable_timeout_s: float = 30, use_leases: bool = True, cache_bytes: int = 512 << 20,
                  **options: Any) -> None:
+        # By process id, because a forked child is outside its parent's transaction.
+        self._transactions: dict[int, RidgeTransaction] = {}
         super().__init__(**options)
         self._config = "" if config is None else os.path.abspath(config)
         self._unavailable_timeout_ms = max(round(unavailable_timeout_s * 1000), 1)
@@ -94,6 +89,24 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def settings(self) -> Settings:
         return Settings(self._config or os.environ.get("RIDGE_CONFIG", ""), self._unavailable_timeout_ms,
                         self._uses_leases, self._cache_bytes)
+
+    @property
+    def transaction(self) -> RidgeTransaction:
+        if os.getpid() not in self._transactions:
+            self._transactions[os.getpid()] = RidgeTransaction(self)
+        return self._transactions[os.getpid()]
+
+    @property
+    def _intrans(self) -> bool:
+        return self.transaction.is_active
+
+    @_intrans.setter
+    def _intrans(self, is_active: bool) -> None:
+        self.transaction.is_active = is_active
+
+    def start_transaction(self) -> RidgeTransaction:
+        self._intrans = True
+        return self.transaction
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -123,7 +136,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Returns st_mode, or zero if `path` does not exist."""
         try:
             return int(self._execute_on_path(_binding.STAT, path, flags).mode)
-        except _MISSING_ERRORS:
+        except MISSING_ERRORS:
             return 0
 
     def exists(self, path: Path, **options: Any) -> bool:
@@ -137,6 +150,10 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def isdir(self, path: Path) -> bool:
         return stat.S_ISDIR(self._find_mode(path))
+
+    def ukey(self, path: Path) -> str:
+        with convert_read_errors():
+            return str(super().ukey(path))
 
     def sizes(self, paths: Iterable[Path]) -> list[int]:
         return [value.size for value in raise_first_error(self._execute_on_paths(_binding.STAT, paths))]
@@ -159,11 +176,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return infos
 
     def ls(self, path: Path, detail: bool = False, **options: Any) -> list[Any]:
-        try:
-            entries = self._execute_on_path(_binding.LIST, path)
-            infos = self._convert_entries(self._strip_protocol(path), entries)
-        except NotADirectoryError:
-            infos = [self.info(path)]
+        with convert_read_errors():
+            try:
+                entries = self._execute_on_path(_binding.LIST, path)
+                infos = self._convert_entries(self._strip_protocol(path), entries)
+            except NotADirectoryError:
+                infos = [self.info(path)]
         infos.sort(key=lambda info: str(info["name"]))
         return infos if detail else [info["name"] for info in infos]
 
@@ -183,7 +201,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     infos += self._convert_entries(directory, entries)
                     if directory == root and withdirs and _DOES_FIND_INCLUDE_ROOT:
                         found[root] = self.info(root)
-                elif not isinstance(entries, _MISSING_ERRORS):
+                elif not isinstance(entries, MISSING_ERRORS):
                     raise entries
                 elif directory == root and self.isfile(root):
                     infos.append(self.info(root))
@@ -217,17 +235,17 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def rm_file(self, path: Path) -> None:
         self._execute_on_path(_binding.REMOVE, path)
 
-    def _expand_patterns(self, path: Path | list[AnyPath], recursive: bool = False) -> list[str]:
-        patterns: list[Path] = [*path] if isinstance(path, list) else [path]
-        paths: list[str] = self.expand_path(patterns, recursive=recursive)
-        return paths
+    def expand_path(self, path: Path | Iterable[Path], recursive: bool = False, maxdepth: int | None = None,
+                    **options: Any) -> list[str]:
+        with convert_read_errors():
+            return patterns.expand_paths(self, path, recursive, maxdepth)
 
     def rm(self, path: Path | list[AnyPath], recursive: bool = False, maxdepth: int | None = None) -> None:
         if maxdepth is not None:
             raise NotImplementedError("rm does not support maxdepth")
         if path == []:
             return
-        paths = self._expand_patterns(path)
+        paths = patterns.expand_paths(self, path, requires_wildcard=True)
         if recursive:
             paths = _drop_descendants(paths)
         flags = _binding.RECURSIVE if recursive else 0
@@ -239,7 +257,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if isinstance(path2, list):
             sources, destinations = self._strip_protocol(path1), self._strip_protocol(path2)
         else:
-            sources, destination = self._expand_patterns(path1), self._strip_protocol(path2)
+            sources, destination = patterns.expand_paths(self, path1), self._strip_protocol(path2)
             if sources == [destination]:
                 return
             is_single = sources == [self._strip_protocol(path1)]
@@ -248,15 +266,23 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                             else destination for source in sources]
         if len(set(destinations)) != len(sources):
             raise ValueError(f"{len(sources)} sources need as many distinct destinations, not {destinations}")
-        raise_first_error(self._execute_requests(
+        requests = [
             Request(_binding.RENAME, encode_path(source), self._create_flags, new_path=encode_path(new_path))
-            for source, new_path in zip(sources, destinations)))
+            for source, new_path in zip(sources, destinations)]
+        # Renames that involve one path or tree twice run in the order of the lists.
+        are_independent = len(_drop_descendants([*{*sources, *destinations}])) == 2 * len(sources)
+        for batch in [requests] if are_independent else [[request] for request in requests]:
+            raise_first_error(self._execute_requests(batch))
 
     # Contents.
 
     def _open(self, path: Path, mode: str = "rb", block_size: int | None = None, autocommit: bool = True,
               **options: Any) -> io.IOBase:
         path = self._strip_protocol(path)
+        if mode == "rb" and options.get("cache_type"):
+            with convert_read_errors():
+                return CachingReader(RawFile(self, str(path), mode), block_size, options["cache_type"],
+                                     options.get("cache_options"))
         try:
             raw = RawFile(self, str(path), mode, autocommit)
         except FileNotFoundError:
@@ -264,27 +290,18 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
             self.makedirs(self._parent(path), exist_ok=True)
             raw = RawFile(self, str(path), mode, autocommit)
-        if mode == "rb" and options.get("cache_type"):
-            return CachingReader(raw, block_size, options["cache_type"], options.get("cache_options"))
         return add_buffer(raw, block_size)
 
     def _read_ranges(self, paths: Sequence[Path], starts: Sequence[int | None],
                      ends: Sequence[int | None]) -> list[Any]:
-        """Returns the bytes or the OSError of each range. The bounds are those of a slice."""
-        needs_sizes = any(bound is not None and bound < 0 for bound in (*starts, *ends))
-        attributes = self._execute_on_paths(_binding.STAT, paths) if needs_sizes else [None] * len(paths)
-        ranges = [range(*slice(start, end).indices(getattr(known, "size", _MAX_FILE_BYTES)))
-                  for start, end, known in zip(starts, ends, attributes, strict=True)]
-        # A size of zero would mean the whole file.
-        values = self._execute_requests(
-            Request(_binding.GET, self._encode_path(path), 0, span.start, max(len(span), 1))
-            for path, span in zip(paths, ranges, strict=True))
-        return [known if isinstance(known, OSError) else value if span or isinstance(value, OSError) else b""
-                for known, span, value in zip(attributes, ranges, values)]
+        return ranges.read_ranges(self.settings, self._strip_protocol([*paths]), starts, ends)
 
     def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         data: bytes = raise_first_error(self._read_ranges([path], [start], [end]))[0]
         return data
+
+    def tail(self, path: Path, size: int = 1024) -> bytes:
+        return self.cat_file(path, -size, None if size > 0 else 0)
 
     def cat_ranges(self, paths: list[AnyPath], starts: list[int | None] | int | None,
                    ends: list[int | None] | int | None, max_gap: int | None = None,
@@ -298,14 +315,10 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """`on_error` applies only to absent files. Any other failure raises ReadError."""
         if path == []:
             return {}
-        try:
-            paths = self._expand_patterns(path, recursive)
+        with convert_read_errors():
+            paths = self.expand_path(path, recursive)
             values = self._read_ranges(paths, [start] * len(paths), [end] * len(paths))
-            raise_first_error([value for value in values if not isinstance(value, _MISSING_ERRORS)])
-        except OSError as error:
-            if isinstance(error, _MISSING_ERRORS):
-                raise
-            raise ReadError(error.strerror) from error
+            raise_first_error([value for value in values if not isinstance(value, MISSING_ERRORS)])
         if paths == [self._strip_protocol(path)]:
             return raise_first_error(values)[0]
         results = {name: value for name, value in zip(paths, values)
@@ -340,8 +353,37 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return
         if self.exists(path2) and self.info(path2)["ino"] == source_info["ino"]:
             raise shutil.SameFileError(f"{path1} and {path2} are the same file")
-        with self.open(path1, "rb") as source, self.open(path2, "wb") as destination:
-            shutil.copyfileobj(source, destination, _COPY_BUFFER_BYTES)
+        if self._intrans:
+            with self.open(path2, "wb") as destination:
+                self.get_file(path1, destination)
+        else:
+            self._store_copy(_binding.COPY, self._encode_path(path1), path2, self._create_flags)
+
+    def _store_copy(self, operation: int, source: bytes, destination: Path, flags: int) -> None:
+        request = Request(operation, source, flags, new_path=self._encode_path(destination))
+        raise_first_error(self._execute_requests([request]))
+
+    def put_file(self, lpath: Path, rpath: Path, callback: Any = None, mode: str = "overwrite",
+                 **options: Any) -> None:
+        """Stores a local file of any size as `pipe` does."""
+        if os.path.isdir(lpath):
+            return self.makedirs(rpath, exist_ok=True)
+        size = os.path.getsize(lpath)
+        callback = Callback.as_callback(callback)
+        callback.set_size(size)
+        if self._intrans:
+            with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb") as file:
+                shutil.copyfileobj(source, file, local_transfer.COPY_BUFFER_BYTES)
+        else:
+            flags = _binding.CREATE_PARENTS | (_binding.EXCLUSIVE if mode == "create" else 0)
+            self._store_copy(_binding.UPLOAD, os.fsencode(lpath), rpath, flags)
+        callback.relative_update(size)
+
+    def get_file(self, rpath: Path, lpath: Any = None, callback: Any = None, outfile: Any = None,
+                 **options: Any) -> None:
+        """Copies one version to a file object, or to a local path that a failed read leaves alone."""
+        local_transfer.download_file(self, self._strip_protocol(rpath), lpath if outfile is None else outfile,
+                                     Callback.as_callback(callback))
 
     def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None,
             **options: Any) -> None:

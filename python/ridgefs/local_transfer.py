@@ -2,13 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pathlib
+import shutil
+import tempfile
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
+
+from ridgefs.errors import convert_read_errors
+from ridgefs.file import RawFile, make_change_error
 
 if TYPE_CHECKING:
     from ridgefs.file_system import RidgeFileSystem
@@ -16,6 +22,9 @@ if TYPE_CHECKING:
 # A larger file is streamed. Together these bound the memory of a batch.
 _MAX_BATCHED_FILE_BYTES = 256 * 1024
 _BATCH_FILE_COUNT = 1024
+# A file up to this size is read with one get, which a concurrent change does not fail.
+_MAX_WHOLE_FILE_BYTES = 128 * 1024 * 1024
+COPY_BUFFER_BYTES = 8 * 1024 * 1024
 
 
 class _PairRecorder:
@@ -65,6 +74,64 @@ def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursiv
         fs.pipe(contents, **mode_option)
 
 
+@contextlib.contextmanager
+def _open_local_target(path: str) -> Iterator[IO[bytes]]:
+    """The contents reach `path` only once they are complete."""
+    directory = os.path.dirname(os.path.abspath(path))
+    if os.path.lexists(path):
+        # An existing file is written in place, so that it keeps its owner, permissions and links.
+        is_directory_usable = os.path.isfile(path) and os.access(directory, os.W_OK)
+        with tempfile.SpooledTemporaryFile(_MAX_WHOLE_FILE_BYTES,
+                                           dir=directory if is_directory_usable else None) as contents:
+            yield contents
+            contents.seek(0)
+            with open(path, "wb") as file:
+                shutil.copyfileobj(contents, file, COPY_BUFFER_BYTES)
+        return
+    os.makedirs(directory, exist_ok=True)
+    temporary_path = pathlib.Path(directory, f".ridge-partial-{os.urandom(8).hex()}")
+    try:
+        with open(temporary_path, "xb") as file:
+            yield file
+        temporary_path.replace(path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+
+
+def _iterate_blocks(fs: RidgeFileSystem, path: str, size: int) -> Iterator[bytes]:
+    """Yields one version of a file that had `size` bytes."""
+    with convert_read_errors():
+        if size <= _MAX_WHOLE_FILE_BYTES:
+            data = fs.cat_file(path, 0, _MAX_WHOLE_FILE_BYTES + 1)
+            if len(data) <= _MAX_WHOLE_FILE_BYTES:
+                yield data
+                return
+        with RawFile(fs, path, "rb") as file:
+            generation = file.generation
+            while True:
+                data = file.read(COPY_BUFFER_BYTES)
+                if file.generation != generation:
+                    raise make_change_error(path)
+                if not data:
+                    return
+                yield data
+
+
+def download_file(fs: RidgeFileSystem, store_path: str, destination: Any, callback: Callback) -> None:
+    """`destination` is a local path or a file object."""
+    with convert_read_errors():
+        info = fs.info(store_path)
+    is_path = not hasattr(destination, "write")
+    if is_path and info["type"] == "directory":
+        return os.makedirs(destination, exist_ok=True)
+    callback.set_size(info["size"])
+    with _open_local_target(destination) if is_path else contextlib.nullcontext(destination) as file:
+        for data in _iterate_blocks(fs, store_path, info["size"]):
+            file.write(data)
+            callback.relative_update(len(data))
+
+
 def download_files(fs: RidgeFileSystem, store_path: Any, local_path: Any, recursive: bool, callback: Any,
                    options: dict[str, Any]) -> None:
     recorder = _PairRecorder(fs)
@@ -77,9 +144,10 @@ def download_files(fs: RidgeFileSystem, store_path: Any, local_path: Any, recurs
                 os.makedirs(destination, exist_ok=True)
                 continue
             if isinstance(value, OSError):
-                raise value
-            os.makedirs(os.path.dirname(os.path.abspath(destination)), exist_ok=True)
+                with convert_read_errors():
+                    raise value
             if len(value) <= _MAX_BATCHED_FILE_BYTES:
-                pathlib.Path(destination).write_bytes(value)
+                with _open_local_target(destination) as file:
+                    file.write(value)
             else:
                 fs.get_file(source, destination)

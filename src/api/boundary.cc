@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <mutex>
 
 #include "config/client_config.h"
@@ -14,7 +15,8 @@ namespace {
 constexpr Duration kDefaultUnavailableTimeout = 30s;
 constexpr uint64_t kMaxTimeoutMs = uint64_t{365} * 24 * 3600 * 1000;
 
-thread_local std::string last_error_message;
+// It has no destructor, because exit handlers run after those of the main thread's thread-local objects.
+thread_local std::array<char, 4 * kMaxPathLength> last_error_message;
 
 // spdlog's built-in logger, which has no name, would write into the application's standard output.
 void configure_logging() {
@@ -24,6 +26,15 @@ void configure_logging() {
   spdlog::set_default_logger(std::move(logger));
   spdlog::cfg::load_env_levels();
 }
+
+// Clients log during and after the destruction of spdlog's registry at exit, so the logger is never freed.
+void retain_logger() {
+  configure_logging();
+  [[gnu::used]] static const auto* const logger = new std::shared_ptr(spdlog::default_logger());
+}
+
+// An object that is created before the application's globals is destroyed after them.
+[[gnu::constructor]] void create_logger_registry() { spdlog::default_logger_raw(); }
 
 Result<ClientOptions> load_options(const ridge_options& given) {
   if (std::ranges::any_of(given.reserved, std::identity())) {
@@ -46,16 +57,16 @@ Result<ClientOptions> load_options(const ridge_options& given) {
 }  // namespace
 
 int report_failure(int error_number, std::string_view message) noexcept {
-  try {
-    last_error_message = message;
-  } catch (const std::bad_alloc&) {
-    last_error_message.clear();
-  }
+  last_error_message[message.copy(last_error_message.data(), last_error_message.size() - 1)] = '\0';
   return -error_number;
 }
 
 int report_null_argument(std::string_view name) {
   return report_failure(EINVAL, fmt::format("{} is NULL", name));
+}
+
+int report_stopped_library() noexcept {
+  return report_failure(ENOTCONN, "the library has stopped, because OPENSSL_cleanup() was called");
 }
 
 std::string parse_path(std::string_view path) {
@@ -81,14 +92,15 @@ using namespace ridge;
 
 const char* ridge_get_version() { return RIDGE_VERSION; }
 
-const char* ridge_get_error_message() { return last_error_message.c_str(); }
+const char* ridge_get_error_message() { return last_error_message.data(); }
 
 int ridge_connect(const ridge_options* options, ridge_client** client) {
   return catch_exceptions([&] {
     if (client == nullptr) return report_null_argument("client");
     *client = nullptr;
+    if (ClientThread::have_all_stopped()) return report_stopped_library();
     static std::once_flag logging_flag;
-    std::call_once(logging_flag, configure_logging);
+    std::call_once(logging_flag, retain_logger);
     Result<ClientOptions> loaded_options = load_options(options == nullptr ? ridge_options{} : *options);
     if (!loaded_options) return report_failure(loaded_options.error());
     auto thread = ClientThread::connect(std::move(*loaded_options));
@@ -99,5 +111,5 @@ int ridge_connect(const ridge_options* options, ridge_client** client) {
 }
 
 void ridge_disconnect(ridge_client* client) {
-  if (client != nullptr && !client->thread->is_inherited()) delete client;
+  if (client != nullptr && client->thread->is_running()) delete client;
 }

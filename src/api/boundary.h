@@ -23,6 +23,7 @@ inline int report_failure(const Error& error) {
 }
 inline int report_status(const Status& status) { return status ? 0 : report_failure(status.error()); }
 int report_null_argument(std::string_view name);
+int report_stopped_library() noexcept;
 
 // Returns `function()`, with exceptions converted to failures.
 template <typename Function>
@@ -43,6 +44,7 @@ auto call_with_object(Object* object, Function function) noexcept -> decltype(fu
   if (object->thread->is_inherited()) {
     return report_failure(ENOTCONN, "the client was created before fork(); connect again in this process");
   }
+  if (ClientThread::have_all_stopped()) return report_stopped_library();
   return catch_exceptions(std::move(function));
 }
 

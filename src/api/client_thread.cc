@@ -1,14 +1,48 @@
 #include "api/client_thread.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "client/process_identity.h"
+#include "rpc/fork_lock.h"
 
 namespace ridge {
+namespace {
+
+std::atomic<bool> have_threads_stopped = false;
+std::mutex threads_mutex;  // Held with block_fork().
+// Never destroyed, because exit handlers use it.
+auto& running_threads = *new std::set<ClientThread*>;
+
+// Blocks each loop thread for ever, at a point where it is not inside OpenSSL.
+void stop_all_threads() {
+  const std::scoped_lock lock(threads_mutex);
+  have_threads_stopped = true;
+  for (ClientThread* thread : running_threads) {
+    if (thread->is_inherited()) continue;
+    std::promise<void> promise;
+    const std::future<void> stopped = promise.get_future();
+    thread->post([promise = std::move(promise)]() mutable {
+      promise.set_value();
+      while (true) ::pause();
+    });
+    stopped.wait();
+  }
+}
+
+// Loop threads run until the process ends, and exit handlers may close files, so OpenSSL must not free its
+// state at exit. It still does if the application used it before loading this library, or asks it to.
+[[gnu::constructor]] void configure_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit(stop_all_threads);
+}
+
+}  // namespace
 
 ClientThread::ClientThread(uint64_t write_buffer_bytes)
     : process_id_(::getpid()),
@@ -25,9 +59,19 @@ ClientThread::ClientThread(uint64_t write_buffer_bytes)
     ::pthread_setname_np(::pthread_self(), "ridge-client");
     runtime_.run(serve_calls());
   });
+  const std::shared_lock fork_lock = block_fork();
+  const std::scoped_lock lock(threads_mutex);
+  running_threads.insert(this);
 }
 
 ClientThread::~ClientThread() {
+  if (const Status status = run_task([this] { return close_client(); }); !status)
+    spdlog::error("{}", status.error().message);
+  {
+    const std::shared_lock fork_lock = block_fork();
+    const std::scoped_lock lock(threads_mutex);
+    running_threads.erase(this);
+  }
   runtime_.post([this] { stop_requested_.set(); });
   thread_.join();
 }
@@ -46,10 +90,16 @@ Task<Status> ClientThread::open_client(ClientOptions options) {
 Task<> ClientThread::serve_calls() {
   co_await stop_requested_.wait();
   co_await tasks_.join();
-  if (!client_) co_return;
-  if (const Status status = co_await client_->close(); !status) spdlog::error("{}", status.error().message);
-  client_.reset();
 }
+
+Task<Status> ClientThread::close_client() {
+  if (!client_) co_return {};
+  const Status status = co_await client_->close();
+  client_.reset();
+  co_return status;
+}
+
+bool ClientThread::have_all_stopped() { return have_threads_stopped; }
 
 bool ClientThread::is_inherited() const { return ::getpid() != process_id_; }
 

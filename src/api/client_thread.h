@@ -33,6 +33,9 @@ class ClientThread {
 
   // True in a child of fork(), where the loop thread does not exist and the object must be left untouched.
   bool is_inherited() const;
+  // True once OPENSSL_cleanup() has stopped the loop threads for good.
+  static bool have_all_stopped();
+  bool is_running() const { return !is_inherited() && !have_all_stopped(); }
   const Credentials& get_credentials() const { return credentials_; }
   uint32_t apply_umask(uint32_t mode) const { return mode & 07777 & ~umask_; }
   uint64_t get_write_buffer_bytes() const { return write_buffer_bytes_; }
@@ -49,6 +52,7 @@ class ClientThread {
     promise.set_value(std::move(result));
   }
   Task<Status> open_client(ClientOptions options);
+  Task<Status> close_client();
   Task<> serve_calls();
 
   const pid_t process_id_;

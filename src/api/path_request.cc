@@ -1,8 +1,12 @@
 #include "api/path_request.h"
 
+#include <sys/stat.h>
+
 #include "api/boundary.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_walk.h"
+#include "runtime/real/read_at_offset.h"
+#include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
 namespace {
@@ -13,6 +17,8 @@ constexpr uint32_t kListPageSize = 4096;
 std::optional<uint32_t> get_allowed_flags(uint32_t operation) {
   switch (operation) {
     case RIDGE_PUT:
+    case RIDGE_UPLOAD:
+    case RIDGE_COPY:
     case RIDGE_RENAME:
       return RIDGE_EXCLUSIVE | RIDGE_CREATE_PARENTS;
     case RIDGE_STAT:
@@ -30,6 +36,29 @@ std::optional<uint32_t> get_allowed_flags(uint32_t operation) {
   }
 }
 
+bool has_new_path(uint32_t operation) {
+  return operation == RIDGE_RENAME || operation == RIDGE_UPLOAD || operation == RIDGE_COPY;
+}
+
+// It blocks.
+Result<FileSource> open_local_file(const std::string& path) {
+  // O_NONBLOCK keeps open() from waiting for the writer of a FIFO.
+  const auto descriptor =
+      std::make_shared<UniqueDescriptor>(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  struct stat status{};
+  if (!descriptor->is_valid() || ::fstat(descriptor->get(), &status) != 0)
+    return make_system_error(errno, "cannot open the local file");
+  if (!S_ISREG(status.st_mode)) return Error{ErrorCode::kInvalidArgument, "not a regular file"};
+  const auto read_range = [descriptor](ByteRange range) -> Result<ByteChain> {
+    RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range.begin, range.size()));
+    if (data.size() == range.size()) return data;
+    return make_error(ErrorCode::kIo, "the local file shrank below {} bytes while it was read", range.end);
+  };
+  return FileSource{static_cast<uint64_t>(status.st_size), [read_range](ByteRange range) {
+                      return run_blocking(std::bind_front(read_range, range));
+                    }};
+}
+
 Status validate_request(const ridge_request& request) {
   constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
   const std::optional<uint32_t> allowed_flags = get_allowed_flags(request.operation);
@@ -39,8 +68,7 @@ Status validate_request(const ridge_request& request) {
   }
   if (std::ranges::any_of(request.reserved, std::identity())) return Error{kCode, "reserved must be zero"};
   if (request.path == nullptr || *request.path == '\0') return Error{kCode, "path is NULL or empty"};
-  if (request.operation == RIDGE_RENAME && request.new_path == nullptr)
-    return Error{kCode, "new_path is NULL"};
+  if (has_new_path(request.operation) && request.new_path == nullptr) return Error{kCode, "new_path is NULL"};
   if (request.operation == RIDGE_PUT && request.data == nullptr && request.size > 0) {
     return make_error(kCode, "data is NULL, but size is {}", request.size);
   }
@@ -71,7 +99,8 @@ Status PathRequest::import_arguments(const ridge_request& request) {
   if (request.release_data != nullptr) owner.reset(request.release_context, request.release_data);
   if (request.path != nullptr) path_ = parse_path(request.path);
   RIDGE_TRY(validate_request(request));
-  if (request.operation == RIDGE_RENAME) new_path_ = parse_path(request.new_path);
+  if (request.operation == RIDGE_UPLOAD) path_ = request.path;
+  if (has_new_path(request.operation)) new_path_ = parse_path(request.new_path);
   if (request.operation != RIDGE_PUT || request.size == 0) return {};
   const std::string_view data(static_cast<const char*>(request.data), request.size);
   input_ = request.release_data != nullptr ? Bytes(std::move(owner), data) : Bytes::copy_from(data);
@@ -98,7 +127,11 @@ std::string_view PathRequest::get_joined_output() {
 Task<Status> PathRequest::run_operation(ClientThread& thread) {
   switch (request_.operation) {
     case RIDGE_PUT:
-      return put_file(thread);
+      return put_file(thread, path_, input_);
+    case RIDGE_UPLOAD:
+      return upload_file(thread);
+    case RIDGE_COPY:
+      return copy_file(thread);
     case RIDGE_GET:
       return get_file(thread);
     case RIDGE_STAT:
@@ -114,19 +147,35 @@ Task<Status> PathRequest::run_operation(ClientThread& thread) {
   }
 }
 
-Task<Status> PathRequest::put_file(ClientThread& thread) {
+template <typename Contents>
+Task<Status> PathRequest::put_file(ClientThread& thread, const std::string& path, Contents contents) {
   const PutOptions options{
       .create_mode = has_flag(RIDGE_EXCLUSIVE) ? CreateMode::kExclusive : CreateMode::kOpenExisting,
       .mode = thread.apply_umask(request_.mode == 0 ? 0666 : request_.mode)};
   Client& client = thread.get_client();
-  Result<Attributes> stored = co_await client.put_file(thread.get_credentials(), path_, input_, options);
+  Result<Attributes> stored = co_await client.put_file(thread.get_credentials(), path, contents, options);
   if (stored.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
-    RIDGE_CO_TRY(co_await create_parents(thread, path_));
-    stored = co_await client.put_file(thread.get_credentials(), path_, input_, options);
+    RIDGE_CO_TRY(co_await create_parents(thread, path));
+    stored = co_await client.put_file(thread.get_credentials(), path, contents, options);
   }
   RIDGE_CO_TRY(stored);
   attributes = export_attributes(*stored);
   co_return {};
+}
+
+Task<Status> PathRequest::upload_file(ClientThread& thread) {
+  RIDGE_CO_ASSIGN(FileSource source, co_await run_blocking(std::bind_front(open_local_file, path_)));
+  co_return co_await put_file(thread, new_path_, std::move(source));
+}
+
+Task<Status> PathRequest::copy_file(ClientThread& thread) {
+  RIDGE_CO_ASSIGN(OpenFile file,
+                  co_await thread.get_client().open_file(thread.get_credentials(), path_, O_RDONLY));
+  co_await file.flush();
+  const Attributes source = file.get_cached_attributes();
+  std::optional<uint64_t> generation = source.data_generation;
+  const auto read_range = [&](ByteRange range) { return file.read_generation(range, generation); };
+  co_return co_await put_file(thread, new_path_, FileSource{source.size, read_range});
 }
 
 Task<Status> PathRequest::get_file(ClientThread& thread) {
@@ -207,6 +256,8 @@ Task<Status> PathRequest::remove_entry(ClientThread& thread) {
   if (!has_flag(RIDGE_RECURSIVE)) co_return co_await names.unlink(credentials, link.directory_id, link.name);
   Status first_failure;
   co_await remove_tree(names, credentials, link, path_, [&](const std::string& path, const Status& status) {
+    // An entry below `path_` that is missing was removed by another caller.
+    if (status.has_error_code(ErrorCode::kNotFound) && path != path_) return;
     if (!status && first_failure) first_failure = add_context(status.error(), path);
   });
   co_return first_failure;

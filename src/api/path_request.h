@@ -28,7 +28,11 @@ class PathRequest : public ridge_result {
  private:
   Status import_arguments(const ridge_request& request);
   Task<Status> run_operation(ClientThread& thread);
-  Task<Status> put_file(ClientThread& thread);
+  // `Contents` is ByteChain or FileSource.
+  template <typename Contents>
+  Task<Status> put_file(ClientThread& thread, const std::string& path, Contents contents);
+  Task<Status> upload_file(ClientThread& thread);
+  Task<Status> copy_file(ClientThread& thread);
   Task<Status> get_file(ClientThread& thread);
   Task<Status> get_attributes(ClientThread& thread);
   Task<Status> list_directory(ClientThread& thread);

@@ -165,7 +165,7 @@ int64_t ridge_wait(ridge_queue* queue, ridge_result** results, size_t capacity, 
 }
 
 void ridge_free_queue(ridge_queue* queue) {
-  if (queue == nullptr || queue->thread->is_inherited()) return;
+  if (queue == nullptr || !queue->thread->is_running()) return;
   catch_exceptions([queue] {
     (void)queue->thread->run_task([queue] { return queue->cancel_requests(); });
     delete queue;

@@ -37,6 +37,14 @@ Error make_type_error(const Selection& selection, bool is_directory) {
   return {ErrorCode::kInvalidArgument, "not a regular file"};
 }
 
+Error make_same_file_error() {
+  return {ErrorCode::kRefused, "the source and the destination are the same file"};
+}
+
+bool is_outage(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
+}
+
 FileBatch::Job::~Job() {
   if (--batch_.job_count_ == 0) batch_.state_changed_.notify_all();
 }
@@ -153,9 +161,7 @@ Task<bool> FileBatch::wait_for_admission() {
 Task<> FileBatch::report_failure(FileName name, Error error, Json fields) {
   report_.add_failure(name, error, fields);
   if (error.code == ErrorCode::kUnauthenticated) stop(error);
-  if (is_stopping() || !has_session() ||
-      (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kUnreachable))
-    co_return;
+  if (is_stopping() || !has_session() || !is_outage(error)) co_return;
   if (const Status status = co_await session_->check_reachability(); !status) stop(status.error());
 }
 
@@ -178,16 +184,27 @@ Status FileBatch::check_store_operand(const Operand& operand) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not inside a RidgeFS mount; a path in the store begins with 'ridge:/'");
   }
-  const std::string& config_path = operand.mount_config_path;
-  if (config_path.empty() || checked_mount_config_paths_.contains(config_path)) return {};
-  const Result<ConnectionOptions> mount_options = load_client_config(config_path);
-  if (mount_options &&
-      mount_options->key.identity.cluster_id != session_->get_connection().get_map()->cluster_id) {
-    return make_error(ErrorCode::kInvalidArgument, "the mount belongs to another cluster; pass --config {}",
-                      config_path);
-  }
-  checked_mount_config_paths_.insert(config_path);
-  return {};
+  if (operand.has_store_prefix() ||
+      operand.mount_cluster_id == session_->get_connection().get_map()->cluster_id)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the mount belongs to another cluster; pass --config with a key of the cluster of {}",
+                    operand.mount_config_path);
+}
+
+Task<Result<StoreEntry>> FileBatch::find_symlink_target(Operand operand, InodeId symlink_id) {
+  Result<StoreEntry> entry = co_await find_entry(operand, SymlinkMode::kFollow);
+  if (!entry.has_error_code(ErrorCode::kNotFound) || !operand.has_store_prefix()) co_return entry;
+  RIDGE_CO_ASSIGN(const InodeReply symlink,
+                  co_await session_->get_namespace().get_inode(session_->get_credentials(), symlink_id));
+  if (!symlink.symlink_target.starts_with('/')) co_return entry;
+  co_return co_await find_entry(co_await parse_operand(symlink.symlink_target), SymlinkMode::kFollow);
+}
+
+Task<Status> FileBatch::check_distinct_files(Operand source, InodeId source_id, InodeId destination_id) {
+  const Result<StoreEntry> target = co_await find_symlink_target(std::move(source), source_id);
+  if (!target) co_return is_outage(target.error()) ? target.error() : Status();
+  co_return target->attributes.inode_id == destination_id ? make_same_file_error() : Status();
 }
 
 Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode symlink_mode) {
@@ -222,7 +239,10 @@ Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operan
 Task<Status> FileBatch::visit_operands(OperandVisitor visitor, size_t max_concurrent_count) {
   TaskGroup tasks;
   while (co_await wait_for_admission()) {
+    const uint64_t batch_count = operands_.get_batch_count();
     Result<std::optional<Operand>> operand = co_await operands_.read_operand();
+    // A path must be resolved after it has arrived.
+    if (resolver_ && operands_.get_batch_count() != batch_count) resolver_->clear_cache();
     if (!operand) stop(operand.error());
     if (!operand || !*operand) break;
     tasks.spawn(visitor(std::move(**operand)));

@@ -238,8 +238,10 @@ class Concatenator {
     Session& session = batch_.get_session();
     RIDGE_CO_ASSIGN(OpenFile file, co_await session.get_client().open_file(
                                        session.get_credentials(), entry.attributes.inode_id, O_RDONLY));
+    std::optional<uint64_t> generation;
     for (uint64_t offset = 0; co_await batch_.wait_for_admission(); offset += kChunkSize) {
-      RIDGE_CO_ASSIGN(const ByteChain data, co_await file.read(offset, kChunkSize));
+      RIDGE_CO_ASSIGN(const ByteChain data,
+                      co_await file.read_generation({offset, offset + kChunkSize}, generation));
       write_data(data);
       if (data.size() < kChunkSize) break;
     }

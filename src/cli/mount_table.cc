@@ -1,8 +1,10 @@
 #include "cli/mount_table.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <fstream>
@@ -11,6 +13,7 @@
 namespace ridge {
 namespace {
 
+constexpr size_t kDeviceIndex = 2;
 constexpr size_t kRootIndex = 3;
 constexpr size_t kMountPointIndex = 4;
 constexpr size_t kFirstOptionalIndex = 6;
@@ -21,6 +24,16 @@ std::string decode_path(std::string_view field) {
   absl::CUnescape(absl::string_view(field.data(), field.size()), &path);
   if (path == "/") path.clear();
   return path;
+}
+
+// `field` is "MAJOR:MINOR". Returns zero if it is malformed.
+uint64_t parse_device_id(const std::string& field) {
+  const std::pair<std::string, std::string> numbers = absl::StrSplit(field, ':');
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  if (!absl::SimpleAtoi(numbers.first, &major_number) || !absl::SimpleAtoi(numbers.second, &minor_number))
+    return 0;
+  return makedev(major_number, minor_number);
 }
 
 }  // namespace
@@ -43,6 +56,7 @@ MountTable MountTable::parse(std::string_view text) {
     table.mounts_.push_back({.mount_point = decode_path(fields[kMountPointIndex]),
                              .root = decode_path(fields[kRootIndex]),
                              .source = decode_path(separator[2]),
+                             .device_id = parse_device_id(fields[kDeviceIndex]),
                              .is_ridge = separator[1] == "fuse.ridge",
                              .is_automount = separator[1] == "autofs"});
   }
@@ -68,9 +82,15 @@ const MountTable::Mount* MountTable::find_mount(std::string_view canonical_path)
   return innermost;
 }
 
-bool MountTable::is_automount(std::string_view canonical_path) const {
-  const Mount* innermost = find_mount(canonical_path);
-  return innermost != nullptr && innermost->is_automount;
+std::optional<std::string> MountTable::find_config_path(uint64_t device_id) const {
+  const auto mount = std::ranges::find(mounts_, device_id, &Mount::device_id);
+  return mount != mounts_.end() && mount->is_ridge ? std::optional(mount->source) : std::nullopt;
+}
+
+bool MountTable::has_mount_point_name(std::string_view name) const {
+  const std::string suffix = fmt::format("/{}", name);
+  return std::ranges::any_of(mounts_,
+                             [&](const Mount& mount) { return mount.mount_point.ends_with(suffix); });
 }
 
 std::optional<MountedPath> MountTable::translate_path(std::string_view canonical_path) const {

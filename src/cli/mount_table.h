@@ -26,8 +26,10 @@ class MountTable {
   // `canonical_path` is absolute and has no symbolic link, "." or "..". Returns nullopt if it is on another
   // file system.
   std::optional<MountedPath> translate_path(std::string_view canonical_path) const;
-  // True if an access to `canonical_path` would mount a file system that the table does not have yet.
-  bool is_automount(std::string_view canonical_path) const;
+  // Returns the client configuration of the RidgeFS mount whose files have the st_dev `device_id`.
+  std::optional<std::string> find_config_path(uint64_t device_id) const;
+  // True if `name` is the last component of some mount point.
+  bool has_mount_point_name(std::string_view name) const;
   bool has_ridge_mount_or_automount() const;
 
  private:
@@ -35,6 +37,7 @@ class MountTable {
     std::string mount_point;  // Without a final slash, so empty for "/".
     std::string root;         // The directory of the file system at the mount point, in the same form.
     std::string source;
+    uint64_t device_id = 0;
     bool is_ridge = false;
     bool is_automount = false;
   };

@@ -1,7 +1,5 @@
 #include "cli/mounted_files.h"
 
-#include <sys/xattr.h>
-
 namespace ridge {
 namespace {
 
@@ -29,16 +27,6 @@ Result<std::vector<NamedType>> read_directory_page(
 }
 
 }  // namespace
-
-Task<Result<std::string>> MountedFiles::read_attribute(std::string path, std::string name) {
-  return threads_.run([path = std::move(path), name = std::move(name)]() -> Result<std::string> {
-    std::array<char, kMaxXattrValueSize> buffer;
-    const ssize_t size =
-        TEMP_FAILURE_RETRY(::getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size()));
-    if (size < 0) return make_system_error(errno, "cannot query the mount");
-    return std::string(buffer.data(), size);
-  });
-}
 
 Task<Status> MountedFiles::visit_entries(Selection selection, Visitor visitor) {
   selected_type_ =

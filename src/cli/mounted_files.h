@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "cli/file_batch.h"
-#include "fuse/queries.h"
+#include "cli/mount_query.h"
 
 namespace ridge {
 
@@ -27,10 +27,8 @@ class MountedFiles {
 
   template <typename Value>
   Task<Result<Value>> query(Operand file, std::string name) {
-    RIDGE_CO_ASSIGN(const std::string bytes, co_await read_attribute(std::move(file.text), std::move(name)));
-    RIDGE_CO_ASSIGN(QueryReply<Value> reply, decode<QueryReply<Value>>(bytes));
-    if (reply.error) co_return *reply.error;
-    co_return std::move(reply.value);
+    return threads_.run(
+        [path = std::move(file.text), name = std::move(name)] { return query_mount<Value>(path, name); });
   }
 
  private:
@@ -39,7 +37,6 @@ class MountedFiles {
     uint64_t change_count = 0;
   };
 
-  Task<Result<std::string>> read_attribute(std::string path, std::string name);
   Task<Status> visit_operand(Operand operand);
   Task<> visit_tree(Operand root, std::filesystem::file_type type);
   Task<> visit_entry(Operand entry);

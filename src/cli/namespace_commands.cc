@@ -100,6 +100,7 @@ class Mover {
  private:
   Task<Status> move_entry(const Operand& source, bool is_first_with_name) {
     RIDGE_CO_TRY(batch_.check_store_operand(source));
+    RIDGE_CO_TRY(check_entry_path(source.text));
     PathResolver& resolver = batch_.get_resolver();
     RIDGE_CO_ASSIGN(const Link link, co_await resolver.resolve_link(source.store_path));
     const std::string new_path =
@@ -115,7 +116,11 @@ class Mover {
       if (must_be_directory && entry.attributes.type != FileType::kDirectory)
         co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
     }
-    RIDGE_CO_ASSIGN(const Link new_link, co_await resolver.resolve_link(new_path));
+    Link new_link{directory_id_.value_or(InodeId{}), link.name};
+    if (!directory_id_) {
+      RIDGE_CO_ASSIGN(new_link, co_await resolver.resolve_link(new_path));
+    }
+    RIDGE_CO_TRY(co_await check_symlink_target_survives(source, link, new_link));
     if (!arguments_.is_dry_run) {
       Session& session = batch_.get_session();
       const RenameMode mode = arguments_.should_keep_existing ? RenameMode::kNoReplace : RenameMode::kReplace;
@@ -124,6 +129,19 @@ class Mover {
     batch_.get_report().add_success(get_file_name(source), "moved to ridge:" + new_path,
                                     {{"new_path", new_path}});
     co_return {};
+  }
+
+  Task<Status> check_symlink_target_survives(const Operand& source, const Link& link, const Link& new_link) {
+    NamespaceClient& names = batch_.get_session().get_namespace();
+    const Credentials& credentials = batch_.get_session().get_credentials();
+    RIDGE_CO_ASSIGN(const InodeReply entry,
+                    co_await names.lookup_entry(credentials, link.directory_id, link.name));
+    if (entry.attributes.type != FileType::kSymlink) co_return {};
+    const Result<InodeReply> replaced =
+        co_await names.lookup_entry(credentials, new_link.directory_id, new_link.name);
+    if (!replaced) co_return replaced.has_error_code(ErrorCode::kNotFound) ? Status() : replaced.error();
+    co_return co_await batch_.check_distinct_files(source, entry.attributes.inode_id,
+                                                   replaced->attributes.inode_id);
   }
 
   FileBatch& batch_;
@@ -172,6 +190,7 @@ Task<Status> remove_entry(FileBatch& batch, const RemoveArguments& arguments, co
 // A trailing slash does not follow a symbolic link here, so `rm -r link/` leaves the link's target alone.
 Task<Result<StoreEntry>> resolve_removable_entry(FileBatch& batch, const Operand& operand) {
   RIDGE_CO_TRY(batch.check_store_operand(operand));
+  RIDGE_CO_TRY(check_entry_path(operand.text));
   RIDGE_CO_TRY(co_await batch.get_resolver().resolve_link(operand.store_path));
   const bool has_slash = operand.store_path.ends_with('/');
   RIDGE_CO_ASSIGN(StoreEntry entry,

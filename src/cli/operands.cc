@@ -1,13 +1,16 @@
 #include "cli/operands.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
 #include "base/units.h"
 #include "cli/file_list.h"
+#include "cli/mount_query.h"
 #include "cli/mount_table.h"
 #include "runtime/real/unique_descriptor.h"
 
@@ -18,6 +21,7 @@ constexpr size_t kListBlockSize = 64 * kKiB;
 constexpr size_t kMaxCachedDirectoryCount = 16384;
 // The helper thread returns after this time without input, so that the command can be cancelled.
 constexpr int kInputPollTimeoutMs = 100;
+constexpr int kMaxLocalSymlinkCount = 40;  // The limit of the kernel.
 
 // Makes the path absolute, and removes repeated slashes and inner "." components.
 std::string normalize_store_path(std::string_view path) {
@@ -29,11 +33,31 @@ std::string normalize_store_path(std::string_view path) {
   return normalized;
 }
 
-Result<std::string> get_canonical_path(const std::string& path) {
+// Where a local path leads. All fields are empty outside the RidgeFS mounts.
+struct PathLocation {
+  std::string store_path;
+  std::string config_path;
+  uint64_t cluster_id = 0;
+};
+
+Error make_resolution_error(int error_number) {
+  return make_system_error(error_number, "cannot resolve the path");
+}
+
+Operand make_local_operand(std::string text, const Result<PathLocation>& location) {
+  Operand operand{.text = std::move(text)};
+  if (!location) operand.error = location.error();
+  if (!location || location->store_path.empty()) return operand;
+  operand.store_path = normalize_store_path(location->store_path + (operand.text.ends_with('/') ? "/" : ""));
+  operand.mount_config_path = location->config_path;
+  operand.mount_cluster_id = location->cluster_id;
+  return operand;
+}
+
+// Does not follow the last component, even before a trailing slash.
+std::filesystem::file_type get_entry_type(const std::string& path) {
   std::error_code error;
-  std::string canonical_path = std::filesystem::canonical(path, error);
-  if (error) return make_system_error(error.value(), "cannot resolve the path");
-  return canonical_path;
+  return std::filesystem::symlink_status(get_parent_prefix(path) + get_base_name(path), error).type();
 }
 
 }  // namespace
@@ -53,6 +77,10 @@ class OperandReader::BlockingReader {
     if (!list_path_.empty()) {
       RIDGE_ASSIGN(batch.is_last, read_list_block());
     }
+    // A path must be resolved after it has arrived.
+    directory_locations_.clear();
+    known_device_ids_.clear();
+    mount_table_.reset();
     for (std::string& path : std::exchange(paths_, {}))
       batch.operands.push_back(parse_operand(std::move(path)));
     return batch;
@@ -66,9 +94,12 @@ class OperandReader::BlockingReader {
     }
     if (!mount_table_) load_mount_table();
     if (operand.text.empty() || !mount_table_->has_ridge_mount_or_automount()) return operand;
-    if (!is_entry_name(get_base_name(operand.text))) return follow_symlink(std::move(operand.text));
+    const std::string name = get_base_name(operand.text);
+    if (!is_entry_name(name) || (mount_table_->has_mount_point_name(name) &&
+                                 get_entry_type(operand.text) == std::filesystem::file_type::directory))
+      return follow_symlink(std::move(operand.text));
     // The last component may be missing, or a symbolic link that the command must not follow.
-    translate_operand(operand, resolve_parent(operand.text));
+    operand = make_local_operand(operand.text, locate_entry(operand.text));
     if (!operand.store_path.empty() || operand.error) return operand;
     Operand target = follow_symlink(operand.text);
     target.is_local_symlink = true;
@@ -76,9 +107,8 @@ class OperandReader::BlockingReader {
   }
 
   Operand follow_symlink(std::string text) {
-    Operand operand{.text = std::move(text)};
-    translate_operand(operand, get_canonical_path(operand.text));
-    return operand;
+    const Result<PathLocation> location = locate_target(text);
+    return make_local_operand(std::move(text), location);
   }
 
  private:
@@ -108,43 +138,62 @@ class OperandReader::BlockingReader {
     mount_table_ = table ? std::move(*table) : MountTable();
   }
 
-  void translate_operand(Operand& operand, const Result<std::string>& canonical_path) {
-    if (!canonical_path) {
-      operand.error = canonical_path.error();
-      return;
-    }
-    if (mount_table_->is_automount(*canonical_path)) {
-      // Any lookup below the mount point triggers the mount, even one that fails.
-      std::ignore = ::access((*canonical_path + "/.").c_str(), F_OK);
-      load_mount_table();
-    }
-    if (const std::optional<MountedPath> mounted = mount_table_->translate_path(*canonical_path)) {
-      operand.store_path =
-          normalize_store_path(mounted->store_path + (operand.text.ends_with('/') ? "/" : ""));
-      operand.mount_config_path = mounted->config_path;
-    }
+  // The kernel's name of a directory is outdated after another client has renamed it or one above it.
+  Result<std::string> translate_kernel_path(const std::string& directory) const {
+    std::error_code error;
+    const std::string path = std::filesystem::canonical(directory, error);
+    const std::optional<MountedPath> mounted = mount_table_->translate_path(path);
+    if (mounted && std::filesystem::equivalent(directory, path, error)) return mounted->store_path;
+    if (error && error.value() != ENOENT) return make_resolution_error(error.value());
+    return make_error(ErrorCode::kConflict, "the working directory was moved; change to its new path");
   }
 
-  // Returns `path` with all components but the last made canonical.
-  Result<std::string> resolve_parent(const std::string& path) {
-    RIDGE_ASSIGN(const std::string directory, resolve_directory(get_parent_prefix(path)));
-    return join_path(directory, get_base_name(path));
+  // `directory` ends in a slash, which triggers an automount, or in a dot.
+  Result<PathLocation> locate_existing_directory(const std::string& directory) {
+    struct stat status{};
+    if (::stat(directory.c_str(), &status) != 0) return make_resolution_error(errno);
+    if (known_device_ids_.insert(status.st_dev).second) load_mount_table();
+    const std::optional<std::string> config_path = mount_table_->find_config_path(status.st_dev);
+    if (!config_path) return PathLocation();
+    RIDGE_ASSIGN(DirectoryLocation location, query_mount<DirectoryLocation>(directory, kLocationQuery));
+    if (location.store_path.empty()) {
+      RIDGE_ASSIGN(location.store_path, translate_kernel_path(directory));
+    }
+    return PathLocation{std::move(location.store_path), *config_path, location.cluster_id};
   }
 
   // `prefix` is a result of get_parent_prefix(). Its last components may be missing, as for `mkdir -p`, but
   // none may be a dangling link. Each lookup inside a mount is a round trip, so results are cached.
-  Result<std::string> resolve_directory(const std::string& prefix) {
-    if (const auto entry = canonical_paths_.find(prefix); entry != canonical_paths_.end())
+  Result<PathLocation> locate_directory(const std::string& prefix) {
+    if (const auto entry = directory_locations_.find(prefix); entry != directory_locations_.end())
       return entry->second;
-    Result<std::string> path = get_canonical_path(prefix + ".");
-    if (path.has_error_code(ErrorCode::kNotFound) && is_entry_name(get_base_name(prefix))) {
-      RIDGE_ASSIGN(std::string missing_path, resolve_parent(prefix));
-      std::error_code error;
-      if (!std::filesystem::is_symlink(missing_path, error)) path = std::move(missing_path);
+    Result<PathLocation> location = locate_existing_directory(prefix + ".");
+    if (location.has_error_code(ErrorCode::kNotFound) && is_entry_name(get_base_name(prefix)) &&
+        get_entry_type(prefix) != std::filesystem::file_type::symlink)
+      location = locate_entry(prefix);
+    if (directory_locations_.size() >= kMaxCachedDirectoryCount) directory_locations_.clear();
+    if (location) directory_locations_.emplace(prefix, *location);
+    return location;
+  }
+
+  // Does not look up the last component.
+  Result<PathLocation> locate_entry(const std::string& path) {
+    RIDGE_ASSIGN(PathLocation location, locate_directory(get_parent_prefix(path)));
+    if (!location.store_path.empty())
+      location.store_path = join_path(location.store_path, get_base_name(path));
+    return location;
+  }
+
+  // Follows symbolic links at the last component.
+  Result<PathLocation> locate_target(std::filesystem::path path) {
+    std::error_code error;
+    if (std::filesystem::is_directory(path, error)) return locate_existing_directory(path / "");
+    for (int link_count = 0; !error && std::filesystem::is_symlink(path, error); ++link_count) {
+      if (link_count == kMaxLocalSymlinkCount) return make_resolution_error(ELOOP);
+      path = path.parent_path() / std::filesystem::read_symlink(path, error);
     }
-    if (canonical_paths_.size() >= kMaxCachedDirectoryCount) canonical_paths_.clear();
-    if (path) canonical_paths_.emplace(prefix, *path);
-    return path;
+    if (error) return make_resolution_error(error.value());
+    return locate_entry(path);
   }
 
   std::vector<std::string> paths_;
@@ -152,7 +201,8 @@ class OperandReader::BlockingReader {
   UniqueDescriptor list_;
   FileListParser parser_;
   std::optional<MountTable> mount_table_;
-  absl::flat_hash_map<std::string, std::string> canonical_paths_;
+  absl::flat_hash_set<uint64_t> known_device_ids_;  // `mount_table_` was loaded after each was seen.
+  absl::flat_hash_map<std::string, PathLocation> directory_locations_;
 };
 
 OperandReader::OperandReader(const FileArguments& arguments)
@@ -164,6 +214,7 @@ Task<Result<std::optional<Operand>>> OperandReader::peek_operand() {
                     co_await thread_pool_.run([reader = reader_] { return reader->read_batch(); }));
     std::ranges::move(batch.operands, std::back_inserter(operands_));
     is_at_end_ = batch.is_last;
+    ++batch_count_;
   }
   co_return operands_.empty() ? std::nullopt : std::optional(operands_.front());
 }
@@ -186,6 +237,11 @@ Task<Operand> OperandReader::follow_symlink(std::string text) {
 Operand remove_trailing_slash(Operand operand) {
   if (operand.store_path.ends_with('/') && operand.store_path != "/") operand.store_path.pop_back();
   return operand;
+}
+
+Status check_entry_path(std::string_view path) {
+  if (is_entry_name(get_base_name(path))) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the path is the root, or ends in '.' or '..'");
 }
 
 bool is_entry_name(std::string_view name) { return !name.empty() && name != "." && name != ".."; }

@@ -27,6 +27,7 @@ struct Operand {
   std::string text;               // As the user wrote it.
   std::string store_path;         // Absolute. Empty if `text` is neither "ridge:..." nor inside a mount.
   std::string mount_config_path;  // Empty unless `text` is inside a mount.
+  uint64_t mount_cluster_id = 0;  // Zero unless `text` is inside a mount.
   // `text` is a symbolic link outside the mounts, and the two paths are those of its target.
   bool is_local_symlink = false;
   std::optional<Error> error;  // Why the kernel cannot resolve `text`.
@@ -43,6 +44,8 @@ class OperandReader {
   // These return nullopt at the end.
   Task<Result<std::optional<Operand>>> peek_operand();
   Task<Result<std::optional<Operand>>> read_operand();
+  // Rises whenever further operands arrive.
+  uint64_t get_batch_count() const { return batch_count_; }
 
   // For a PATH that is the value of another argument.
   Task<Operand> parse_operand(std::string text);
@@ -55,11 +58,14 @@ class OperandReader {
   std::shared_ptr<BlockingReader> reader_;
   std::deque<Operand> operands_;
   bool is_at_end_ = false;
+  uint64_t batch_count_ = 0;
   ThreadPool thread_pool_{1};
 };
 
 // Changes only `store_path`.
 Operand remove_trailing_slash(Operand operand);
+// Fails if `path` is the root, or its last component is "." or "..".
+Status check_entry_path(std::string_view path);
 // False for an empty name, "." and "..".
 bool is_entry_name(std::string_view name);
 // Returns `directory` and `name` with one slash between them.

@@ -34,12 +34,9 @@ Task<Result<Link>> PathResolver::resolve_link(std::string path) {
   if (path.size() > kMaxPathLength) {
     co_return make_error(ErrorCode::kNameTooLong, "the path is longer than {} bytes", kMaxPathLength);
   }
-  std::string name = get_base_name(path);
-  if (!is_entry_name(name)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the path is the root, or ends in '.' or '..'");
-  }
+  RIDGE_CO_TRY(check_entry_path(path));
   RIDGE_CO_ASSIGN(const InodeId directory_id, co_await resolve_directory(get_parent_prefix(path)));
-  co_return Link{directory_id, std::move(name)};
+  co_return Link{directory_id, get_base_name(path)};
 }
 
 Task<Result<StoreEntry>> PathResolver::resolve_entry(std::string path, SymlinkMode symlink_mode) {

@@ -29,6 +29,7 @@ class PathResolver {
   Task<Result<Link>> resolve_link(std::string path);
   // A trailing slash follows a symbolic link and requires a directory. `text` of the result is empty.
   Task<Result<StoreEntry>> resolve_entry(std::string path, SymlinkMode symlink_mode);
+  void clear_cache() { directories_.clear(); }
 
  private:
   struct CachedDirectory {

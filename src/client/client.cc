@@ -152,6 +152,7 @@ Task<Status> Client::close() {
   co_return {};
 }
 
+Role Client::get_role() const { return implementation_->context.options.connection.key.identity.role; }
 NamespaceClient& Client::get_namespace() { return implementation_->context.names; }
 ShardCaller& Client::get_shard_caller() { return implementation_->context.caller; }
 ClusterConnection& Client::get_connection() { return *implementation_->context.connection; }
@@ -180,6 +181,12 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
   RIDGE_CO_ASSIGN(OpenFile file,
                   co_await create_unnamed_file(std::move(credentials), std::move(link), options));
   co_return co_await copy_and_publish(file, source);
+}
+
+Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, FileSource source,
+                                          PutOptions options) {
+  co_return co_await implementation_->run_on_path<Attributes>(
+      credentials, path, [&](Link link) { return put_file(credentials, std::move(link), source, options); });
 }
 
 void Client::add_policy_hint(const Attributes& directory) {

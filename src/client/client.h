@@ -27,6 +27,7 @@ class Client {
   // commit that no handle has reported. No call may be running.
   Task<Status> close();
 
+  Role get_role() const;  // Of the key.
   NamespaceClient& get_namespace();
   ShardCaller& get_shard_caller();
   ClusterConnection& get_connection();
@@ -43,6 +44,8 @@ class Client {
   // The same for contents of any size, in bounded memory. A file that is too large for one commit (32 GiB, or
   // less with wide immediate parity) always becomes a new inode.
   Task<Result<Attributes>> put_file(Credentials credentials, Link link, FileSource source,
+                                    PutOptions options = {});
+  Task<Result<Attributes>> put_file(Credentials credentials, std::string path, FileSource source,
                                     PutOptions options = {});
   // Saves put_file() the round trip for the policy of a directory whose attributes the caller has.
   void add_policy_hint(const Attributes& directory);

@@ -142,6 +142,18 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   }
 }
 
+Task<Result<ByteChain>> OpenFile::read_generation(ByteRange range, std::optional<uint64_t>& generation) {
+  RIDGE_CO_TRY(handle_->require_access(kReadAccess));
+  Result<FileContents> contents = co_await handle_->reader.read(range);
+  if (!contents) co_return co_await handle_->describe_error(contents.error());
+  // Generations only rise, so that of the last page bounds those of the earlier ones.
+  const uint64_t present_generation = contents->attributes.data_generation;
+  if (!generation) generation = present_generation;
+  if (generation == present_generation) co_return std::move(contents->data);
+  co_return make_error(ErrorCode::kConflict, "the source changed from generation {} to {} while it was read",
+                       *generation, present_generation);
+}
+
 Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget target) {
   RIDGE_CO_TRY(handle_->require_access(0));
   co_await handle_->writer->flush();

@@ -46,6 +46,9 @@ class OpenFile {
   // Returns bytes at least as new as every sync that finished, on any client, before the call. The result is
   // shorter than `size` only at the end of the file.
   Task<Result<ByteChain>> read(uint64_t offset, uint64_t size);
+  // For a copy in several calls: returns saved bytes only, all of `generation`, or kConflict if the file has
+  // another one. An empty `generation` is set to the present one; `range` must then lie within one chunk.
+  Task<Result<ByteChain>> read_generation(ByteRange range, std::optional<uint64_t>& generation);
   // lseek(2) with SEEK_DATA or SEEK_HOLE. Returns nullopt for ENXIO.
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
 

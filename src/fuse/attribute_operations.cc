@@ -112,7 +112,7 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
   request.mark_as_repeatable();
-  if (name.starts_with(kQueryPrefix)) {
+  if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
     std::string reply;
     RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
         request.get_credentials(), inode_id, std::move(name), reply)));

@@ -4,6 +4,7 @@
 // the credentials of the reading process. Each value is an encoded QueryReply.
 
 #include <optional>
+#include <string>
 
 #include "base/result.h"
 
@@ -19,6 +20,13 @@ inline constexpr char kQuotaQuery[] = "ridge.quota";
 inline constexpr char kProbeQuery[] = "ridge.probe";
 // WaitOutcome. The name continues with a timeout in milliseconds.
 inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
+// DirectoryLocation. The kernel requires no read permission for a name in the namespace "system".
+inline constexpr char kLocationQuery[] = "system.ridge.location";
+
+struct DirectoryLocation {
+  uint64_t cluster_id = 0;
+  std::string store_path;  // Empty if the mount has a user key, which cannot ask for the path of an inode.
+};
 
 template <typename Value>
 struct QueryReply {

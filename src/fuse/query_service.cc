@@ -5,7 +5,6 @@
 
 #include "admin/cluster_view.h"
 #include "admin/usage.h"
-#include "fuse/queries.h"
 
 namespace ridge {
 namespace {
@@ -26,6 +25,8 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
     reply = encode_reply(co_await describe_layout(credentials, inode_id));
   } else if (name == kQuotaQuery) {
     reply = encode_reply(co_await get_tree_report(client_.get_connection(), credentials, inode_id));
+  } else if (name == kLocationQuery) {
+    reply = encode_reply(co_await locate_directory(inode_id));
   } else if (name == kProbeQuery) {
     reply = encode_reply(co_await probe_servers());
   } else if (absl::ConsumePrefix(&argument, kWaitQueryPrefix) && absl::SimpleAtoi(argument, &timeout_ms)) {
@@ -53,6 +54,14 @@ Task<Result<WaitOutcome>> QueryService::wait_for_resync(const Credentials& crede
                                                         Duration timeout) {
   RIDGE_CO_ASSIGN(const auto admin, co_await authorize_reader(credentials, inode_id));
   co_return co_await admin->wait_for_resync(inode_id, get_time() + timeout);
+}
+
+Task<Result<DirectoryLocation>> QueryService::locate_directory(InodeId inode_id) {
+  DirectoryLocation location{.cluster_id = client_.get_connection().get_map()->cluster_id};
+  if (client_.get_role() >= GetLinksRequest::kMinimumRole) {
+    RIDGE_CO_ASSIGN(location.store_path, co_await client_.get_namespace().get_path(inode_id));
+  }
+  co_return location;
 }
 
 Task<Result<uint64_t>> QueryService::probe_servers() {

@@ -2,6 +2,7 @@
 
 #include "admin/file_admin.h"
 #include "client/client.h"
+#include "fuse/queries.h"
 
 namespace ridge {
 
@@ -19,6 +20,7 @@ class QueryService {
   Task<Result<WaitOutcome>> wait_for_resync(const Credentials& credentials, InodeId inode_id,
                                             Duration timeout);
   Task<Result<uint64_t>> probe_servers();
+  Task<Result<DirectoryLocation>> locate_directory(InodeId inode_id);
 
   Client& client_;
   // A probe replaces it, so that later queries do not use its older view of the servers.

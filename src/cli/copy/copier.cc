@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/copy/endpoint.h"
+#include "cli/mount_table.h"
 
 namespace ridge {
 namespace {
@@ -36,6 +37,7 @@ class Copier {
         store_(make_store_endpoint(batch.get_session(), batch.get_resolver())) {}
 
   Task<Status> run() {
+    if (Result<MountTable> table = MountTable::load()) mount_table_ = std::move(*table);
     RIDGE_CO_TRY(co_await resolve_destination());
     RIDGE_CO_TRY(co_await batch_.visit_operands(std::bind_front(&Copier::copy_operand, this)));
     co_return co_await destination_.endpoint->sync();
@@ -169,13 +171,38 @@ class Copier {
     return {(is_stream ? 0666 : mode & 01777) & ~umask_, std::nullopt, !arguments_.should_keep_existing};
   }
 
+  bool is_in_some_store(const Endpoint* endpoint, const CopyNode& node) const {
+    return endpoint == store_.get() || mount_table_.find_config_path(node.device_id);
+  }
+
+  // Refuses to replace a file with itself or with a symbolic link to itself, also through a mount.
   Task<Status> check_not_same_file(const CopyItem& item) {
-    if (item.endpoint != destination_.endpoint || item.target.path == "-") co_return {};
-    const SymlinkMode mode =
-        item.source.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
-    const Result<CopyNode> target = co_await item.endpoint->get_node(item.target.path, mode);
-    if (!target || !target->is_same_file(item.source)) co_return {};
-    co_return make_error(ErrorCode::kRefused, "the source and the destination are the same file");
+    const CopyNode& source = item.source;
+    const bool is_symlink = source.attributes.type == FileType::kSymlink;
+    const bool has_one_endpoint = item.endpoint == destination_.endpoint;
+    if (item.target.path == "-" ||
+        !(has_one_endpoint || is_symlink || is_in_some_store(item.endpoint, source)))
+      co_return {};
+    const Result<CopyNode> target = co_await destination_.endpoint->get_node(
+        item.target.path, is_symlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
+    if (!target) co_return is_outage(target.error()) ? target.error() : Status();
+    if (has_one_endpoint && target->is_same_file(source)) co_return make_same_file_error();
+    if (is_symlink && has_one_endpoint && item.endpoint == local_.get()) {
+      const Result<CopyNode> referent = co_await local_->get_node(source.location.path, SymlinkMode::kFollow);
+      if (referent && target->is_same_file(*referent)) co_return make_same_file_error();
+    }
+    // The inode numbers of a mount are those of its store.
+    const InodeId target_id = target->attributes.inode_id;
+    if (!is_in_some_store(destination_.endpoint, *target) ||
+        (!is_symlink && target_id != source.attributes.inode_id))
+      co_return {};
+    if (destination_.endpoint == local_.get() &&
+        (co_await batch_.parse_operand(item.target.path)).mount_cluster_id !=
+            batch_.get_session().get_connection().get_map()->cluster_id)
+      co_return {};
+    co_return co_await batch_.check_distinct_files(
+        co_await batch_.parse_operand(format_path(item.endpoint, source.location.path)),
+        source.attributes.inode_id, target_id);
   }
 
   Task<> copy_file(CopyItem item, Semaphore::Permit) {
@@ -277,6 +304,7 @@ class Copier {
   uint32_t umask_ = batch_.get_session().get_umask();
   std::unique_ptr<Endpoint> local_;
   std::unique_ptr<Endpoint> store_;
+  MountTable mount_table_;
 
   EndpointPath destination_;
   std::optional<CopyNode> destination_directory_;  // Set if the sources are copied into `destination_`.

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include "runtime/real/read_at_offset.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
@@ -12,19 +13,6 @@ namespace {
 constexpr uint64_t kStatBlockSize = 512;
 // A read of a stream returns after this time without input, so that the copy can be interrupted.
 constexpr int kStreamPollTimeoutMs = 100;
-
-Result<ByteChain> read_at_offset(int descriptor, ByteRange range) {
-  const Buffer buffer(range.size());
-  size_t size = 0;
-  while (size < buffer.size()) {
-    const ssize_t count = ::pread(descriptor, buffer.data() + size, buffer.size() - size,
-                                  static_cast<off_t>(range.begin + size));
-    if (count < 0) return make_system_error(errno, "cannot read the source");
-    if (count == 0) break;
-    size += count;
-  }
-  return ByteChain(buffer.share(0, size));
-}
 
 Result<std::optional<ByteChain>> read_from_stream(int descriptor, size_t max_size) {
   const Buffer buffer(max_size);
@@ -65,7 +53,7 @@ class LocalSourceFile final : public SourceFile {
     return thread_pool_.run(
         [descriptor = descriptor_, range, is_stream = is_stream()]() -> Result<std::optional<ByteChain>> {
           if (is_stream) return read_from_stream(descriptor->get(), range.size());
-          RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range));
+          RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range.begin, range.size()));
           return data;
         });
   }
@@ -93,7 +81,7 @@ Result<SourceContents> open_local_source(const std::string& path, ThreadPool& th
   if (S_ISREG(attributes.st_mode) && (path != "-" || ::lseek(descriptor.get(), 0, SEEK_CUR) == 0))
     size = attributes.st_size;
   if (size && *size <= kChunkSize) {
-    RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor.get(), {0, *size + 1}));
+    RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor.get(), 0, *size + 1));
     if (data.size() <= *size) return SourceContents{std::move(data)};
     size.reset();  // It is growing, or is in a file system such as /proc that reports no sizes.
   }

@@ -16,8 +16,7 @@ class StoreSourceFile final : public SourceFile {
 
  private:
   Task<Result<std::optional<ByteChain>>> read_bytes(ByteRange range) override {
-    RIDGE_CO_ASSIGN(ByteChain data, co_await file_.read(range.begin, range.size()));
-    RIDGE_CO_TRY(check_generation());
+    RIDGE_CO_ASSIGN(ByteChain data, co_await file_.read_generation(range, generation_));
     co_return std::move(data);
   }
 
@@ -27,19 +26,13 @@ class StoreSourceFile final : public SourceFile {
     if (begin) {
       RIDGE_CO_ASSIGN(end, co_await file_.seek(*begin, SeekTarget::kHole));
     }
-    RIDGE_CO_TRY(check_generation());
+    // A read at the end of the file checks the generation without transferring data.
+    RIDGE_CO_TRY(co_await file_.read_generation({get_size(), get_size() + 1}, generation_));
     co_return end ? std::optional(ByteRange{*begin, *end}) : std::nullopt;
   }
 
-  Status check_generation() const {
-    const uint64_t generation = file_.get_cached_attributes().data_generation;
-    if (generation == generation_) return {};
-    return make_error(ErrorCode::kConflict, "the source changed from generation {} to {} while it was copied",
-                      generation_, generation);
-  }
-
   OpenFile file_;
-  uint64_t generation_;
+  std::optional<uint64_t> generation_;
 };
 
 class StoreEndpoint final : public Endpoint {

@@ -20,3 +20,11 @@ def test_c_api(shared_cluster: Cluster, store_directory: str) -> None:
 def test_c_api_reports_a_full_cluster(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster("--capacity", "128M", storage_count=2)
     run_test_program(cluster, "/", "--gtest_filter=FullCluster.*")
+
+
+def test_library_works_until_process_exit(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster("--tls")
+    for index, mode in enumerate(["global", "cleanup", "put"] * 8):
+        subprocess.run([BUILD_DIRECTORY / "tests/bin/exit_program", mode, f"/{index}"], check=True,
+                       env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
+        assert cluster.read_file(f"/{index}") == b"contents"

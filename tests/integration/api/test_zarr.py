@@ -62,3 +62,26 @@ def test_unavailable_chunk_is_an_error_not_a_fill_value(start_cluster: Callable[
         array[:]
     with pytest.raises(ridgefs.ReadError):
         array[0] = 6
+
+
+@pytest.mark.parametrize("wrapper", ["simplecache", "filecache", "blockcache"])
+def test_cache_wrapper_reports_unavailable_chunk(start_cluster, tmp_path, wrapper):
+    cluster = start_cluster(storage_count=1)
+    options = {"ridge": {"config": str(cluster.config_path), "unavailable_timeout_s": 0.1, "cache_bytes": 0},
+               wrapper: {"cache_storage": str(tmp_path)}}
+    zarr.open_array(connect_file_system(cluster).get_mapper("/a"), shape=4, chunks=4, dtype="i4")[:] = 5
+    array = zarr.open_array(f"{wrapper}::ridge:///a", mode="r+", storage_options=options)
+    cluster.run_local("kill", "storage-0")
+    for _ in range(2):
+        with pytest.raises(ridgefs.ReadError):
+            array[:]
+        with pytest.raises(ridgefs.ReadError):
+            array[0] = 6
+
+
+def test_unreadable_group_is_not_empty(shared_cluster, shared_mounts, store_directory):
+    store = zarr.storage.FSStore(f"ridge:/{store_directory}", config=str(shared_cluster.config_path))
+    Path(f"{shared_mounts[0]}{store_directory}/group").symlink_to("group")
+    with pytest.raises(ridgefs.ReadError):
+        store.listdir("group")
+    assert store.listdir("missing") == []

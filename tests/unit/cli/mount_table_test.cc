@@ -28,13 +28,15 @@ TEST(MountTableTest, IgnoresOtherFileSystems) {
     EXPECT_EQ(translate_path(path), "none") << path;
 }
 
-TEST(MountTableTest, ReportsAnAutomountUntilItIsMounted) {
+TEST(MountTableTest, FindsAnAutomountOnceItIsMounted) {
   const std::string automount = "30 1 0:30 / /mnt/ridge rw - autofs systemd-1 rw\n";
-  EXPECT_TRUE(MountTable::parse(automount).is_automount("/mnt/ridge/a"));
-  EXPECT_FALSE(MountTable::parse(automount).is_automount("/mnt/ridge2"));
+  EXPECT_TRUE(MountTable::parse(automount).has_ridge_mount_or_automount());
+  EXPECT_FALSE(MountTable::parse(automount).find_config_path(30));
   const MountTable table =
       MountTable::parse(automount + "31 30 0:31 / /mnt/ridge rw - fuse.ridge /m.toml rw\n");
-  EXPECT_FALSE(table.is_automount("/mnt/ridge/a"));
+  EXPECT_EQ(table.find_config_path(31), "/m.toml");
+  EXPECT_TRUE(table.has_mount_point_name("ridge"));
+  EXPECT_FALSE(table.has_mount_point_name("idge"));
   EXPECT_EQ(table.translate_path("/mnt/ridge/a").value().store_path, "/a");
 }
 

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <array>
+#include <string>
+
+#include "base/codec.h"
+#include "fuse/queries.h"
+#include "protocol/namespace_messages.h"
+
+namespace ridge {
+
+// Sends the query `name` of fuse/queries.h to the mount of the local `path`. It blocks.
+template <typename Value>
+Result<Value> query_mount(const std::string& path, const std::string& name) {
+  std::array<char, kMaxXattrValueSize> buffer;
+  const ssize_t size =
+      TEMP_FAILURE_RETRY(::getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size()));
+  if (size < 0) return make_system_error(errno, "cannot query the mount");
+  RIDGE_ASSIGN(QueryReply<Value> reply, decode<QueryReply<Value>>(std::string(buffer.data(), size)));
+  if (reply.error) return *reply.error;
+  return std::move(reply.value);
+}
+
+}  // namespace ridge

@@ -1,0 +1,165 @@
+"""Reads return one current version, and writes take effect whole or fail."""
+
+import concurrent.futures
+import contextlib
+import errno
+import itertools
+import multiprocessing
+import os
+
+import pytest
+
+from api_environment import connect_file_system, fsspec, ridgefs
+from file_trees import MIB
+
+
+@pytest.fixture
+def fs(shared_cluster):
+    return connect_file_system(shared_cluster, skip_instance_cache=True)
+
+
+@pytest.fixture
+def path(store_directory):
+    return f"{store_directory}/file"
+
+
+@contextlib.contextmanager
+def replace_repeatedly(cluster, path, versions):
+    """Yields an iterator that ends after 40 replacements."""
+    writer = connect_file_system(cluster, use_leases=False)
+    writer.pipe(path, versions[-1])
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        future = executor.submit(lambda: [writer.pipe(path, data) for data in versions * 20])
+        yield iter(future.done, True)
+        future.result()
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_open_file_returns_saved_bytes(fs, shared_cluster, path, mode):
+    fs.pipe(path, b"0\n" * 10)
+    with fs.open(path, mode) as file:
+        reads = [lambda: file.read(2), file.readline, lambda: file.peek()[:2], lambda: next(file),
+                 lambda: file.read1(2), lambda: file.read()[:2]]
+        for index, read in enumerate(reads):
+            shared_cluster.write_file(path, b"%d\n" % index * 10)
+            assert read() == b"%d\n" % index
+
+
+def test_reads_and_writes_share_one_position(fs, path):
+    line = b"x" * 20000 + b"\n"
+    with fs.open(path, "w+b") as file:
+        file.write(line * 2 + b"end")
+        file.seek(0)
+        assert (file.readline(), file.readline(4096), file.tell()) == (line, line[:4096], len(line) + 4096)
+        file.write(b"y")
+        assert file.readlines() == [line[4097:], b"end"]
+        file.seek(-3 - len(line) + 4096, os.SEEK_CUR)
+        assert file.read(2) == b"yx"
+
+
+def test_whole_read_returns_one_version(fs, shared_cluster, path):
+    versions = [b"step=9", b"step=1000"]
+    with replace_repeatedly(shared_cluster, path, versions) as rounds:
+        for _ in rounds:
+            with fs.open(path) as file:
+                assert file.read() in versions
+
+
+def test_suffix_read_returns_one_version(fs, shared_cluster, path):
+    with replace_repeatedly(shared_cluster, path, [b"." * size + b"END" for size in (10, 20)]) as rounds:
+        for _ in rounds:
+            assert fs.cat_file(path, -3) == fs.tail(path, 3) == b"END"
+            assert fs.cat_file(path, -3, -1) == b"EN"
+
+
+@pytest.mark.parametrize("size", [16 * MIB, 160 * MIB])
+def test_download_returns_one_version_or_keeps_destination(fs, path, tmp_path, size):
+    with fs.open(path, "wb") as file:
+        file.truncate(size)
+    destination = tmp_path / "file"
+    destination.write_bytes(b"old")
+
+    def replace_source(_, value):
+        if value:
+            fs.pipe(path, b"new")
+
+    with contextlib.nullcontext() if size < 128 * MIB else pytest.raises(ridgefs.ReadError, match="changed"):
+        fs.get_file(path, destination, callback=fsspec.Callback(hooks={"replace": replace_source}))
+    assert destination.stat().st_size == (size if size < 128 * MIB else 3)
+
+
+@pytest.mark.parametrize("method", ["put", "copy"])
+def test_large_write_is_atomic(fs, shared_cluster, store_directory, path, tmp_path, method):
+    data = os.urandom(9 * MIB)
+    source = str(tmp_path / "file") if method == "put" else f"{store_directory}-source"
+    (fsspec.filesystem("file") if method == "put" else fs).pipe(source, data)
+    fs.pipe(path, b"old")
+    inode = fs.info(path)["ino"]
+    shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "1M")
+    with pytest.raises(OSError, match="quota"):
+        getattr(fs, method)(source, path)
+    assert fs.cat(path) == b"old"
+    shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "1G")
+    getattr(fs, method)(source, path)
+    assert fs.cat(path) == data and fs.info(path)["ino"] == inode
+
+
+def test_large_put_can_be_exclusive(fs, path, tmp_path):
+    (tmp_path / "file").write_bytes(bytes(MIB))
+    fs.pipe(path, b"old")
+    with pytest.raises(FileExistsError):
+        fs.put(str(tmp_path / "file"), path, mode="create")
+    assert fs.cat(path) == b"old"
+
+
+def test_failed_transaction_ends(fs, shared_cluster, store_directory, path):
+    fs.mkdir(f"{store_directory}/limited")
+    shared_cluster.run("quota", "set", f"ridge:{store_directory}/limited", "--bytes", "1M")
+    with pytest.raises(OSError) as failure, fs.transaction:
+        fs.pipe(f"{store_directory}/limited/file", bytes(4 * MIB))
+    assert failure.value.errno == errno.EDQUOT
+    fs.pipe(path, b"later")
+    assert shared_cluster.read_file(path) == b"later"
+
+
+def test_nested_transaction_commits_with_outer_one(fs, path):
+    with fs.transaction:
+        fs.pipe(f"{path}-outer", b"")
+        with fs.transaction:
+            fs.pipe(f"{path}-inner", b"")
+        with pytest.raises(ZeroDivisionError), fs.transaction:
+            fs.pipe(f"{path}-failed", b"")
+            raise ZeroDivisionError
+    assert fs.glob(f"{path}*") == [f"{path}-inner", f"{path}-outer"]
+
+
+def test_forked_child_reads_inherited_file_and_leaves_transaction(fs, path):
+    fs.pipe(path, b"contents")
+    with fs.open(path) as file, fs.transaction:
+        context = multiprocessing.get_context("fork")
+        child = context.Process(target=lambda: fs.pipe(f"{path}-copy", file.read()))
+        child.start()
+        child.join()
+    assert fs.cat(f"{path}-copy") == b"contents"
+
+
+def test_brackets_in_names_are_literal(fs, store_directory, tmp_path):
+    plain, bracketed = f"{store_directory}/run1", f"{store_directory}/run[1]"
+    fs.pipe(f"{plain}/a", b"plain")
+    for call in (lambda: fs.rm(bracketed, recursive=True), lambda: fs.rm(f"{bracketed}/a"),
+                 lambda: fs.cat(f"{bracketed}/a")):
+        with pytest.raises(FileNotFoundError):
+            call()
+    fs.pipe({f"{bracketed}/{name}": b"bracketed" for name in ("a", "b", "?")})
+    fs.rm(f"{bracketed}/?")
+    fs.mv(f"{bracketed}/b", f"{bracketed}/c")
+    assert fs.cat(f"{bracketed}/*") == {f"{bracketed}/{name}": b"bracketed" for name in "ac"}
+    fs.rm(bracketed, recursive=True)
+    assert fs.find(store_directory) == [f"{plain}/a"]
+
+
+def test_chained_renames_run_in_order(fs, store_directory):
+    paths = [f"{store_directory}/{'d/' * index}log" for index in range(12, 0, -1)]
+    fs.pipe({path: path.encode() for path in paths[1:]})
+    fs.mv(paths[1:], paths[:-1])
+    assert fs.cat(paths[:-1]) == {new_path: path.encode() for new_path, path in itertools.pairwise(paths)}
