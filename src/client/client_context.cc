@@ -28,6 +28,12 @@ Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId 
     const auto reply = co_await caller.call_read(get_shard_id(inode_id), request);
     // A file that was deleted meanwhile has no mirror left to update.
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    if (reply.has_error_code(ErrorCode::kDataUnavailable)) {
+      // Bytes that were lost earlier fail each resync, also if every mirror has the new ones.
+      const Result<GetLayoutReply> current = co_await fetch_layout(credentials, inode_id);
+      if (current && current->layout->chunk_counts.lost > 0 && !has_stale_mirror(*current->layout))
+        co_return {};
+    }
     if (!reply && is_server_outage(reply.error().code) && get_time() < deadline) {
       co_await backoff.wait();
       continue;

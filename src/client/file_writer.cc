@@ -78,7 +78,6 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
     if (source == WriteSource::kCall) RIDGE_CO_TRY(report_failure(caller));
-    mark_unsaved_bytes();
     if (open_append_) seal_buffer(*open_append_);
 
     const ChunkIndex index = (offset + position) / kChunkSize;
@@ -96,7 +95,6 @@ Task<Status> FileWriter::append(const Caller& caller, ByteChain data) {
   if (data.empty()) co_return {};
   co_await wait_for_buffer_space();
   RIDGE_CO_TRY(report_failure(caller));
-  mark_unsaved_bytes();
   if (!open_append_) {
     seal_buffers();
     open_append_ = create_buffer(caller.credentials, std::nullopt);
@@ -116,7 +114,7 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
 }
 
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data) {
-  if (std::ranges::count(change.caller_ids, caller.id) == 0) change.caller_ids.push_back(caller.id);
+  change.record_caller(caller.id, {offset, offset + data.size()});
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   ExtentBuffer& buffer = change.buffer;
   buffer.write(offset, data);
@@ -198,26 +196,27 @@ Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
 }
 
 Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
-  if (change.size) mark_unsaved_bytes();
-  return run_in_order(
+  Operation operation =
       bind_mutation(context_.caller, inode_id_,
-                    SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change}));
+                    SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change});
+  if (!change.size || change.is_extension_only) return run_in_order(std::move(operation));
+  return run_in_order(std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
-  mark_unsaved_bytes();
-  return run_in_order(
+  Operation operation =
       bind_mutation(context_.caller, inode_id_,
-                    PunchHoleRequest{.header = make_header(std::move(credentials)), .range = range}));
+                    PunchHoleRequest{.header = make_header(std::move(credentials)), .range = range});
+  return run_in_order(std::bind_front(&FileWriter::run_hole_punch, this, std::move(operation), range));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
-  mark_unsaved_bytes();
   ++truncating_handle_count_;
-  return run_in_order(bind_mutation(context_.caller, inode_id_,
-                                    CommitWriteRequest{.header = make_header(std::move(credentials)),
-                                                       .write = {.should_truncate = true},
-                                                       .should_keep_snapshot = true}));
+  Operation operation = bind_mutation(context_.caller, inode_id_,
+                                      CommitWriteRequest{.header = make_header(std::move(credentials)),
+                                                         .write = {.should_truncate = true},
+                                                         .should_keep_snapshot = true});
+  return run_in_order(std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {
@@ -257,10 +256,11 @@ Task<Status> FileWriter::wait_for_invalidation() {
   co_return {};
 }
 
-Task<Status> FileWriter::sync(const Caller& caller) {
+Task<Status> FileWriter::sync(const Caller& caller, bool is_reported) {
   co_await flush();
   const Status invalidation = co_await wait_for_invalidation();
-  RIDGE_CO_TRY(report_failure(caller));
+  if (caller.initial_failure_count != failure_count_)
+    co_return is_reported ? report_failure(caller) : last_failure_;
   RIDGE_CO_TRY(invalidation);
   // A commit updates only the mirrors that were in sync, so one that was added may still be stale.
   const Generation generation = written_generation_;

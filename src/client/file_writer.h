@@ -53,18 +53,17 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> finish_create();
 
   // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
-  // is removed first, the bytes are marked as lost in the layout. Removing a caller again has no effect.
+  // is removed first, its own bytes are marked as lost in the layout. Removing a caller again has no effect.
   Caller add_caller(Credentials credentials);
   void remove_caller(const Caller& caller);
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
-  bool has_unreported_failure(const Caller& caller) const {
-    return uninformed_caller_ids_.contains(caller.id);
-  }
+  bool has_unreported_failure(const Caller& caller) const { return unreported_writes_.contains(caller.id); }
   // Returns the last failed save since the caller was added.
   Status report_failure(const Caller& caller);
   // Returns an error if `range` has discarded bytes whose failure is neither reported nor marked yet.
   Status check_unsaved_range(ByteRange range) const;
-  // Queues the change that marks those bytes as lost.
+  // Queues the changes that mark those bytes as lost: one caller's, or those of all callers.
+  void mark_unsaved_bytes(uint64_t caller_id);
   void mark_unsaved_bytes();
 
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
@@ -80,7 +79,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_buffers();
   // Waits until every earlier change is committed or has failed.
   Task<> flush();
-  Task<Status> sync(const Caller& caller);
+  // With `is_reported`, a failed save in the result counts as reported.
+  Task<Status> sync(const Caller& caller, bool is_reported);
 
   // It waits for the changes in flight. It commits the buffered appends unless `caller` wrote all of them,
   // because only the commit fixes their offset, on which a reader that follows the file depends.
@@ -101,6 +101,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
   using OperationResult = SharedResult<Result<Attributes>>;
+  struct UnreportedWrite {
+    Credentials credentials;
+    UnsavedWrite write;
+  };
 
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
                                         std::optional<ChunkIndex> chunk_index);
@@ -142,6 +146,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
+  void record_unreported_writes();
+  // Removes the `ranges` that this writer's commit of `generation` has replaced from `unreported_writes_`.
+  void supersede_unreported_writes(const RangeList& ranges, Generation generation);
+  Task<Result<ChangeContentsReply>> run_truncation(Operation operation);
+  Task<Result<ChangeContentsReply>> run_hole_punch(Operation operation, ByteRange range);
   Task<Result<ChangeContentsReply>> send_unsaved_write(Credentials credentials, UnsavedWrite write);
   Task<> resend_unsaved_write(std::shared_ptr<FileWriter> self, Credentials credentials, UnsavedWrite write);
 
@@ -179,10 +188,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   absl::btree_set<uint64_t> caller_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
-  // The discarded bytes, for as long as a caller that wrote some of them has not been given the error.
-  absl::btree_set<uint64_t> uninformed_caller_ids_;
-  UnsavedWrite unsaved_write_;
-  Credentials unsaved_credentials_;
+  // The discarded bytes of each caller that has not been given the error, by its id.
+  absl::btree_multimap<uint64_t, UnreportedWrite> unreported_writes_;
 
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;

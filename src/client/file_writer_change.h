@@ -11,6 +11,10 @@ struct FileWriter::Change {
   bool is_append() const { return !operation && !chunk_index; }
   // Adds the buffered bytes in `range` to `extents`. Both have file offsets.
   void collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
+  // Call it before `range` of `buffer` is written.
+  void record_caller(uint64_t caller_id, ByteRange range);
+  // Returns the file offsets of the buffered bytes.
+  RangeList get_file_ranges() const;
 
   uint64_t sequence = 0;
 
@@ -23,6 +27,8 @@ struct FileWriter::Change {
   ExtentBuffer buffer;
   absl::InlinedVector<uint64_t, 1> caller_ids;  // Of the callers that wrote to `buffer`.
   std::optional<uint64_t> checked_byte_count;   // Its size at the last write-back check.
+  // Each write's caller id and range of `buffer`. Empty while there is only one caller.
+  std::vector<std::pair<uint64_t, ByteRange>> caller_ranges;
   std::optional<WriteBudget::Account> account;
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
   bool is_closing = false;

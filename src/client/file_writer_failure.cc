@@ -12,11 +12,6 @@ namespace {
 constexpr Duration kGenerationQueryTimeout = 2s;
 constexpr Duration kResendDelay = 1s;
 
-bool is_outage(ErrorCode code) {
-  return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kNotLeader ||
-         code == ErrorCode::kBusy || code == ErrorCode::kSessionExpired;
-}
-
 // Removes from `write` each part that the shard has recorded.
 Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Credentials& credentials,
                                                 InodeId inode_id, UnsavedWrite& write) {
@@ -47,6 +42,22 @@ Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Crede
 
 }  // namespace
 
+void FileWriter::Change::record_caller(uint64_t caller_id, ByteRange range) {
+  if (std::ranges::count(caller_ids, caller_id) == 0) caller_ids.push_back(caller_id);
+  if (caller_ids.size() == 1) return;
+  if (caller_ranges.empty()) {
+    for (const ByteRange earlier_range : buffer.get_ranges())
+      caller_ranges.emplace_back(caller_ids.front(), earlier_range);
+  }
+  caller_ranges.emplace_back(caller_id, range);
+}
+
+RangeList FileWriter::Change::get_file_ranges() const {
+  RangeList ranges = buffer.get_ranges();
+  for (ByteRange& range : ranges) range = {base_offset + range.begin, base_offset + range.end};
+  return ranges;
+}
+
 FileWriter::Caller FileWriter::add_caller(Credentials credentials) {
   caller_ids_.insert(++last_caller_id_);
   return {std::move(credentials), last_caller_id_, failure_count_};
@@ -54,19 +65,90 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials) {
 
 void FileWriter::remove_caller(const Caller& caller) {
   caller_ids_.erase(caller.id);
-  if (has_unreported_failure(caller)) mark_unsaved_bytes();
+  mark_unsaved_bytes(caller.id);
 }
 
 Status FileWriter::report_failure(const Caller& caller) {
   if (caller.initial_failure_count == failure_count_) return {};
-  uninformed_caller_ids_.erase(caller.id);
-  if (uninformed_caller_ids_.empty()) unsaved_write_ = {};
+  unreported_writes_.erase(caller.id);
   return last_failure_;
 }
 
 Status FileWriter::check_unsaved_range(ByteRange range) const {
-  if (intersect_ranges(unsaved_write_.ranges, {range}).empty()) return {};
+  if (unreported_writes_.empty()) return {};
+  RangeList ranges;
+  for (const auto& [caller_id, unreported] : unreported_writes_)
+    ranges = unite_ranges(ranges, intersect_ranges(unreported.write.ranges, {range}));
+  std::vector<BufferedExtent> extents;
+  collect_extents(range, extents);
+  for (const BufferedExtent& extent : extents)
+    ranges = subtract_ranges(ranges, {{extent.offset, extent.offset + extent.bytes.size()}});
+  if (ranges.empty()) return {};
   return Error{ErrorCode::kIo, last_failure_.message};
+}
+
+void FileWriter::record_unreported_writes() {
+  absl::btree_map<uint64_t, UnreportedWrite> writes;
+  const auto add_change = [&](const Change& change) {
+    const auto add_range = [&](uint64_t caller_id, ByteRange range) {
+      UnsavedWrite& write = writes[caller_id].write;
+      if (change.chunk_index)
+        write.ranges.push_back({change.base_offset + range.begin, change.base_offset + range.end});
+      else
+        write.appended_byte_count += range.size();
+    };
+    for (const uint64_t caller_id : change.caller_ids) writes[caller_id].credentials = change.credentials;
+    for (const auto& [caller_id, range] : change.caller_ranges) add_range(caller_id, range);
+    if (change.caller_ids.size() != 1) return;
+    for (const ByteRange range : change.buffer.get_ranges()) add_range(change.caller_ids.front(), range);
+  };
+  for (const auto& change : queue_) add_change(*change);
+  for (const auto& [index, change] : open_chunks_) add_change(*change);
+  if (open_append_) add_change(*open_append_);
+
+  for (auto& [caller_id, unreported] : writes) {
+    UnsavedWrite& write = unreported.write;
+    write.base_generation = attributes_.data_generation;
+    // A mapping's pages are accepted after a failure, so one caller can have many failures.
+    const auto [begin, end] = unreported_writes_.equal_range(caller_id);
+    if (begin != end && std::prev(end)->second.write.base_generation == write.base_generation) {
+      const UnsavedWrite& earlier_write = std::prev(end)->second.write;
+      write.ranges.insert(write.ranges.end(), earlier_write.ranges.begin(), earlier_write.ranges.end());
+      write.appended_byte_count += earlier_write.appended_byte_count;
+      unreported_writes_.erase(std::prev(end));
+    }
+    std::ranges::sort(write.ranges, {}, &ByteRange::begin);
+    for (const ByteRange range : std::exchange(write.ranges, {})) append_range(write.ranges, range);
+    unreported_writes_.emplace(caller_id, std::move(unreported));
+  }
+}
+
+void FileWriter::supersede_unreported_writes(const RangeList& ranges, Generation generation) {
+  for (auto& [caller_id, unreported] : unreported_writes_) {
+    UnsavedWrite& write = unreported.write;
+    write.ranges = subtract_ranges(write.ranges, ranges);
+    // No other client's save came between, so the mark needs no history of this change.
+    if (generation == write.base_generation + 1) write.base_generation = generation;
+  }
+}
+
+Task<Result<ChangeContentsReply>> FileWriter::run_truncation(Operation operation) {
+  Result<ChangeContentsReply> reply = co_await operation();
+  RIDGE_CO_TRY(reply);
+  // The discarded appends preceded the truncation, which fixes their offsets.
+  for (auto& [caller_id, unreported] : unreported_writes_) {
+    UnsavedWrite& write = unreported.write;
+    if (const uint64_t byte_count = std::exchange(write.appended_byte_count, 0); byte_count > 0)
+      write.ranges = unite_ranges(write.ranges, {{attributes_.size, attributes_.size + byte_count}});
+  }
+  supersede_unreported_writes({{reply->attributes.size, UINT64_MAX}}, reply->attributes.data_generation);
+  co_return reply;
+}
+
+Task<Result<ChangeContentsReply>> FileWriter::run_hole_punch(Operation operation, ByteRange range) {
+  Result<ChangeContentsReply> reply = co_await operation();
+  if (reply) supersede_unreported_writes({range}, reply->attributes.data_generation);
+  co_return reply;
 }
 
 // Later bytes are discarded too, so that an append never lands after a gap.
@@ -78,45 +160,41 @@ Task<> FileWriter::discard_buffers(Error error) {
 
   ++failure_count_;
   last_failure_ = add_context(std::move(error), "buffered writes were not saved");
-  unsaved_credentials_ = credentials;
-  unsaved_write_.base_generation = attributes_.data_generation;
-  std::vector<ByteRange> ranges(unsaved_write_.ranges.begin(), unsaved_write_.ranges.end());
-  const auto add_change = [&](const Change& change) {
-    uninformed_caller_ids_.insert(change.caller_ids.begin(), change.caller_ids.end());
-    if (!change.chunk_index) {
-      unsaved_write_.appended_byte_count += change.buffer.get_byte_count();
-      return;
-    }
-    for (const ByteRange range : change.buffer.get_ranges())
-      ranges.push_back({change.base_offset + range.begin, change.base_offset + range.end});
-  };
-  for (const auto& change : queue_) add_change(*change);
-  for (const auto& [index, change] : open_chunks_) add_change(*change);
-  if (open_append_) add_change(*open_append_);
-  std::ranges::sort(ranges, {}, &ByteRange::begin);
-  unsaved_write_.ranges.clear();
-  for (const ByteRange range : ranges) append_range(unsaved_write_.ranges, range);
+  record_unreported_writes();
 
   const uint64_t failed_sequence = queue_.front()->sequence;
   open_chunks_.clear();
   open_append_.reset();
   write_back_deadline_ = TimePoint::max();
   std::erase_if(queue_, [](const auto& change) { return !change->operation; });
-  if (std::ranges::includes(caller_ids_, uninformed_caller_ids_)) co_return;
-  // The mark takes the position of the failed change, so that a flush waits for it.
-  mark_unsaved_bytes();
-  queue_.back()->sequence = failed_sequence;
-  std::ranges::rotate(queue_, queue_.end() - 1);
+  const auto operation_count = static_cast<ptrdiff_t>(queue_.size());
+  absl::btree_set<uint64_t> removed_caller_ids;
+  for (const auto& [caller_id, unreported] : unreported_writes_) {
+    if (!caller_ids_.contains(caller_id)) removed_caller_ids.insert(caller_id);
+  }
+  for (const uint64_t caller_id : removed_caller_ids) mark_unsaved_bytes(caller_id);
+  // The marks take the position of the failed change, so that a flush waits for them.
+  for (auto mark = queue_.begin() + operation_count; mark != queue_.end(); ++mark)
+    (*mark)->sequence = failed_sequence;
+  std::ranges::rotate(queue_, queue_.begin() + operation_count);
+}
+
+void FileWriter::mark_unsaved_bytes(uint64_t caller_id) {
+  while (auto entry = unreported_writes_.extract(caller_id)) {
+    auto& [credentials, write] = entry.mapped();
+    const bool has_bytes = !write.ranges.empty() || write.appended_byte_count > 0;
+    const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
+    spdlog::error("{}; no call has reported this{}", error.message,
+                  has_bytes ? ", so the bytes are marked as lost" : "");
+    if (!context_.unreported_failure) context_.unreported_failure = error;
+    if (!has_bytes) continue;
+    enqueue_operation(
+        std::bind_front(&FileWriter::send_unsaved_write, this, std::move(credentials), std::move(write)));
+  }
 }
 
 void FileWriter::mark_unsaved_bytes() {
-  if (uninformed_caller_ids_.empty()) return;
-  uninformed_caller_ids_.clear();
-  const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
-  spdlog::error("{}; no call has reported this, so the bytes are marked as lost", error.message);
-  if (!context_.unreported_failure) context_.unreported_failure = error;
-  enqueue_operation(std::bind_front(&FileWriter::send_unsaved_write, this, unsaved_credentials_,
-                                    std::exchange(unsaved_write_, {})));
+  while (!unreported_writes_.empty()) mark_unsaved_bytes(unreported_writes_.begin()->first);
 }
 
 Task<Result<ChangeContentsReply>> FileWriter::send_unsaved_write(Credentials credentials,
@@ -126,7 +204,7 @@ Task<Result<ChangeContentsReply>> FileWriter::send_unsaved_write(Credentials cre
   Result<ChangeContentsReply> reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
   if (reply || reply.has_error_code(ErrorCode::kStaleHandle)) co_return reply;
   spdlog::error("cannot mark the unsaved bytes of inode {} as lost: {}", inode_id_, reply.error().message);
-  if (is_outage(reply.error().code)) {
+  if (is_shard_outage(reply.error().code)) {
     context_.retry_tasks.spawn(
         resend_unsaved_write(shared_from_this(), std::move(credentials), std::move(write)));
   }
@@ -140,7 +218,7 @@ Task<> FileWriter::resend_unsaved_write([[maybe_unused]] std::shared_ptr<FileWri
   while (true) {
     co_await sleep_for(kResendDelay);
     const auto reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
-    if (reply || !is_outage(reply.error().code)) co_return;
+    if (reply || !is_shard_outage(reply.error().code)) co_return;
   }
 }
 

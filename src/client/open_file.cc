@@ -72,6 +72,13 @@ Status OpenFile::Handle::report_new_failure() const {
   return writer->has_unreported_failure(caller) ? writer->report_failure(caller) : Status();
 }
 
+Task<Status> OpenFile::Handle::sync(bool is_reported) const {
+  RIDGE_CO_TRY(require_access(0));
+  const Status status = co_await writer->sync(caller, is_reported);
+  if (!status) co_return co_await describe_error(status.error());
+  co_return {};
+}
+
 Task<Error> OpenFile::Handle::describe_error(Error error) const {
   if (!path.empty()) co_return add_context(std::move(error), path);
   const InodeId inode_id = writer->get_committed_attributes().inode_id;
@@ -214,18 +221,17 @@ Task<bool> OpenFile::flush() {
 }
 
 Task<> OpenFile::mark_unsaved_bytes() {
-  handle_->writer->mark_unsaved_bytes();
+  handle_->writer->mark_unsaved_bytes(handle_->caller.id);
   co_await handle_->writer->flush();
 }
 
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
 
-Task<Status> OpenFile::sync() {
-  RIDGE_CO_TRY(handle_->require_access(0));
-  const Status status = co_await handle_->writer->sync(handle_->caller);
-  if (!status) co_return co_await handle_->describe_error(status.error());
-  co_return {};
-}
+Status OpenFile::report_failure() { return handle_->writer->report_failure(handle_->caller); }
+
+Task<Status> OpenFile::sync() { return handle_->sync(/*is_reported=*/true); }
+
+Task<Status> OpenFile::sync_without_report() { return handle_->sync(/*is_reported=*/false); }
 
 Task<Status> OpenFile::close() {
   RIDGE_CO_TRY(handle_->require_access(0));

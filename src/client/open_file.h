@@ -23,7 +23,7 @@ Status check_append_size(uint64_t size);
 // Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All
 // handles of one inode in one Client share that buffer and read their own writes. If buffered bytes cannot be
 // committed, all of them are discarded, and every later write, sync and close of the handles that were open
-// at that time returns the error. If a handle that wrote some of them never returns it, they are marked as
+// at that time returns the error. If a handle ends without having returned it, its bytes are marked as
 // lost: every client's reads of them fail, and `ridge lost list` names the file.
 //
 // Calls may run concurrently, and are safe to cancel: a cancelled change may still take effect, in order.
@@ -69,6 +69,10 @@ class OpenFile {
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.
   Task<Status> sync();
+  // The same for a result that may not reach the application: a failed save still needs a report or a mark.
+  Task<Status> sync_without_report();
+  // Returns the last failed save since the open, which then counts as reported.
+  Status report_failure();
   // Waits until the buffered writes are committed or discarded. Returns true if bytes of this handle were
   // discarded, and none of its calls has returned the error yet.
   Task<bool> flush();

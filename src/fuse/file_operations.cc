@@ -56,15 +56,19 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
     std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
   request.count_written_bytes(size);
+  if (info.writepage == 0) {
+    handle->writer_owner_ids.insert(info.lock_owner);
+    request.get_context().unflushed_handles[info.lock_owner].try_emplace(info.fh, handle);
+  }
   // For O_APPEND the kernel's offset is only the size that this host saw last.
   if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
-    RIDGE_CO_TRY(co_await handle->file.append(std::move(data)));
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.append(std::move(data))));
   } else {
     const WriteSource source = info.writepage != 0 ? WriteSource::kMapping : WriteSource::kCall;
-    RIDGE_CO_TRY(co_await handle->file.write(offset, std::move(data), source));
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.write(offset, std::move(data), source)));
   }
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
-  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await handle->file.sync());
+  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.sync()));
   InodeRefresher& refresher = request.get_context().refresher;
   if (!handle->is_leased) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
   // A refresh itself waits for the write-back of mapped pages.
@@ -96,8 +100,11 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     }
     data = data.slice(0, size);
   }
-  if (!data.empty()) RIDGE_CO_TRY(co_await destination_handle->file.write(destination_offset, data));
-  if (destination_handle->is_synchronous) RIDGE_CO_TRY(co_await destination_handle->file.sync());
+  if (!data.empty())
+    RIDGE_CO_TRY(
+        co_await request.run_until_abandoned(destination_handle->file.write(destination_offset, data)));
+  if (destination_handle->is_synchronous)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(destination_handle->file.sync()));
   co_await prepare_write_reply(request, destination_handle->file, destination_offset + data.size());
   request.reply(fuse_reply_write, data.size());
   co_return {};
@@ -113,23 +120,43 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
-  co_return co_await handle->file.sync();
+  co_return co_await request.run_until_abandoned(handle->file.sync());
+}
+
+void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t handle_id) {
+  const auto entry = context.unflushed_handles.find(owner_id);
+  if (entry == context.unflushed_handles.end()) return;
+  entry->second.erase(handle_id);
+  if (entry->second.empty()) context.unflushed_handles.erase(entry);
+}
+
+// A failed save counts as reported only by a close(2) of the process that opened the file or of one that
+// wrote it. Otherwise it stays for the other descriptors of the handle, and the RELEASE marks it.
+Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id) {
+  if (co_await handle.file.flush() && (handle.writer_owner_ids.contains(owner_id) ||
+                                       is_same_process(request.get_thread_id(), handle.opening_thread_id))) {
+    ThreadPool& threads = request.get_context().notification_threads;
+    const CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
+    if (call == CloseCall::kExplicit) co_return co_await request.run_until_abandoned(handle.file.sync());
+    // Nothing waits for the RELEASE, so a program that starts after this one could read before that mark.
+    if (call == CloseCall::kImplicit &&
+        !co_await may_have_writable_descriptor(handle.file.get_inode_id(), threads))
+      co_await handle.file.mark_unsaved_bytes();
+  }
+  co_return co_await handle.file.sync_without_report();
 }
 
 // Each close of a descriptor waits for this request, but only close(2) gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
+  forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   Status sync_status;
-  if (handle->file.is_writable()) {
-    if (co_await handle->file.flush() &&
-        co_await is_closing_implicitly(request.get_thread_id(), request.get_context().notification_threads))
-      co_await handle->file.mark_unsaved_bytes();
-    sync_status = co_await handle->file.sync();
-  }
+  if (handle->file.is_writable()) sync_status = co_await save_on_close(request, *handle, owner_id);
+  request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   co_return sync_status ? unlock_status : sync_status;
 }
@@ -140,7 +167,9 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
   const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
   handle->file.stop_reporting();
-  if (!handle->lock_owners.empty()) co_await release_handle_locks(request.get_context(), *handle);
+  for (const uint64_t owner_id : handle->writer_owner_ids)
+    forget_unflushed_handle(request.get_context(), owner_id, handle_id);
+  co_await release_handle_locks(request.get_context(), *handle, handle_id);
   co_return co_await handle->file.close();
 }
 
@@ -151,11 +180,13 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   }
   const auto handle = get_handle(request, handle_id);
   const Credentials credentials = request.get_credentials();
-  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) RIDGE_CO_TRY(co_await handle->file.check_space(range));
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
-  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) RIDGE_CO_TRY(co_await handle->file.punch_hole(range));
+  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.punch_hole(range)));
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),

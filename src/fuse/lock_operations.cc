@@ -11,45 +11,68 @@ namespace {
 // opens the file right afterwards can meet that lock. A conflict is reported only if it lasts this long.
 constexpr Duration kFlockRetryDelay = 50ms;
 
-// The kernel has checked that the descriptor permits the lock.
-const Credentials kPrecheckedCredentials{.is_prechecked = true};
+// The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
+Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
+  for (const auto changes = context.abandoned_changes; const auto& finished : changes)
+    co_await finished->wait();
+  co_return co_await file.sync_without_report();
+}
 
-// The next owner must read what this one wrote. The lock is released even if the save fails.
-Task<Status> save_and_unlock(Client& client, OpenFile& file, FileLock lock) {
-  const Status save_status = co_await file.sync();
-  RIDGE_CO_TRY(co_await client.get_namespace().set_lock(kPrecheckedCredentials, file.get_inode_id(), lock));
+// The lock is released even if the save fails.
+Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
+  const Status save_status = co_await finish_guarded_changes(context, file);
+  RIDGE_CO_TRY(co_await context.locks.unlock_range(file.get_inode_id(), lock));
   co_return save_status;
 }
 
-Task<Status> acquire_lock(MountContext& context, OpenFile& file, FileLock lock, bool should_wait) {
+Task<> unlock_in_background(LockTable& locks, InodeId inode_id, FileLock lock) {
+  std::ignore = co_await locks.unlock_range(inode_id, lock);
+}
+
+// Returns the file's failed save instead of the error `status`, if there is one and the caller is waiting.
+Status report_save_failure(const Request& request, OpenFile& file, Status status) {
+  if (!status && !request.is_abandoned()) RIDGE_TRY(file.report_failure());
+  return status;
+}
+
+Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
+  MountContext& context = request.get_context();
   const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
   co_await wait_for_lock_releases(context, inode_id);
-  NamespaceClient& names = context.client.get_namespace();
-  // It may replace an exclusive lock, and so admit readers.
-  if (lock.mode == LockMode::kShared && names.may_hold_lock(inode_id, lock.kind, lock.owner_id))
-    RIDGE_CO_TRY(co_await file.sync());
-  Status status = co_await names.set_lock(kPrecheckedCredentials, inode_id, lock, should_wait);
-  if (lock.kind != LockKind::kFlock || !status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
-  co_await sleep_for(kFlockRetryDelay);
-  co_return co_await names.set_lock(kPrecheckedCredentials, inode_id, lock);
+  if (lock.mode != LockMode::kShared || context.locks.get_held_mode(inode_id, lock) != LockMode::kExclusive)
+    co_return {};
+  // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
+  request.mark_as_lock_change(/*is_lock_wait=*/false);
+  co_return report_save_failure(request, file, co_await finish_guarded_changes(context, file));
 }
 
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
+  OpenFile& file = handle->file;
+  request.mark_as_lock_change(should_wait && lock.mode != LockMode::kUnlocked);
   if (lock.mode == LockMode::kUnlocked)
-    co_return co_await save_and_unlock(context.client, handle->file, lock);
-  // Before the call, because an interrupted request may still take the lock.
-  handle->lock_owners.emplace(lock.kind, lock.owner_id);
-  Task<Status> acquisition = acquire_lock(context, handle->file, lock, should_wait);
-  if (should_wait) acquisition = request.run_until_interrupted(std::move(acquisition));
-  co_return co_await acquisition;
+    co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
+  RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
+  for (bool is_retry = false;; is_retry = true) {
+    const Status status = co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock,
+                                                          [&request] { return request.is_abandoned(); });
+    if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
+    if (should_wait) {
+      RIDGE_CO_TRY(co_await request.run_until_interrupted(
+          request.get_namespace().wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock)));
+    } else if (lock.kind == LockKind::kFlock && !is_retry) {
+      co_await sleep_for(kFlockRetryDelay);
+    } else {
+      co_return status;
+    }
+  }
 }
 
 Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
   request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
-                  co_await request.get_namespace().test_lock(kPrecheckedCredentials, inode_id, lock));
+                  co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock));
   struct flock result = to_flock(conflict.value_or(lock));
   if (!conflict) result.l_type = F_UNLCK;
   request.reply(fuse_reply_lock, &result);
@@ -63,24 +86,36 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
 }
 
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
-  handle.lock_owners.erase({LockKind::kPosix, owner_id});
+  const FileLock lock{.owner_id = owner_id};
   const InodeId inode_id = handle.file.get_inode_id();
-  if (!context.client.get_namespace().may_hold_lock(inode_id, LockKind::kPosix, owner_id)) co_return {};
-  co_return co_await save_and_unlock(context.client, handle.file, {.owner_id = owner_id});
+  if (!context.locks.has_owner(inode_id, lock)) co_return {};
+  if (context.locks.get_held_mode(inode_id, lock) == LockMode::kUnlocked) {
+    context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
+    co_return {};
+  }
+  // A process that exits closes its descriptors in ascending order, so a lock file can precede its data
+  // files.
+  if (const auto entry = context.unflushed_handles.extract(owner_id); !entry.empty()) {
+    for (const auto& [handle_id, reference] : entry.mapped()) {
+      if (const std::shared_ptr<FileHandle> written_handle = reference.lock())
+        std::ignore = co_await written_handle->file.sync_without_report();
+    }
+  }
+  co_return co_await save_and_unlock(context, handle.file, lock);
 }
 
-Task<> release_handle_locks(MountContext& context, FileHandle& handle) {
+Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id) {
   const InodeId inode_id = handle.file.get_inode_id();
+  if (!context.locks.has_handle(inode_id, handle_id)) co_return;
   context.unlocking_inode_ids.insert(inode_id);
   const absl::Cleanup finish_unlock = [&] {
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };
-  for (const auto& [kind, owner_id] : std::exchange(handle.lock_owners, {})) {
-    const Status status =
-        co_await save_and_unlock(context.client, handle.file, {.kind = kind, .owner_id = owner_id});
-    if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
-  }
+  // A failed save is marked.
+  std::ignore = co_await finish_guarded_changes(context, handle.file);
+  const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);
+  if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

@@ -14,6 +14,7 @@
 #include "fuse/directory_placer.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/load_recorder.h"
+#include "fuse/lock_table.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
 #include "fuse/query_service.h"
@@ -48,8 +49,9 @@ struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
-  // The owners that took a lock through this handle, and have not closed it since.
-  absl::btree_set<std::pair<LockKind, uint64_t>> lock_owners;
+  pid_t opening_thread_id = 0;
+  // The descriptor tables that have written through this handle.
+  absl::btree_set<uint64_t> writer_owner_ids;
   bool is_leased = false;
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
@@ -93,6 +95,11 @@ struct MountContext {
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
+  LockTable locks{client.get_namespace()};
+  // For each descriptor table, the handles that it has written and not closed since, by their ids.
+  absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;
+  // One for each change that is still running although its caller was killed. It is set when the change ends.
+  std::vector<std::shared_ptr<Event>> abandoned_changes;
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;

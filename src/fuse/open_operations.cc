@@ -9,8 +9,10 @@ constexpr int kExecuteFlag = 0x20;
 
 bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) != O_WRONLY; }
 
-void register_file(MountContext& context, OpenFile file, fuse_file_info& info) {
+void register_file(const Request& request, OpenFile file, fuse_file_info& info) {
+  MountContext& context = request.get_context();
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
+  handle->opening_thread_id = request.get_thread_id();
   handle->is_leased = is_readable(info);
   info.fh = context.files.add(handle);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
@@ -65,7 +67,7 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   // The caller may have called mknod(2), and opens the file later.
   if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, create.recall_count));
-  register_file(request.get_context(), std::move(*file), info);
+  register_file(request, std::move(*file), info);
   if (create.batchers != nullptr)
     expect_save(request, info.fh, create.batchers->saves, create.batchers->creates);
   finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), has_changed);
@@ -106,7 +108,7 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
       (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);
   }
-  register_file(context, std::move(file), info);
+  register_file(request, std::move(file), info);
   finish_open(context, info.fh, request.reply(fuse_reply_open, &info), has_changed && is_truncating);
   co_return {};
 }
@@ -132,7 +134,7 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   WriteBatchers& batchers = get_create_batchers(request, link);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
     const fuse_entry_param entry = to_entry(file->get_cached_attributes());
-    register_file(context, std::move(*file), info);
+    register_file(request, std::move(*file), info);
     context.pending_creates.record_deferred_create();
     expect_save(request, info.fh, batchers.saves, batchers.saves);
     finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
@@ -153,7 +155,7 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
   const fuse_entry_param entry = to_entry(file.get_cached_attributes());
   co_await context.page_cache.prepare_size_reply(file.get_inode_id(), entry.attr.st_size);
-  register_file(context, std::move(file), info);
+  register_file(request, std::move(file), info);
   expect_save(request, info.fh, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(), context.files.get(info.fh));
   finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);

@@ -21,7 +21,7 @@ std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t hand
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
-Task<> release_handle_locks(MountContext& context, FileHandle& handle);
+Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id);
 // Waits until no release_handle_locks() is running for the file.
 Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id);
 

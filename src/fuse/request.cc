@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kGroupCacheTime = 1s;
 // Programs do not expect EINTR from files, so a timer or SIGCHLD ends only a wait that outlasts a failover.
 constexpr Duration kInterruptGraceTime = 10s;
+// A lock request that is in flight may still succeed. Undoing each would starve a program with a fast timer.
+constexpr Duration kLockRequestGraceTime = 1s;
 constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kLogInterval = 200ms;
 
@@ -24,22 +26,33 @@ constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (si
 struct PendingSignals {
   bool is_fatal = false;
   bool has_sigint = false;
+  bool has_handler = false;  // Also if the mount cannot see the thread.
 };
 
 PendingSignals read_pending_signals(pid_t thread_id) {
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  if (!status) return {.has_handler = true};
   uint64_t pending_mask = 0;
   uint64_t caught_mask = 0;
   for (std::string line; std::getline(status, line);) {
     const auto parse_mask = [&line] { return std::strtoull(line.c_str() + line.find(':') + 1, nullptr, 16); };
     if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending_mask |= parse_mask();
-    if (line.starts_with("SigBlk:")) pending_mask &= ~parse_mask();
+    if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:")) pending_mask &= ~parse_mask();
     if (line.starts_with("SigCgt:")) caught_mask = parse_mask();
   }
   // The kernel adds SIGKILL for each signal that ends the process, except for those that dump core.
-  constexpr uint64_t kFatalMask = get_signal_bit(SIGKILL) | get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT);
-  return {.is_fatal = (pending_mask & ~caught_mask & kFatalMask) != 0,
-          .has_sigint = (pending_mask & get_signal_bit(SIGINT)) != 0};
+  uint64_t fatal_mask = 0;
+  for (const int signal_number :
+       {SIGKILL, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS})
+    fatal_mask |= get_signal_bit(signal_number);
+  return {.is_fatal = (pending_mask & ~caught_mask & fatal_mask) != 0,
+          .has_sigint = (pending_mask & get_signal_bit(SIGINT)) != 0,
+          .has_handler = (pending_mask & caught_mask) != 0};
+}
+
+Task<> store_status(Task<Status> task, std::optional<Status>& status, Condition& finished) {
+  status = co_await task;
+  finished.notify_all();
 }
 
 std::vector<uint32_t> read_supplementary_groups(fuse_req_t request) {
@@ -65,6 +78,7 @@ Request::Request(fuse_req_t request)
 
 Request::~Request() {
   reply(fuse_reply_err, EIO);
+  finish_abandoned_change();
   // A release has no caller, and would count as a request of root.
   if (load_caller_ != nullptr && (caller_.pid != 0 || caller_.uid != 0 || read_bytes_ + written_bytes_ > 0))
     context_.load_recorder.record_load(*load_caller_,
@@ -129,16 +143,37 @@ void Request::finish(const Status& status) {
 
 Task<Status> Request::run_until_interrupted(Task<Status> task) {
   load_caller_.reset();  // The wait is no latency.
+  return run_until_set(std::move(task), is_interrupted_);
+}
+
+Task<Status> Request::run_until_set(Task<Status> task, const bool& should_cancel) {
   std::optional<Status> status;
   TaskGroup group;
-  group.spawn(store_result(std::move(task), status, &wait_ended_));
-  co_await wait_ended_.wait();
+  if (!should_cancel) group.spawn(store_status(std::move(task), status, state_changed_));
+  while (!status && !should_cancel) co_await state_changed_.wait();
   co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
+}
+
+void Request::mark_as_lock_change(bool is_lock_wait) {
+  kind_ = is_lock_wait ? Kind::kLockWait : Kind::kLockChange;
+  finish_abandoned_change();
+}
+
+void Request::finish_abandoned_change() {
+  if (change_finished_ == nullptr) return;
+  change_finished_->set();
+  std::erase(context_.abandoned_changes, std::exchange(change_finished_, nullptr));
+}
+
+void Request::mark_as_abandoned() {
+  is_abandoned_ = true;
+  state_changed_.notify_all();
 }
 
 void Request::handle_interrupt(fuse_req_t /*request*/, void* self) {
   Request& request = *static_cast<Request*>(self);
-  request.wait_ended_.set();
+  request.is_interrupted_ = true;
+  request.state_changed_.notify_all();
   if (request.interrupt_monitor_.size() == 0)
     request.interrupt_monitor_.spawn(request.abandon_after_interrupt());
 }
@@ -146,12 +181,23 @@ void Request::handle_interrupt(fuse_req_t /*request*/, void* self) {
 // The kernel reports only the first signal, and even SIGKILL waits for the reply, so later signals are
 // polled.
 Task<> Request::abandon_after_interrupt() {
-  const TimePoint deadline = get_time() + kInterruptGraceTime;
-  while (true) {
+  const TimePoint interrupt_time = get_time();
+  if (read_pending_signals(caller_.pid).is_fatal) mark_as_abandoned();
+  const auto should_abandon = [&](PendingSignals signals) {
+    const Duration elapsed_time = get_time() - interrupt_time;
+    if (is_abandoned_ || signals.is_fatal) return true;
+    if (kind_ == Kind::kLockWait) return elapsed_time >= kLockRequestGraceTime;
+    return kind_ == Kind::kRepeatable &&
+           (signals.has_sigint || (signals.has_handler && elapsed_time >= kInterruptGraceTime));
+  };
+  // The first wait also ends libfuse's callback, which must not reply.
+  co_await sleep_for(kSignalPollInterval);
+  while (request_ != nullptr && !should_abandon(read_pending_signals(caller_.pid)))
     co_await sleep_for(kSignalPollInterval);
-    const PendingSignals signals = read_pending_signals(caller_.pid);
-    if (signals.is_fatal || (is_repeatable_ && (signals.has_sigint || get_time() >= deadline))) break;
-  }
+  if (request_ == nullptr) co_return;
+  mark_as_abandoned();
+  if (kind_ == Kind::kChange)
+    change_finished_ = context_.abandoned_changes.emplace_back(std::make_shared<Event>());
   reply(fuse_reply_err, EINTR);
 }
 

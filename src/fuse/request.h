@@ -19,6 +19,7 @@ inline Link to_link(fuse_req_t request, NodeId directory, const char* name) {
 // One request of the kernel. It sends exactly one reply.
 //
 // A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
+// It starts no change in run_until_abandoned(), and the mount releases no lock before its other changes end.
 class Request {
  public:
   explicit Request(fuse_req_t request);
@@ -49,11 +50,25 @@ class Request {
 
   // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
   // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
-  void mark_as_repeatable() { is_repeatable_ = true; }
+  void mark_as_repeatable() { kind_ = Kind::kRepeatable; }
+  // For a request that only takes or releases locks from now on. With `is_lock_wait`, any signal ends the
+  // wait.
+  void mark_as_lock_change(bool is_lock_wait);
+  // True once the caller cannot get the handler's result: it is being killed, or has got EINTR.
+  bool is_abandoned() const { return is_abandoned_; }
   // Returns the result of `task`, or cancels it and returns kInterrupted when the caller gets any signal.
   Task<Status> run_until_interrupted(Task<Status> task);
+  // The same once is_abandoned() holds.
+  Task<Status> run_until_abandoned(Task<Status> task) {
+    return run_until_set(std::move(task), is_abandoned_);
+  }
 
  private:
+  enum class Kind : uint8_t { kChange, kRepeatable, kLockChange, kLockWait };
+
+  Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
+  void mark_as_abandoned();
+  void finish_abandoned_change();
   static void handle_interrupt(fuse_req_t request, void* self);
   void resolve_node_move();
   Task<> abandon_after_interrupt();
@@ -66,8 +81,11 @@ class Request {
   TimePoint start_time_ = get_time();
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
-  bool is_repeatable_ = false;
-  Event wait_ended_;
+  Kind kind_ = Kind::kChange;
+  bool is_interrupted_ = false;
+  bool is_abandoned_ = false;
+  Condition state_changed_;
+  std::shared_ptr<Event> change_finished_;  // The entry in MountContext::abandoned_changes, or null.
   TaskGroup interrupt_monitor_;
 };
 

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -23,6 +25,11 @@ constexpr Duration kRunningPollInterval = 100us;
 constexpr Duration kMaxPreemptionTime = 1s;
 constexpr int kMaxPollCount = 20'000;
 constexpr int64_t kNoSystemCall = -1;
+// The last is close of 32-bit x86 and Arm programs.
+constexpr std::array<int64_t, 4> kExplicitCloseCalls = {kNoSystemCall, SYS_close, SYS_io_uring_enter, 6};
+constexpr Duration kBlockedPollInterval = 100ms;
+constexpr int kBlockedPollCount = 10;
+constexpr Duration kDescriptorSearchTimeout = 5s;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
@@ -66,13 +73,58 @@ bool is_exiting(pid_t thread_id) {
   return (flags & kExitingFlag) != 0;
 }
 
-// Returns nullopt if the thread sleeps or has ended. The formats are those of proc_pid_stat(5) and of the
-// kernel's sched-stats.rst.
-std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
+// `state` is a letter of proc_pid_stat(5).
+bool has_thread_state(pid_t thread_id, char state) {
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), line, '\0');
   const size_t name_end = line.rfind(')');
-  if (name_end == std::string::npos || line.compare(name_end, 3, ") R") != 0) return std::nullopt;
+  return name_end != std::string::npos && name_end + 2 < line.size() && line[name_end + 2] == state;
+}
+
+// On some kernels, execve(2) closes descriptors under a lock that a read of /proc/TID/syscall waits for, in
+// state D. A read that is only late, for lack of a thread or a CPU, is in another state.
+Task<bool> is_holding_exec_lock(pid_t thread_id, ThreadPool& threads) {
+  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
+  const auto read_byte = [thread_id, reader_id] {
+    *reader_id = ::gettid();
+    return std::ifstream(fmt::format("/proc/{}/syscall", thread_id)).get();
+  };
+  std::optional<int> result;
+  Event finished;
+  TaskGroup group;
+  group.spawn(store_result(threads.run(read_byte), result, &finished));
+  for (int blocked_count = 0; !result && blocked_count < kBlockedPollCount;) {
+    co_await finished.wait_until(get_time() + kBlockedPollInterval);
+    blocked_count = has_thread_state(*reader_id, 'D') ? blocked_count + 1 : 0;
+  }
+  co_return !result;
+}
+
+// The format is that of proc_pid_fdinfo(5). Unlike a stat(2) of the descriptor, it asks no file system.
+bool is_writable_descriptor(const std::filesystem::path& info_path, InodeId inode_id) {
+  std::ifstream info(info_path);
+  int flags = 0;
+  for (std::string word; info >> word;) {
+    if (word == "flags:") info >> std::oct >> flags >> std::dec;
+    if (uint64_t number = 0; word == "ino:" && info >> number)
+      return InodeId{number} == inode_id && (flags & O_ACCMODE) != O_RDONLY;
+  }
+  return false;
+}
+
+// The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error))
+    paths.push_back(entry->path());
+  return paths;
+}
+
+// Returns nullopt if the thread sleeps or has ended. The format is that of the kernel's sched-stats.rst.
+std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
+  if (!has_thread_state(thread_id, 'R')) return std::nullopt;
   uint64_t cpu_time_ns = 0;
   if (!(std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> cpu_time_ns)) return std::nullopt;
   return cpu_time_ns;
@@ -111,14 +163,29 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   }
 }
 
-Task<bool> is_closing_implicitly(pid_t thread_id, ThreadPool& threads) {
-  // On older kernels, execve(2) closes descriptors under a lock that a read of this file waits for.
-  const auto wait_for_exec = [thread_id] { std::ifstream(fmt::format("/proc/{}/syscall", thread_id)).get(); };
-  if (!co_await with_timeout(kMaxPreemptionTime, threads.run(wait_for_exec))) co_return true;
+bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
+  return ::access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
+}
+
+Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads) {
+  if (thread_id == 0) co_return CloseCall::kUnknown;
+  if (co_await is_holding_exec_lock(thread_id, threads)) co_return CloseCall::kImplicit;
   // A thread that was killed during its close may be gone.
-  if (is_exiting(thread_id) || (thread_id != 0 && ::getpgid(thread_id) < 0)) co_return true;
+  if (is_exiting(thread_id) || ::getpgid(thread_id) < 0) co_return CloseCall::kImplicit;
   const int64_t number = (co_await read_system_call(thread_id)).number;
-  co_return number != kNoSystemCall&& number != SYS_close&& number != SYS_io_uring_enter;
+  co_return std::ranges::count(kExplicitCloseCalls, number) > 0 ? CloseCall::kExplicit : CloseCall::kImplicit;
+}
+
+Task<bool> may_have_writable_descriptor(InodeId inode_id, ThreadPool& threads) {
+  const auto search_processes = [inode_id] {
+    for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
+      for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
+        if (is_writable_descriptor(info_path, inode_id)) return true;
+      }
+    }
+    return false;
+  };
+  co_return (co_await with_timeout(kDescriptorSearchTimeout, threads.run(search_processes))).value_or(true);
 }
 
 Task<AccessMask> get_special_file_access(pid_t thread_id) {

@@ -21,9 +21,18 @@ Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id);
 // Waits, for at most a second, until each thread sleeps or has had CPU time. They need not wait for a reply.
 Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 
-// True if the thread closes a descriptor by exiting, or by a call that drops the result, such as dup2(2).
-// Only the first is known if the mount may not inspect the thread.
-Task<bool> is_closing_implicitly(pid_t thread_id, ThreadPool& threads);
+// False also if one of the threads has ended or is outside the mount's PID namespace.
+bool is_same_process(pid_t thread_id, pid_t other_thread_id);
+
+enum class CloseCall : uint8_t {
+  kExplicit,  // close(2). Also any call of a live thread that the mount may not inspect.
+  kImplicit,  // The thread exits, or its call drops the result, as dup2(2) and execve(2) do.
+  kUnknown,   // The thread is outside the mount's PID namespace.
+};
+Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads);
+
+// False if no process that the mount may inspect has the file open for writing.
+Task<bool> may_have_writable_descriptor(InodeId inode_id, ThreadPool& threads);
 
 // Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.

@@ -31,6 +31,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     leaders_[shard_.get_id()] = this;
+    tasks_.spawn(handle_deferred_reports());
   }
   ShardService(const ShardService&) = delete;
   ~ShardService() override { leaders_.erase(shard_.get_id()); }
@@ -38,8 +39,26 @@ class ShardService final : public LeaderService {
   void flush_deferred_writes(Transaction& transaction) override { shard_.flush_deferred_writes(transaction); }
 
   InodeLifetime& get_lifetime() { return namespace_.lifetime; }
+  // For a report that arrives while the group is blocked. It touches nothing that a transaction uses.
+  void defer_report(const Caller& caller, SessionId session_id, const SessionReport& report) {
+    deferred_reports_.insert_or_assign({session_id, caller.key_id}, DeferredReport{caller, report});
+    report_deferred_.notify_all();
+  }
 
  private:
+  struct DeferredReport {
+    Caller caller;
+    SessionReport report;
+  };
+
+  Task<> handle_deferred_reports() {
+    while (true) {
+      while (deferred_reports_.empty()) co_await report_deferred_.wait();
+      for (const auto& [key, deferred] : std::exchange(deferred_reports_, {}))
+        get_lifetime().handle_report(deferred.caller, key.first, deferred.report);
+    }
+  }
+
   Task<Result<EmptyReply>> handle_close_session(const Identity& identity, CloseSessionRequest request) {
     const auto close_session = [&](RequestContext& context) -> Result<EmptyReply> {
       RIDGE_TRY(shard_.get_sessions().close(context.transaction, context.caller, request.header));
@@ -71,6 +90,10 @@ class ShardService final : public LeaderService {
   FileStore files_;
   Namespace namespace_;
   RpcService service_;
+  absl::btree_map<std::pair<SessionId, uint64_t>, DeferredReport>
+      deferred_reports_;  // By session and key id.
+  Condition report_deferred_;
+  TaskGroup tasks_;
 };
 
 // The leader of a restored shard while it replays the change log. It serves no request.
@@ -132,10 +155,14 @@ class ShardHost::Implementation {
     KeepAliveReply reply;
     for (const SessionReport& report : request.reports) {
       LeaderTimestamp& timestamp = reply.timestamps.emplace_back();
-      if (is_group_blocked(report.shard_id)) continue;
+      const auto leader = leaders_.find(report.shard_id);
+      if (leader == leaders_.end()) continue;
+      if (is_group_blocked(report.shard_id)) {
+        leader->second->defer_report(caller, request.session_id, report);
+        continue;
+      }
       const DomainScope scope(get_task_domain(report.shard_id));
-      if (const auto leader = leaders_.find(report.shard_id); leader != leaders_.end())
-        timestamp = leader->second->get_lifetime().handle_report(caller, request.session_id, report);
+      timestamp = leader->second->get_lifetime().handle_report(caller, request.session_id, report);
     }
     co_return reply;
   }

@@ -342,11 +342,16 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
       co_return fences.record_acquisition(inode_id, *reply);
     }
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
-    const TestLockRequest wait_request{{request.header.credentials}, inode_id, lock, true};
-    for (TestLockReply test{lock}; test.conflict;) {
-      RIDGE_CO_ASSIGN(test, co_await caller_.call_read(shard_id, wait_request));
-    }
+    RIDGE_CO_TRY(co_await wait_for_lock(request.header.credentials, inode_id, lock));
   }
+}
+
+Task<Status> NamespaceClient::wait_for_lock(Credentials credentials, InodeId inode_id, FileLock lock) {
+  const TestLockRequest request{{std::move(credentials)}, inode_id, lock, true};
+  for (TestLockReply reply{lock}; reply.conflict;) {
+    RIDGE_CO_ASSIGN(reply, co_await caller_.call_read(get_shard_id(inode_id), request));
+  }
+  co_return {};
 }
 
 Task<Result<std::optional<FileLock>>> NamespaceClient::test_lock(Credentials credentials, InodeId inode_id,

@@ -83,10 +83,8 @@ class NamespaceClient {
   // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
   // close. After the session expired with a lock on the file, it returns kIo (lock_fences.h).
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
-  // False if releasing the owner's locks would send nothing.
-  bool may_hold_lock(InodeId inode_id, LockKind kind, uint64_t owner_id) const {
-    return lock_owners_.contains({inode_id, kind, owner_id});
-  }
+  // Returns once no other owner's lock conflicts with `lock`. It takes no lock.
+  Task<Status> wait_for_lock(Credentials credentials, InodeId inode_id, FileLock lock);
   // Returns a lock of another owner that conflicts with `lock`.
   Task<Result<std::optional<FileLock>>> test_lock(Credentials credentials, InodeId inode_id, FileLock lock);
 

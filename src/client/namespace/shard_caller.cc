@@ -98,6 +98,19 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
   return report;
 }
 
+// The map has the intended replicas. While they move, any other node can be the leader.
+std::set<Address> ShardCaller::list_report_addresses(ShardId shard_id, const ShardSession& session) const {
+  const ClusterMap& map = *connection_.get_map();
+  const std::vector<Address> replica_addresses = get_replica_addresses(map, shard_id);
+  std::set<Address> addresses(replica_addresses.begin(), replica_addresses.end());
+  if (session.leader_address) addresses.insert(*session.leader_address);
+  if (session.unanswered_report_count == 0) return addresses;
+  for (const MetaNodeInfo& node : map.meta_nodes) {
+    if (!node.is_removed || node.is_up) addresses.insert(get_replica_address(map, node, shard_id));
+  }
+  return addresses;
+}
+
 // A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the
 // thread.
 Task<> ShardCaller::send_keep_alives() {
@@ -113,8 +126,9 @@ Task<> ShardCaller::send_keep_alives() {
     for (const auto& [shard_id, session] : shard_sessions_) {
       if (to_integer(shard_id) >= map.shards.size()) continue;
       const SessionReport report = make_report(shard_id, *session);
-      for (const Address& address : get_replica_addresses(map, shard_id))
+      for (const Address& address : list_report_addresses(shard_id, *session))
         reports_by_address[{address.host, address.port}].push_back(report);
+      ++session->unanswered_report_count;
     }
     for (auto& [address, reports] : reports_by_address) {
       calls.spawn(send_keep_alive({address.first, address.second}, {session_id_, std::move(reports)}));
@@ -130,7 +144,10 @@ Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
   if (!reply || reply->timestamps.size() != request.reports.size()) co_return;
   for (size_t index = 0; index < request.reports.size(); ++index) {
     ShardSession& session = *shard_sessions_.at(request.reports[index].shard_id);
-    if (reply->timestamps[index].term == 0 || session.received_timestamp) continue;
+    if (reply->timestamps[index].term == 0) continue;
+    session.leader_address = address;
+    session.unanswered_report_count = 0;
+    if (session.received_timestamp) continue;
     session.received_timestamp = reply->timestamps[index];
     session.earlier_opens = std::exchange(session.new_opens, std::make_shared<char>());
   }

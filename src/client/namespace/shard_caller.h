@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <set>
 
 #include "client/namespace/lock_fences.h"
 #include "cluster/connection.h"
@@ -10,6 +11,13 @@
 #include "runtime/task_group.h"
 
 namespace ridge {
+
+// True for the errors of a mutation that may or may not have taken effect, and that a later attempt can
+// avoid.
+constexpr bool is_shard_outage(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kNotLeader ||
+         code == ErrorCode::kBusy || code == ErrorCode::kSessionExpired;
+}
 
 // One client's session. It numbers mutations so that each takes effect once, and keeps the session alive.
 // A session that expired is resumed by its next request, without its locks. Cancel all calls before
@@ -89,6 +97,9 @@ class ShardCaller {
     uint64_t minimum_issue_time_s = 0;
     Condition window_advanced;
     Condition mutation_started;
+    // The last thread that answered a keep-alive as the shard's leader, and the keep-alives sent since.
+    std::optional<Address> leader_address;
+    uint64_t unanswered_report_count = 0;
 
     // `received_timestamp` becomes `complete_until` once the opens that began before its arrival have ended.
     LeaderTimestamp complete_until;
@@ -115,6 +126,7 @@ class ShardCaller {
   Task<> update_minimum_issue_time(ShardId shard_id);
   Task<> close_shard_session(ShardId shard_id);
   SessionReport make_report(ShardId shard_id, ShardSession& session);
+  std::set<Address> list_report_addresses(ShardId shard_id, const ShardSession& session) const;
   Task<> send_keep_alives();
   Task<> send_keep_alive(Address address, KeepAliveRequest request);
 

@@ -82,6 +82,11 @@ def start_python(source: str, *arguments: Argument) -> Iterator[subprocess.Popen
             process.kill()
 
 
+def wait_for_blocked_request(process: subprocess.Popen[str]) -> None:
+    wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(("request_wait", "fuse_")),
+               "the program waits for the mount")
+
+
 @contextlib.contextmanager
 def pause_processes(*pids: int) -> Iterator[None]:
     with contextlib.ExitStack() as stack:

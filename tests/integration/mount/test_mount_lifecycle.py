@@ -5,7 +5,6 @@ import fcntl
 import os
 import random
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -15,7 +14,7 @@ from pathlib import Path
 import pytest
 from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
 from mount_support import (expect_error, is_mounted, mount_in_foreground, open_descriptor, run_program,
-                           start_python)
+                           start_python, wait_for_blocked_request)
 
 StartCluster = Callable[..., Cluster]
 
@@ -132,11 +131,6 @@ def test_programs_get_no_error_while_nodes_restart(start_cluster: StartCluster) 
         assert (second / name).read_bytes() == contents
 
 
-def wait_for_blocked_request(process: subprocess.Popen[str]) -> None:
-    wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(("request_wait", "fuse_")),
-               "the program waits for the mount")
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, signal_number: int) -> None:
     cluster = start_cluster(storage_count=1)
@@ -149,6 +143,21 @@ def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, si
         assert process.wait(45) == -signal_number
     cluster.run_local("resume", "meta-0")
     assert not path.exists()
+
+
+def test_stop_signal_does_not_end_a_wait(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    path = cluster.mount() / "file"
+    cluster.write_file("/file", b"")
+    cluster.run_local("pause", "meta-0")
+    with start_python("import os, sys; os.stat(sys.argv[1])", path) as process:
+        wait_for_blocked_request(process)
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        process.send_signal(signal.SIGCONT)
+        time.sleep(11)  # A handled signal would end the wait after 10 s.
+        cluster.run_local("resume", "meta-0")
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
 
 
 APPEND_SCRIPT = """

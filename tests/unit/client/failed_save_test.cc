@@ -86,6 +86,37 @@ SIMULATION_TEST_F(FailedSave, LeavesTheOldBytesIfItIsReported) {
   EXPECT_TRUE(has_bytes(co_await read_range(kWholeFile), "01234"));
 }
 
+SIMULATION_TEST_F(FailedSave, MarksOnlyTheBytesOfTheHandleThatDidNotReportIt) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await client->open_file(root_user, "/a", O_RDWR));
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
+  CO_ASSERT_OK(co_await other_handle.write(4, to_chain("yy")));
+  CO_ASSERT_OK(co_await file->write(8, to_chain("x")));
+  co_await run_storage_outage();
+  file.reset();
+  EXPECT_FALSE(co_await other_handle.close());
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4), [8, 9)"));
+  EXPECT_TRUE(has_bytes(co_await read_range({4, 8}), "4567"));
+}
+
+SIMULATION_TEST_F(FailedSave, MarksWhatTheLaterChangesOfItsClientHaveLeft) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await file->write(0, to_chain("xxxxxxxxxx")));
+  co_await run_storage_outage();
+  CO_ASSERT_ASSIGN(OpenFile successor, co_await client->open_file(root_user, "/a", O_RDWR));
+  for (int count = 0; count < 10; ++count) {
+    CO_ASSERT_OK(co_await successor.write(0, to_chain("ab")));
+    EXPECT_OK(co_await successor.read(0, 2));
+    CO_ASSERT_OK(co_await successor.sync());
+  }
+  CO_ASSERT_OK(co_await successor.punch_hole({4, 6}));
+  CO_ASSERT_OK(co_await successor.truncate(8));
+  EXPECT_THAT(co_await list_lost_ranges(), IsEmpty());
+  file.reset();
+  co_await sleep_for(1s);
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4), [6, 8)"));
+}
+
 SIMULATION_TEST_F(FailedSave, DoesNotMarkBytesThatWereSavedSince) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await file->write(2, to_chain("xxxx")));

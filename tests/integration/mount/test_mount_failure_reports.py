@@ -1,0 +1,140 @@
+"""Which calls report a failed save, and when its bytes are marked as lost instead."""
+
+import errno
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import Cluster, make_command, wait_until
+from mount_support import (PYTHON, expect_error, mount_in_foreground, requires_root, run_program,
+                           start_python, wait_for_blocked_request)
+
+OLD_CONTENTS = b"o" * 4096
+# Each script has overwritten the file's first bytes, and extended it past its quota.
+SCRIPT_PREFIX = """
+import errno, os, subprocess, sys
+def expect_failure(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        assert error.errno == errno.EDQUOT, error
+    else:
+        raise AssertionError(f"{function} succeeded")
+def run_child(function, *arguments):
+    if os.fork() == 0:
+        try:
+            function(*arguments)
+        finally:
+            os._exit(0)
+    os.wait()
+def wait_for_failure():
+    run_child(os.getpid)
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+os.pwrite(descriptor, b"n" * 500_000, 4096)
+os.pwrite(descriptor, b"n" * 100, 0)
+"""
+REPORTING_SCRIPTS = {
+    "child executes": "subprocess.run(['true']); expect_failure(os.fsync, descriptor)",
+    "child exits": "run_child(os.getpid); expect_failure(os.close, descriptor)",
+    "duplicate is replaced": "os.dup2(1, os.dup(descriptor)); expect_failure(os.close, descriptor)",
+    "ftruncate": "wait_for_failure(); os.ftruncate(descriptor, 4096); expect_failure(os.close, descriptor)",
+    "other descriptor writes": """
+wait_for_failure()
+with open(sys.argv[1], "r+b", buffering=0) as file:
+    file.write(b"oo")
+    assert os.pread(file.fileno(), 2, 0) == b"oo"
+expect_failure(os.close, descriptor)
+""",
+    "parent exits": """
+reader, writer = os.pipe()
+if os.fork() != 0:
+    os._exit(0)
+os.close(writer)
+os.read(reader, 1)
+expect_failure(os.fsync, descriptor)
+""",
+}
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """Has /limited/file, under a quota."""
+    cluster = start_cluster(storage_count=2)
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.write_file("/limited/file", OLD_CONTENTS)
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "64K")
+    return cluster
+
+
+def run_writer(mount_point: Path, source: str) -> None:
+    run_program(PYTHON, "-c", SCRIPT_PREFIX + source, mount_point / "limited/file")
+
+
+def wait_for_mark(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is lost", timeout_s=30)
+
+
+def unmount_and_read(cluster: Cluster, mount_point: Path, process: subprocess.Popen[bytes]) -> bytes:
+    """The mount sends all of its marks before it exits."""
+    run_program("fusermount3", "-u", "-z", mount_point)
+    process.wait()
+    return cluster.read_file("/limited/file")
+
+
+@pytest.mark.parametrize("name", REPORTING_SCRIPTS)
+def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: Path, name: str) -> None:
+    process = mount_in_foreground(cluster, mount_point)
+    run_writer(mount_point, REPORTING_SCRIPTS[name])
+    assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
+def test_close_of_a_child_does_not_report_the_failure_of_its_parent(cluster: Cluster) -> None:
+    first, second = cluster.mount(), cluster.mount()
+    run_writer(first, "run_child(os.close, descriptor); os._exit(0)")
+    wait_for_mark(cluster)
+    with expect_error(errno.EIO):
+        (second / "limited/file").read_bytes()
+
+
+@requires_root
+def test_failure_of_a_process_outside_the_pid_namespace_is_marked(cluster: Cluster, tmp_path: Path) -> None:
+    command = [b"unshare", b"--mount", b"--fork", b"--kill-child", b"--pid", b"--mount-proc",
+               *make_command("mount", "--foreground", tmp_path)]
+    with subprocess.Popen(command, env=cluster.environment) as container:
+        try:
+            mount_point = Path(f"/proc/{container.pid}/root{tmp_path}")
+            wait_until((mount_point / "limited").exists, "it is mounted")
+            run_writer(mount_point, "os._exit(0)")
+            wait_for_mark(cluster)
+        finally:
+            container.kill()
+
+
+def test_failure_is_marked_if_the_process_is_killed_in_fsync(cluster: Cluster) -> None:
+    path = cluster.mount() / "limited/file"
+    cluster.run_local("pause", "storage-0", "storage-1")
+    with start_python(SCRIPT_PREFIX + "print('written'); os.fsync(descriptor)", path) as writer:
+        assert writer.stdout.readline() == "written\n"
+        wait_for_blocked_request(writer)
+        time.sleep(0.2)  # The kernel would drop a request that the mount has not read.
+        writer.terminate()
+        wait_until(lambda: Path(f"/proc/{writer.pid}/cmdline").read_bytes() == b"", "the writer exits")
+        cluster.run_local("resume", "storage-0", "storage-1")
+    wait_for_mark(cluster)
+
+
+def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=4)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    cluster.write_file("/log", OLD_CONTENTS)
+    server_names = [name for mirror in cluster.get_layout("/log")["mirrors"] for name in mirror["servers"]]
+    cluster.run_local("kill", *server_names)
+    cluster.run("server", "fail", *server_names)
+    with open(cluster.mount() / "log", "a+b", buffering=0) as file:
+        file.write(b"record")
+        file.truncate(2 * len(OLD_CONTENTS))
+        os.fsync(file)
+        assert os.pread(file.fileno(), 6, len(OLD_CONTENTS)) == b"record"

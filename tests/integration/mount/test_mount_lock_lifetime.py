@@ -1,0 +1,180 @@
+"""An exclusive lock has one holder, and ends with it."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
+from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, take_lock, try_lock
+from mount_support import (PYTHON, open_descriptor, pause_processes, requires_root, run_program, start_python,
+                           wait_for_blocked_request)
+
+StartCluster = Callable[..., Cluster]
+OPEN_FLAGS = os.O_RDWR | os.O_CREAT
+SHARD_TIMEOUT_S = 60
+
+# Arguments: the path and the kind of lock.
+LOCK_SCRIPT = SCRIPT_PREFIX + """
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+signal.signal(signal.SIGUSR1, signal.default_int_handler)
+print("opened")
+input()
+try:
+    take_lock(descriptor, sys.argv[2])
+    print("locked")
+except KeyboardInterrupt:
+    print("interrupted")
+input()
+"""
+
+
+def continue_script(process: subprocess.Popen[str]) -> None:
+    print(file=process.stdin, flush=True)
+
+
+@contextlib.contextmanager
+def delay_releases(mount_point: Path, control_directory: Path) -> Iterator[None]:
+    """Keeps the mount's RELEASE requests in the kernel's background queue, as a burst of write-back does."""
+    run_program("mount", "-t", "fusectl", "none", control_directory)
+    try:
+        limit_path = control_directory / str(os.minor(mount_point.stat().st_dev)) / "max_background"
+        initial_limit = limit_path.read_text()
+        limit_path.write_text("0")
+        try:
+            yield
+        finally:
+            limit_path.write_text(initial_limit)
+            os.listdir(mount_point)  # Its release restarts the queue.
+    finally:
+        run_program("umount", control_directory)
+
+
+@requires_root
+@pytest.mark.parametrize("kind", ["flock", "ofd"])
+def test_late_release_keeps_the_lock_of_the_next_open(start_cluster: StartCluster, tmp_path: Path,
+                                                      kind: str) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    with contextlib.ExitStack() as descriptors:
+        locked_names = []
+        with delay_releases(first, tmp_path):
+            for name in map(str, range(30)):
+                with open_descriptor(first / name, OPEN_FLAGS) as descriptor:
+                    take_lock(descriptor, kind)
+                # It succeeds only if the kernel has reused the owner id.
+                if try_lock(descriptors.enter_context(open_descriptor(first / name, OPEN_FLAGS)), kind):
+                    locked_names.append(name)
+            with open_descriptor(first / "last", OPEN_FLAGS) as descriptor:
+                take_lock(descriptor, kind)
+        with open_descriptor(second / "last", OPEN_FLAGS) as descriptor:
+            take_lock(descriptor, kind)
+        if not locked_names:
+            pytest.skip("this kernel did not reuse the address of an open file description")
+        assert [name for name in locked_names if not is_locked(second / name, kind)] == []
+    wait_until(lambda: not any(is_locked(second / name, kind) for name in locked_names), "all are unlocked")
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_interrupted_lock_request_takes_no_lock(start_cluster: StartCluster, kind: str) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    with start_python(LOCK_SCRIPT, first / "file", kind) as process:
+        assert process.stdout.readline() == "opened\n"
+        cluster.run_local("pause", "meta-0")
+        continue_script(process)
+        wait_for_blocked_request(process)
+        time.sleep(0.2)  # The mount sends the request to the paused node.
+        process.send_signal(signal.SIGUSR1)
+        assert process.stdout.readline() == "interrupted\n"
+        cluster.run_local("resume", "meta-0")
+        (first / "file").chmod(0o600)  # The shard runs it after the lock request.
+        wait_until(lambda: not is_locked(second / "file", kind), "the file is unlocked", timeout_s=30)
+
+
+def test_killed_lock_request_takes_no_lock(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    with open_descriptor(first / "file", OPEN_FLAGS) as descriptor:
+        source = SCRIPT_PREFIX + f"print('started'); input(); try_lock({descriptor}, 'flock')"
+        with subprocess.Popen([PYTHON, "-u", "-c", source], pass_fds=[descriptor], text=True,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            assert process.stdout.readline() == "started\n"
+            with pause_processes(cluster.list_nodes()["meta-0"]["pid"]):
+                continue_script(process)
+                wait_for_blocked_request(process)
+                time.sleep(0.2)  # The mount sends the request to the paused node.
+                process.kill()
+                process.wait(COMMAND_TIMEOUT_S)
+        (first / "file").chmod(0o600)  # The shard runs it after the lock request.
+        wait_until(lambda: not is_locked(second / "file", "flock"), "the file is unlocked", timeout_s=30)
+
+
+# Arguments: the paths of the lock file and of the data file.
+WRITER_SCRIPT = SCRIPT_PREFIX + """
+descriptors = {path: os.open(path, os.O_RDWR | os.O_CREAT) for path in dict.fromkeys(sys.argv[1:])}
+take_lock(descriptors[sys.argv[1]], "posix")
+print("locked")
+input()
+os.pwrite(descriptors[sys.argv[2]], b"dead", 0)
+print("written")
+input()
+"""
+
+
+def test_killed_write_has_no_later_effect(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.mount("--write-buffer", "1M")
+    cluster.write_file("/record", b"live")
+    with (start_python(WRITER_SCRIPT, directory / "record", directory / "record") as writer,
+          open_descriptor(directory / "large", OPEN_FLAGS) as large_descriptor):
+        assert writer.stdout.readline() == "locked\n"
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            os.write(large_descriptor, bytes(600_000))
+            os.write(large_descriptor, bytes(600_000))
+            continue_script(writer)
+            wait_for_blocked_request(writer)
+            time.sleep(0.2)  # The kernel would drop a request that the mount has not read.
+            writer.kill()
+            writer.wait(COMMAND_TIMEOUT_S)
+    with open_descriptor(directory / "record", os.O_RDWR) as descriptor:
+        os.fsync(descriptor)
+    assert cluster.read_file("/record") == b"live"
+
+
+def test_exit_saves_a_data_file_before_it_releases_the_lock_file(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    with start_python(WRITER_SCRIPT, first / "lock", first / "data") as writer:
+        assert writer.stdout.readline() == "locked\n"
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            continue_script(writer)
+            assert writer.stdout.readline() == "written\n"
+            writer.kill()
+            time.sleep(1)
+            assert is_locked(second / "lock", "posix")
+        with open_descriptor(second / "lock", OPEN_FLAGS) as descriptor:
+            take_lock(descriptor, "posix")
+            assert (second / "data").read_bytes() == b"dead"
+
+
+@pytest.mark.slow
+def test_lock_ends_with_a_process_that_exits_during_an_outage(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        owners = [stack.enter_context(start_python(LOCK_SCRIPT, first / kind, kind)) for kind in LOCK_KINDS]
+        for owner in owners:
+            continue_script(owner)
+            assert [owner.stdout.readline() for _ in range(2)] == ["opened\n", "locked\n"]
+        cluster.run_local("kill", "meta-0")
+        for owner in owners:
+            owner.kill()
+        time.sleep(SHARD_TIMEOUT_S + 5)
+        cluster.run_local("start", "meta-0")
+    wait_until(lambda: not any(is_locked(second / kind, kind) for kind in LOCK_KINDS), "all are unlocked",
+               timeout_s=45)
