@@ -30,6 +30,7 @@ struct PutBlobReply {
 struct PutBlobRequest {
   static constexpr MethodId kMethod = 300;
   static constexpr Role kMinimumRole = Role::kUser;
+  static constexpr bool kHasAttachmentChecksum = true;
   using Reply = PutBlobReply;
 
   BlobId blob_id{};
@@ -51,6 +52,8 @@ struct PutBlobRequest {
 };
 
 struct ReadBlobReply {
+  static constexpr bool kHasAttachmentChecksum = true;
+
   uint32_t checksum = 0;  // Of `data`.
   ByteChain data;
 };

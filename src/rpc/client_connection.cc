@@ -113,6 +113,7 @@ ByteChain ClientConnection::take_unsent_frames() {
   auto entry = calls_.lower_bound(first_unsent_call_id_);
   for (; entry != calls_.end() && batch.size() < kMaxBatchBytes; ++entry) {
     EncodedMessage request = std::move(entry->second->request);
+    entry->second->header.has_attachment_checksum = uint8_t{request.has_attachment_checksum};
     batch.append(entry->second->header, request.fields, std::move(request.attachments));
   }
   first_unsent_call_id_ = entry == calls_.end() ? next_call_id_ : entry->first;

@@ -14,9 +14,13 @@ constexpr size_t kBatchBufferSize = 32 * kKiB;
 // Above this size, a system call of its own costs less than a copy out of the batch buffer.
 constexpr size_t kMaxBufferedBodySize = 8 * kKiB;
 
-uint32_t compute_frame_checksum(const FrameHeader& header, std::string_view fields) {
+uint32_t compute_frame_checksum(const FrameHeader& header, std::string_view fields,
+                                const ByteChain& attachments) {
   const std::string_view prefix(reinterpret_cast<const char*>(&header), offsetof(FrameHeader, checksum));
-  return compute_checksum(fields, compute_checksum(prefix));
+  const uint32_t checksum = compute_checksum(fields, compute_checksum(prefix));
+  return attachments.empty() || header.has_attachment_checksum != 0
+             ? checksum
+             : checksum ^ compute_checksum(attachments);
 }
 
 }  // namespace
@@ -41,7 +45,7 @@ Error decode_error(const ReceivedMessage& message) {
 void FrameBatch::append(FrameHeader header, std::string_view fields, ByteChain attachments) {
   header.fields_size = fields.size();
   header.attachments_size = attachments.size();
-  header.checksum = compute_frame_checksum(header, fields);
+  header.checksum = compute_frame_checksum(header, fields, attachments);
   if (text_.empty()) text_.reserve(kIdleBufferSize);
   text_.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(fields);
   if (attachments.empty()) return;
@@ -86,12 +90,15 @@ Task<Result<ReceivedMessage>> FrameReader::read_body(const FrameHeader& header) 
     const std::string_view view(memory.get(), size);
     body = Bytes(std::move(memory), view);
   }
-  if (compute_frame_checksum(header, body.view().substr(0, header.fields_size)) != header.checksum) {
+  ReceivedMessage message;
+  if (header.attachments_size == 0)
+    message.fields = std::move(body);
+  else
+    message = {body.slice(0, header.fields_size), body.slice(header.fields_size, header.attachments_size)};
+  if (compute_frame_checksum(header, message.fields.view(), message.attachments) != header.checksum) {
     co_return make_error(ErrorCode::kProtocol, "the checksum of a frame of {} bytes does not match", size);
   }
-  if (header.attachments_size == 0) co_return ReceivedMessage{.fields = std::move(body)};
-  co_return ReceivedMessage{body.slice(0, header.fields_size),
-                            body.slice(header.fields_size, header.attachments_size)};
+  co_return message;
 }
 
 Task<Result<std::string>> FrameReader::read_raw(size_t length) {

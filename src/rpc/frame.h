@@ -29,13 +29,13 @@ enum class FrameType : uint8_t {
 
 struct FrameHeader {
   FrameType type{};
-  uint8_t reserved = 0;
+  uint8_t has_attachment_checksum = 0;  // See EncodedMessage.
   boost::endian::little_uint16_t method = 0;
   boost::endian::little_uint32_t route = 0;
   boost::endian::little_uint64_t call_id = 0;
   boost::endian::little_uint32_t fields_size = 0;
   boost::endian::little_uint32_t attachments_size = 0;
-  boost::endian::little_uint32_t checksum = 0;  // Of the preceding members, then the fields.
+  boost::endian::little_uint32_t checksum = 0;  // Of the preceding members, the fields and the attachments.
 
   size_t get_body_size() const { return size_t{fields_size} + attachments_size; }
 };

@@ -37,6 +37,8 @@ struct EmptyReply {};
 struct EncodedMessage {
   std::string fields;
   ByteChain attachments;
+  // The message's type declares kHasAttachmentChecksum, so the frame's checksum can omit the attachments.
+  bool has_attachment_checksum = false;
 };
 
 struct ReceivedMessage {
@@ -48,6 +50,7 @@ template <typename Message>
 EncodedMessage encode_message(const Message& message) {
   EncodedMessage encoded;
   encoded.fields = encode(message, &encoded.attachments);
+  encoded.has_attachment_checksum = requires { Message::kHasAttachmentChecksum; };
   return encoded;
 }
 

@@ -41,7 +41,10 @@ Task<Error> ServerConnection::serve(Channel& channel) {
 
 void ServerConnection::send_reply(uint64_t call_id, Result<EncodedMessage> reply) {
   if (reply) {
-    send_frame({.type = FrameType::kReply, .call_id = call_id}, reply->fields, std::move(reply->attachments));
+    send_frame({.type = FrameType::kReply,
+                .has_attachment_checksum = uint8_t{reply->has_attachment_checksum},
+                .call_id = call_id},
+               reply->fields, std::move(reply->attachments));
   } else {
     send_frame({.type = FrameType::kErrorReply, .call_id = call_id}, encode(reply.error()));
   }
