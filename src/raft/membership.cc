@@ -34,8 +34,21 @@ void Node::change_members(const Configuration& desired) {
     }
   }
   if (is_ready && caught_up_count > desired.voters.size() / 2) next = desired;
+  replace_lagging_voters(next, desired);
   if (next.voters != current.voters || next.learners != current.learners)
     append_configuration(std::move(next));
+}
+
+// Lets each learner that has caught up replace a departing voter that has not, while other learners lag.
+void Node::replace_lagging_voters(Configuration& configuration, const Configuration& desired) const {
+  const auto is_ready = [this](const Member& member) { return is_caught_up(member.id); };
+  for (Member& voter : configuration.voters) {
+    const auto learner = std::ranges::find_if(configuration.learners, is_ready);
+    if (learner == configuration.learners.end()) return;
+    if (is_ready(voter) || find_member(desired.voters, voter.id) != nullptr) continue;
+    voter = *learner;
+    configuration.learners.erase(learner);
+  }
 }
 
 void Node::append_configuration(Configuration configuration) {

@@ -199,6 +199,7 @@ class Node {
   void send_appends(Follower& follower);
 
   // membership.cc
+  void replace_lagging_voters(Configuration& configuration, const Configuration& desired) const;
   void append_configuration(Configuration configuration);
   bool is_caught_up(MetaNodeId member_id) const;
   void tick_transfer();

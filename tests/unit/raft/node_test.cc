@@ -203,6 +203,19 @@ TEST(RaftNode, LeaderLearnsTheCommitIndexFromAReplicaWithoutAStateMachine) {
   EXPECT_GT(commit_entry(group), index);
 }
 
+TEST(RaftNode, DeadLearnerDoesNotDelayThePromotionOfAnother) {
+  TestGroup group = start_group(5, 2);
+  group.paused_nodes = {4, 5, 7};
+  group.desired.voters[3] = TestGroup::make_member(6);
+  group.desired.voters[4] = TestGroup::make_member(7);
+  group.run_ticks(60);
+  const uint64_t index = commit_entry(group);
+  group.paused_nodes.insert(1);
+  group.run_ticks(60);
+  ASSERT_NE(group.find_leader(), 0);
+  EXPECT_GT(commit_entry(group), index);
+}
+
 TEST(RaftNode, FourOfFiveStartButThreeDoNot) {
   for (const uint32_t missing_count : {1, 2}) {
     TestGroup group = start_group(5);
