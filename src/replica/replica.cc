@@ -60,12 +60,13 @@ GroupStatus Replica::get_status() const {
 }
 
 void Replica::track_stalls() {
-  // One slow read counts once.
-  const uint64_t read_count = store_.get_read_count();
-  if (is_apply_stalled_ ||
-      (is_group_blocked(shard_id_) && std::exchange(slow_read_number_, read_count) != read_count))
+  // The first slow read of a series counts once, and each later one for its whole duration.
+  const bool is_blocked = is_group_blocked(shard_id_);
+  const bool is_series_start = is_blocked && stall_tick_count_ == 0;
+  if (is_series_start) slow_read_number_ = store_.get_read_count();
+  if (is_apply_stalled_ || is_series_start || (is_blocked && slow_read_number_ != store_.get_read_count()))
     stall_tick_count_ = std::min(stall_tick_count_ + 1, kMaxStallTicks);
-  else if (stall_tick_count_ > 0)
+  else if (stall_tick_count_ > 0 && !is_blocked)
     --stall_tick_count_;
   if (stall_tick_count_ == kMaxStallTicks && std::exchange(remaining_slow_ticks_, kSlowTicks) == 0)
     spdlog::warn("group {}: the store is slow, so this node avoids the leadership", shard_id_);
