@@ -12,6 +12,7 @@ namespace ridge {
 void record_branch(std::string_view name);
 bool is_bug_planted(std::string_view name);
 bool is_fault_injected(std::string_view name);
+void count_work();
 }  // namespace ridge
 
 // Counts a rare branch. The simulation may inject a fault into the process right after it.
@@ -20,6 +21,8 @@ bool is_fault_injected(std::string_view name);
 #define RIDGE_IS_BUG_PLANTED(name) ::ridge::is_bug_planted(name)
 // True, at random, while the fault of this name makes the calling code misbehave.
 #define RIDGE_IS_FAULT_INJECTED(name) ::ridge::is_fault_injected(name)
+// Counts one iteration of an inner loop. A run fails if one step of an event loop has too many.
+#define RIDGE_COUNT_WORK() ::ridge::count_work()
 // The size of a page or of one step of long work. Small files then reach the code for huge ones.
 #define RIDGE_STEP_SIZE(size) 2
 
@@ -28,6 +31,7 @@ bool is_fault_injected(std::string_view name);
 #define RIDGE_RECORD_BRANCH(name) static_cast<void>(0)
 #define RIDGE_IS_BUG_PLANTED(name) false
 #define RIDGE_IS_FAULT_INJECTED(name) false
+#define RIDGE_COUNT_WORK() static_cast<void>(0)
 #define RIDGE_STEP_SIZE(size) (size)
 
 #endif

@@ -6,6 +6,7 @@
 #include "base/assertion.h"
 #include "base/checksum.h"
 #include "base/key_encoding.h"
+#include "layout/layer_ranges.h"
 
 namespace ridge {
 
@@ -123,14 +124,15 @@ Chunk get_candidate_version(const Chunk& chunk) {
 }
 
 void prune_layers(ChunkCopy& copy) {
-  RangeList unresolved_ranges = copy.data_ranges;
-  for (Layer& layer : copy.layers | std::views::reverse) {
-    RangeList remaining_ranges = subtract_ranges(unresolved_ranges, layer.ranges);
-    if (remaining_ranges == unresolved_ranges) layer.ranges.clear();
-    unresolved_ranges = std::move(remaining_ranges);
+  const std::vector<RangeList> visible_ranges = list_visible_ranges(copy.layers, copy.data_ranges);
+  uint64_t visible_bytes = 0;
+  for (size_t index = 0; index < copy.layers.size(); ++index) {
+    visible_bytes += count_bytes(visible_ranges[index]);
+    if (visible_ranges[index].empty()) copy.layers[index].ranges.clear();
   }
   std::erase_if(copy.layers, [](const Layer& layer) { return layer.ranges.empty(); });
-  copy.data_ranges = subtract_ranges(copy.data_ranges, unresolved_ranges);
+  if (visible_bytes < count_bytes(copy.data_ranges))
+    copy.data_ranges = intersect_ranges(copy.data_ranges, unite_layer_ranges(copy.layers));
 }
 
 Status validate_layer(const Layer& layer) {

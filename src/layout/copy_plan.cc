@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/health.h"
+#include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
 
 namespace ridge {
@@ -61,10 +62,8 @@ size_t count_reusable_layers(const ChunkCopy& source, const Participant& partici
 
 // Returns nullopt if the layers above the `kept_count` oldest have too many ranges for one layer.
 std::optional<Patch> make_patch(const ChunkCopy& source, size_t kept_count) {
-  RangeList ranges;
-  for (const Layer& layer : std::span(source.layers).subspan(kept_count))
-    ranges = unite_ranges(ranges, layer.ranges);
-  ranges = intersect_ranges(ranges, source.data_ranges);
+  RangeList ranges =
+      intersect_ranges(unite_layer_ranges(std::span(source.layers).subspan(kept_count)), source.data_ranges);
   if (ranges.size() > kMaxLayerRangeCount) return std::nullopt;
   return Patch{source.layers[kept_count - 1].generation, std::move(ranges), source.data_ranges};
 }

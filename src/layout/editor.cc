@@ -8,6 +8,7 @@
 #include "base/simulation_hooks.h"
 #include "layout/accounting.h"
 #include "layout/omitted_bytes.h"
+#include "layout/record_size.h"
 
 namespace ridge {
 namespace {
@@ -35,6 +36,11 @@ std::optional<Chunk> LayoutEditor::load_chunk(ChunkIndex index, Chunk& normalize
 
 void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
   if (old_chunk != nullptr) account_chunk(layout_, *old_chunk, -1);
+  if (!chunk.candidate_copies.empty() && estimate_record_size(chunk) > kMaxStoredRecordBytes) {
+    chunk.candidate_copies.clear();
+    chunk.candidate_generation = 0;
+    has_dropped_candidate_copies_ = true;
+  }
   if (!has_blobs(chunk)) {
     if (old_chunk != nullptr) store_.replace_chunk(old_chunk, nullptr);
     return;
@@ -48,6 +54,7 @@ void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
 void LayoutEditor::finish_edit() {
   ++layout_.layout_version;
   RIDGE_ASSERT(get_primary_mirror(layout_).size == layout_.size);
+  if (std::exchange(has_dropped_candidate_copies_, false)) release_snapshot(remove_candidate_snapshot());
   update_snapshots();
 }
 
@@ -81,24 +88,30 @@ void LayoutEditor::start_sweep(const Sweep& sweep) {
 }
 
 size_t LayoutEditor::run_sweep(Sweep& sweep, size_t chunk_limit) {
-  std::vector<Chunk> chunks;
-  if (layout_.chunk_counts.total > 0 && !sweep.range.empty()) {
-    chunks = store_.scan_chunks(sweep.range.begin / kChunkSize,
-                                divide_rounding_up(sweep.range.end, kChunkSize), chunk_limit);
-  }
-  for (const Chunk& old_chunk : chunks) {
-    Chunk chunk = old_chunk;
+  size_t chunk_count = 0;
+  for (; chunk_count < chunk_limit && swept_record_bytes_ < kStepRecordBytes && !sweep.range.empty();
+       ++chunk_count) {
+    const std::vector<Chunk> chunks =
+        layout_.chunk_counts.total == 0
+            ? std::vector<Chunk>()
+            : store_.scan_chunks(sweep.range.begin / kChunkSize,
+                                 divide_rounding_up(sweep.range.end, kChunkSize), 1);
+    if (chunks.empty()) {
+      sweep.range.begin = sweep.range.end;
+      break;
+    }
+    Chunk chunk = chunks.front();
+    swept_record_bytes_ += estimate_record_size(chunk);
     normalize_chunk(layout_, chunk);
-    store_chunk(&old_chunk, std::move(chunk));
+    store_chunk(&chunks.front(), std::move(chunk));
+    sweep.range.begin = get_chunk_range(chunks.front().index).end;
   }
-  sweep.range.begin =
-      chunks.size() < chunk_limit ? sweep.range.end : get_chunk_range(chunks.back().index).end;
-  return chunks.size();
+  return chunk_count;
 }
 
 bool LayoutEditor::run_sweeps(size_t chunk_limit) {
   if (layout_.sweeps.empty()) return true;
-  while (!layout_.sweeps.empty() && chunk_limit > 0) {
+  while (!layout_.sweeps.empty() && chunk_limit > 0 && swept_record_bytes_ < kStepRecordBytes) {
     chunk_limit -= run_sweep(layout_.sweeps.front(), chunk_limit);
     if (layout_.sweeps.front().range.empty()) layout_.sweeps.erase(layout_.sweeps.begin());
   }

@@ -183,6 +183,8 @@ class LayoutEditor {
   ChunkStore& store_;
   const ClusterMap& map_;
   bool is_resync_running_ = false;
+  bool has_dropped_candidate_copies_ = false;
+  uint64_t swept_record_bytes_ = 0;  // At kStepRecordBytes, the sweeps continue in a later edit.
 };
 
 // Checks every invariant that links a layout and all of its stored chunks. For fsck and tests.

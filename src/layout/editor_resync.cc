@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
+#include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
 #include "layout/omitted_bytes.h"
 
@@ -60,9 +61,8 @@ bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Lay
   }
 
   const RangeList new_ranges = layer ? layer->ranges : RangeList();
-  RangeList valid_ranges = result.patch ? result.patch->data_ranges : new_ranges;
-  for (const Layer& newer : std::span(first_newer, copy.layers.end()))
-    valid_ranges = unite_ranges(valid_ranges, newer.ranges);
+  const RangeList valid_ranges = unite_ranges(result.patch ? result.patch->data_ranges : new_ranges,
+                                              get_ranges_changed_since(copy, generation));
   if (!result.patch || !RIDGE_IS_BUG_PLANTED("patch-keeps-zeroed-bytes"))
     copy.data_ranges = intersect_ranges(copy.data_ranges, valid_ranges);
   if (copy.generation <= generation) copy.data_ranges = unite_ranges(copy.data_ranges, new_ranges);

@@ -1,6 +1,7 @@
 // LayoutEditor::mark_unsaved(), which records a failed save as lost bytes.
 
 #include "layout/editor.h"
+#include "layout/layer_ranges.h"
 
 namespace ridge {
 namespace {
@@ -54,9 +55,7 @@ Status LayoutEditor::mark_unsaved(const UnsavedWrite& write) {
     Chunk chunk;
     const ChunkCopy copy = load_chunk(chunk_write.index, chunk) ? get_current_copy(chunk) : ChunkCopy{};
     if (is_truncated) ranges = intersect_ranges(ranges, copy.data_ranges);
-    for (const Layer& layer : copy.layers) {
-      if (layer.generation > write.base_generation) ranges = subtract_ranges(ranges, layer.ranges);
-    }
+    ranges = subtract_ranges(ranges, get_ranges_changed_since(copy, write.base_generation));
     for (Layer& layer : make_unsaved_layers(0, ranges))
       write_chunk({.index = chunk_write.index, .layer = std::move(layer)});
   }

@@ -2,10 +2,12 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <limits>
 
+#include "base/simulation_hooks.h"
 #include "layout/sources.h"
 
 namespace ridge {
@@ -100,6 +102,30 @@ void visit_source_extents(const Chunk& chunk, Visitor visitor) {
   }
 }
 
+// Returns the ranges of current data for whose sources `predicate` holds. It calls `predicate` once for each
+// combination of units, because a strided chunk has many ranges in each.
+template <typename Predicate>
+RangeList select_ranges(const Chunk& chunk, Predicate predicate) {
+  using UnitList = absl::InlinedVector<std::pair<const Layer*, uint32_t>, 2>;
+  absl::flat_hash_map<UnitList, bool> results;
+  RangeList unsorted_ranges;
+  visit_source_extents(chunk, [&](ByteRange range, std::span<const Extent* const> sources) {
+    UnitList units;
+    for (const Extent* source : sources) units.emplace_back(source->layer, source->unit_index);
+    const auto [result, is_new] = results.try_emplace(std::move(units));
+    if (is_new) result->second = predicate(sources);
+    if (!result->second) return;
+    if (RIDGE_IS_BUG_PLANTED("quadratic-health-check"))
+      unsorted_ranges = unite_ranges(unsorted_ranges, {range});
+    else
+      unsorted_ranges.push_back(range);
+  });
+  std::ranges::sort(unsorted_ranges, {}, &ByteRange::begin);
+  RangeList ranges;
+  for (const ByteRange range : unsorted_ranges) append_range(ranges, range);
+  return ranges;
+}
+
 struct Survival {
   uint32_t fatal_loss_count = kUnlimited;  // The minimum over all bytes.
   RangeList unreadable_ranges;
@@ -108,10 +134,10 @@ struct Survival {
 template <typename Predicate>
 Survival assess_survival(const Chunk& chunk, const ClusterMap& map, Predicate is_usable) {
   Survival survival;
-  visit_source_extents(chunk, [&](ByteRange range, std::span<const Extent* const> sources) {
+  survival.unreadable_ranges = select_ranges(chunk, [&](std::span<const Extent* const> sources) {
     const uint32_t loss_count = count_fatal_losses(sources, map, is_usable);
     survival.fatal_loss_count = std::min(survival.fatal_loss_count, loss_count);
-    if (loss_count == 0) survival.unreadable_ranges = unite_ranges(survival.unreadable_ranges, {range});
+    return loss_count == 0;
   });
   return survival;
 }
@@ -161,11 +187,9 @@ RangeList find_lost_ranges(const Chunk& chunk, const ClusterMap& map) {
     visit_blobs(*source->layer, [&](const BlobRef& blob) { intact_count += is_intact(blob); });
     return intact_count >= source->layer->units.size();
   };
-  RangeList lost_ranges;
-  visit_source_extents(chunk, [&](ByteRange range, std::span<const Extent* const> sources) {
-    if (std::ranges::none_of(sources, is_readable)) lost_ranges = unite_ranges(lost_ranges, {range});
+  return select_ranges(chunk, [&](std::span<const Extent* const> sources) {
+    return std::ranges::none_of(sources, is_readable);
   });
-  return lost_ranges;
 }
 
 }  // namespace ridge

@@ -4,6 +4,8 @@
 
 #include <iterator>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 
 bool is_valid_range_list(const RangeList& ranges) {
@@ -19,6 +21,7 @@ uint64_t count_bytes(const RangeList& ranges) {
 }
 
 void append_range(RangeList& ranges, ByteRange range) {
+  RIDGE_COUNT_WORK();
   if (range.empty()) return;
   if (!ranges.empty() && range.begin <= ranges.back().end)
     ranges.back().end = std::max(ranges.back().end, range.end);

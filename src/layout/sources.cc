@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/simulation_hooks.h"
+#include "layout/layer_ranges.h"
 
 namespace ridge {
 namespace {
@@ -27,27 +28,15 @@ void append_layer_extents(const Layer& layer, const RangeList& ranges, std::vect
   }
 }
 
-// Returns the offsets of `copy` that were last written after `generation`.
-RangeList get_ranges_changed_since(const ChunkCopy& copy, Generation generation) {
-  RangeList ranges;
-  for (const Layer& layer : copy.layers) {
-    if (layer.generation > generation) ranges = unite_ranges(ranges, layer.ranges);
-  }
-  return ranges;
-}
-
 }  // namespace
 
 std::vector<Extent> resolve_extents(const ChunkCopy& copy, const RangeList& ranges) {
   std::vector<Extent> extents;
   for (const ByteRange range : subtract_ranges(ranges, copy.data_ranges)) extents.push_back({.range = range});
-  RangeList unresolved_ranges = intersect_ranges(ranges, copy.data_ranges);
-  for (const Layer& layer : copy.layers | std::views::reverse) {
-    const RangeList visible_ranges = intersect_ranges(unresolved_ranges, layer.ranges);
-    if (visible_ranges.empty()) continue;
-    append_layer_extents(layer, visible_ranges, extents);
-    unresolved_ranges = subtract_ranges(unresolved_ranges, visible_ranges);
-  }
+  const std::vector<RangeList> visible_ranges =
+      list_visible_ranges(copy.layers, intersect_ranges(ranges, copy.data_ranges));
+  for (size_t index = 0; index < copy.layers.size(); ++index)
+    append_layer_extents(copy.layers[index], visible_ranges[index], extents);
   std::ranges::sort(extents, {}, [](const Extent& extent) { return extent.range.begin; });
   return extents;
 }

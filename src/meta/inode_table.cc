@@ -1,5 +1,6 @@
 #include "meta/inode_table.h"
 
+#include "layout/record_size.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -75,18 +76,20 @@ void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
   if (directories_.erase(inode_id) > 0) changed_directory_ids_.erase(inode_id);
 }
 
-std::vector<Inode> InodeTable::scan(Transaction& transaction, InodeId first_id, InodeId end_id,
-                                    size_t limit) {
-  std::vector<Inode> inodes;
-  if (limit == 0) return inodes;
+InodeTable::Page InodeTable::scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit) {
+  if (limit == 0) return {.end_id = first_id};
+  Page page{.end_id = end_id};
   transaction.scan(make_inode_key(first_id), make_inode_key(end_id),
                    [&](std::string_view /*key*/, std::string_view value) {
-                     Inode& inode = inodes.emplace_back(decode_record<Inode>(value));
+                     Inode& inode = page.inodes.emplace_back(decode_record<Inode>(value));
                      leases_.record_read(inode.id);
                      if (changed_directory_ids_.contains(inode.id)) inode = directories_.at(inode.id).inode;
-                     return inodes.size() < limit;
+                     page.encoded_bytes += value.size();
+                     if (page.inodes.size() < limit && page.encoded_bytes < kStepRecordBytes) return true;
+                     page.end_id = InodeId{to_integer(inode.id) + 1};
+                     return false;
                    });
-  return inodes;
+  return page;
 }
 
 void InodeTable::trim_cache() {

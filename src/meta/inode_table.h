@@ -23,6 +23,12 @@ inline constexpr InodeId kEndInodeId{UINT64_MAX};
 // Storing or erasing an inode recalls its leases, and updates the UsageLedger.
 class InodeTable {
  public:
+  struct Page {
+    std::vector<Inode> inodes;
+    InodeId end_id{};  // `inodes` has all inodes below this id.
+    size_t encoded_bytes = 0;
+  };
+
   // `inode` is null if it was erased.
   using ChangeObserver = std::function<void(InodeId inode_id, const Inode* inode)>;
 
@@ -41,8 +47,9 @@ class InodeTable {
   // store() for a file whose names and contents are unchanged. It does not call the observer.
   void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
-  // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order.
-  std::vector<Inode> scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);
+  // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order. The page ends with
+  // the inode that reaches kStepRecordBytes.
+  Page scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);
 
   // The cached record, which is valid until the transaction ends. Returns kStaleHandle or kNotDirectory.
   Result<Inode*> load_directory(Transaction& transaction, InodeId directory_id);

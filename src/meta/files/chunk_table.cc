@@ -8,8 +8,6 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxReplyPageBytes = 2 * kMiB;
-// Retaining a snapshot can double a record, and the store takes values of up to 16 MiB.
-constexpr uint64_t kMaxRecordBytes = 7 * kMiB;
 
 bool has_later_chunks(const Inode& inode) {
   return inode.contents.layout.chunk_counts.total > (inode.contents.first_chunk ? 1 : 0);
@@ -21,23 +19,10 @@ bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimabl
 
 }  // namespace
 
-// Returns an upper bound of the encoded size of the chunk's copies.
-uint64_t estimate_record_size(const Chunk& chunk) {
-  constexpr uint64_t kRangeBytes = 12;
-  constexpr uint64_t kBlobBytes = 28;
-  constexpr uint64_t kLayerBytes = 40;
-  uint64_t size_bytes = 0;
-  for (const auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
-    for (const ChunkCopy& copy : *copies) size_bytes += kRangeBytes * copy.data_ranges.size();
-  }
-  visit_layers(chunk, [&](const Layer& layer) {
-    size_bytes += kLayerBytes + kRangeBytes * layer.ranges.size() + kBlobBytes * get_stripe_width(layer);
-  });
-  return size_bytes;
-}
-
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) {
-  if (estimate_record_size(chunk) >= kMaxRecordBytes) return kFullRecordLoadPercent;
+  if (estimate_record_size(chunk) >= kMaxPatchedRecordBytes ||
+      estimate_copy_list_size(chunk.copies) >= kMaxCopyListBytes)
+    return kFullRecordLoadPercent;
   uint64_t load_percent = 0;
   for (const ChunkCopy& copy : chunk.copies) {
     if (copy.generation != chunk.generation || copy.layers.empty()) continue;
@@ -52,6 +37,24 @@ uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) 
                              100 * range_count / options.max_range_count});
   }
   return load_percent;
+}
+
+void ChunkTable::load_full_chunks(Transaction& transaction) {
+  scan_prefix(transaction, make_key(FileKey::kFullChunk),
+              [&](std::string_view key, std::string_view /*value*/) {
+                const auto inode_id = take_key_component<InodeId>(key);
+                overfull_chunks_[{inode_id, take_key_component<ChunkIndex>(key)}] = kFullRecordLoadPercent;
+              });
+}
+
+void ChunkTable::set_load_percent(Transaction& transaction, InodeId inode_id, ChunkIndex index,
+                                  uint64_t load_percent) {
+  const auto old_entry = overfull_chunks_.extract({inode_id, index});
+  const bool was_full = old_entry && old_entry.mapped() == kFullRecordLoadPercent;
+  const bool is_full = load_percent == kFullRecordLoadPercent;
+  if (load_percent >= 100) overfull_chunks_[{inode_id, index}] = load_percent;
+  if (is_full && !was_full) transaction.put(make_key(FileKey::kFullChunk, inode_id, index), {});
+  if (was_full && !is_full) transaction.erase(make_key(FileKey::kFullChunk, inode_id, index));
 }
 
 std::optional<Chunk> ChunkTable::load_chunk(Transaction& transaction, const Inode& inode,
@@ -162,12 +165,8 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
   const ChunkIndex index = (new_chunk != nullptr ? new_chunk : old_chunk)->index;
   totals_.count_deferred_bytes(inode_id, old_chunk, new_chunk);
   account_blobs(transaction, inode_id, index, old_chunk, new_chunk);
-  const uint64_t load_percent = new_chunk != nullptr ? get_patch_load_percent(*new_chunk, options_) : 0;
-  if (load_percent >= 100) {
-    overfull_chunks_[{inode_id, index}] = load_percent;
-  } else {
-    overfull_chunks_.erase({inode_id, index});
-  }
+  set_load_percent(transaction, inode_id, index,
+                   new_chunk != nullptr ? get_patch_load_percent(*new_chunk, options_) : 0);
   if (const bool was_foldable = is_foldable(old_chunk); was_foldable && !is_foldable(new_chunk)) {
     transaction.erase(make_key(FileKey::kFoldableChunk, inode_id, index));
   } else if (!was_foldable && is_foldable(new_chunk)) {

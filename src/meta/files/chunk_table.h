@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "layout/record_size.h"
 #include "meta/files/chunk_cache.h"
 #include "meta/files/deletion_queue.h"
 #include "meta/files/file_options.h"
@@ -31,6 +32,9 @@ class ChunkTable {
   ChunkTable(FileTotals& totals, TargetIndex& target_index, DeletionQueue& deletions,
              const FileOptions& options)
       : totals_(totals), target_index_(target_index), deletions_(deletions), options_(options) {}
+
+  // Call it at the start of a term, so that a failover lets no record grow past its bound.
+  void load_full_chunks(Transaction& transaction);
 
   // These return chunks as they are stored.
   std::optional<Chunk> load_chunk(Transaction& transaction, const Inode& inode, ChunkIndex index) const;
@@ -71,6 +75,7 @@ class ChunkTable {
     int count = 0;
   };
 
+  void set_load_percent(Transaction& transaction, InodeId inode_id, ChunkIndex index, uint64_t load_percent);
   void account_blobs(Transaction& transaction, InodeId inode_id, ChunkIndex index, const Chunk* old_chunk,
                      const Chunk* new_chunk);
 

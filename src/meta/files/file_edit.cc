@@ -148,7 +148,10 @@ void FileEdit::finish_and_store(const QueueUpdate& update) {
 }
 
 bool FileEdit::erase_file() {
-  const std::vector<Chunk> chunks = scan_chunks(0, kEndChunkIndex, kInlineErasedChunkCount);
+  const std::vector<Chunk> chunks =
+      state_.chunks
+          .scan_chunks(transaction_, inode_, 0, kEndChunkIndex, kInlineErasedChunkCount, kStepRecordBytes)
+          .chunks;
   for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
   state_.chunks.queue_dropped_blobs();

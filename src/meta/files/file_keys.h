@@ -18,6 +18,7 @@ enum class FileKey : uint8_t {
   kScanCursor = 'H',
   kIndexBuildCursor = 'I',
   kTotals = 'K',
+  kFullChunk = 'L',
   kTargetMarks = 'M',
   kOpenGrant = 'O',
   kQueueEntry = 'Q',

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -12,6 +14,75 @@ bool has_blob_on(const Chunk& chunk, const TargetSet& target_ids) {
            (blob.is_missing && target_ids.contains(kMissingBlobTarget));
   });
 }
+
+constexpr size_t kGroupSuffixSize = sizeof(InodeId) + sizeof(ChunkIndex);
+constexpr uint64_t kScanStepBytes = RIDGE_STEP_SIZE(kStepRecordBytes / kKiB) * kKiB;
+
+// One call of FileState::scan_target_chunks(). An offset counts the inodes or the chunks of a group.
+struct TargetScanStep {
+  // Returns the offset at which the next step continues, or nullopt at the end of the group.
+  std::optional<uint64_t> scan_group(ChunkGroup group, uint64_t slice_mask, uint64_t offset) {
+    const bool has_first_chunks = group.first_chunk_index == 0;
+    const uint64_t slice_size =
+        (has_first_chunks ? ChunkGroup::kInodeCount : ChunkGroup::kChunkCount) / ChunkGroup::kSliceCount;
+    // Each run of consecutive slices is one scan.
+    while (slice_mask != 0) {
+      const int first_slice = std::countr_zero(slice_mask);
+      const int end_slice = first_slice + std::countr_one(slice_mask >> first_slice);
+      slice_mask &= UINT64_MAX << end_slice;
+      const uint64_t end_offset = end_slice * slice_size;
+      for (offset = std::max(offset, first_slice * slice_size); offset < end_offset;) {
+        if (record_bytes >= kScanStepBytes) return offset;
+        offset = has_first_chunks ? scan_first_chunks(group, offset, end_offset)
+                                  : scan_later_chunks(group, offset, end_offset);
+      }
+    }
+    return std::nullopt;
+  }
+
+  // These two return the offset that they reached.
+  uint64_t scan_first_chunks(ChunkGroup group, uint64_t offset, uint64_t end_offset) {
+    InodeTable::Page page = scan_inodes(group, offset, end_offset);
+    for (Inode& inode : page.inodes) {
+      if (inode.contents.first_chunk) add_file(inode, std::vector<Chunk>(1, *inode.contents.first_chunk));
+    }
+    return to_integer(page.end_id) - to_integer(group.first_inode_id);
+  }
+
+  uint64_t scan_later_chunks(ChunkGroup group, uint64_t offset, uint64_t end_offset) {
+    std::vector<Inode> inodes = scan_inodes(group, 0, 1).inodes;
+    if (inodes.empty()) return end_offset;
+    ChunkTable::Page page =
+        state.chunks.scan_chunks(transaction, inodes.front(), group.first_chunk_index + offset,
+                                 group.first_chunk_index + end_offset, SIZE_MAX, kScanStepBytes);
+    state.statistics.scanned_record_count += page.chunks.size();
+    for (const Chunk& chunk : page.chunks) record_bytes += estimate_record_size(chunk);
+    add_file(inodes.front(), std::move(page.chunks));
+    return page.end_index - group.first_chunk_index;
+  }
+
+  InodeTable::Page scan_inodes(ChunkGroup group, uint64_t offset, uint64_t end_offset) {
+    const uint64_t first_id = to_integer(group.first_inode_id);
+    InodeTable::Page page = state.shard.get_inodes().scan(transaction, InodeId{first_id + offset},
+                                                          InodeId{first_id + end_offset}, SIZE_MAX);
+    state.statistics.scanned_record_count += page.inodes.size();
+    record_bytes += page.encoded_bytes;
+    return page;
+  }
+
+  // Moves from `inode` if one of `chunks` is selected.
+  void add_file(Inode& inode, std::vector<Chunk> chunks) {
+    std::erase_if(chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
+    for (Chunk& chunk : chunks) normalize_chunk(inode.contents.layout, chunk);
+    if (!chunks.empty()) files.push_back({std::move(inode), std::move(chunks)});
+  }
+
+  FileState& state;
+  Transaction& transaction;
+  const TargetSet& target_ids;
+  std::vector<FileChunks> files;
+  uint64_t record_bytes = 0;
+};
 
 }  // namespace
 
@@ -28,6 +99,7 @@ FileState::FileState(Shard& owner, Transaction& transaction, const FileOptions& 
       chunks(totals, target_index, deletions, options),
       map_tracker(transaction, connection, grants),
       queue(totals) {
+  chunks.load_full_chunks(transaction);
   grants.close_session_grants(transaction, kLeaderSession);
 }
 
@@ -45,40 +117,21 @@ std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inod
 
 std::vector<FileChunks> FileState::scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
                                                       std::string& cursor) {
-  std::vector<FileChunks> files;
-  uint64_t& read_count = statistics.scanned_record_count;
-  const auto add_chunks = [&](uint64_t first_inode, uint64_t inode_count, ChunkIndex first_index,
-                              uint64_t chunk_count) {
-    for (Inode& inode : shard.get_inodes().scan(transaction, InodeId{first_inode},
-                                                InodeId{first_inode + inode_count}, inode_count)) {
-      std::vector<Chunk> selected_chunks =
-          chunks.scan_chunks(transaction, inode, first_index, first_index + chunk_count, chunk_count).chunks;
-      read_count += 1 + (first_index == 0 ? 0 : selected_chunks.size());
-      std::erase_if(selected_chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
-      for (Chunk& chunk : selected_chunks) normalize_chunk(inode.contents.layout, chunk);
-      if (!selected_chunks.empty()) files.push_back({std::move(inode), std::move(selected_chunks)});
-    }
-  };
+  // A step that ended inside a group has appended the next offset in it to the cursor of the TargetIndex.
+  const std::string start_cursor = cursor;
+  cursor.resize(std::min(cursor.size(), kGroupSuffixSize));
+  TargetScanStep step{*this, transaction, target_ids};
   for (const auto [group, slice_mask] :
-       target_index.find_groups(transaction, target_ids, cursor, read_count)) {
-    const bool has_first_chunks = group.first_chunk_index == 0;
-    const uint64_t slice_size =
-        (has_first_chunks ? ChunkGroup::kInodeCount : ChunkGroup::kChunkCount) / ChunkGroup::kSliceCount;
-    // Each run of consecutive slices is one scan.
-    for (uint64_t mask = slice_mask; mask != 0;) {
-      const int first_slice = std::countr_zero(mask);
-      const int slice_count = std::countr_one(mask >> first_slice);
-      mask &= UINT64_MAX << (first_slice + slice_count);
-      const uint64_t offset = first_slice * slice_size;
-      if (has_first_chunks) {
-        add_chunks(to_integer(group.first_inode_id) + offset, slice_count * slice_size, 0, 1);
-      } else {
-        add_chunks(to_integer(group.first_inode_id), 1, group.first_chunk_index + offset,
-                   slice_count * slice_size);
-      }
+       target_index.find_groups(transaction, target_ids, cursor, statistics.scanned_record_count)) {
+    const std::string suffix = make_key(group.first_inode_id, group.first_chunk_index);
+    const bool is_continued = start_cursor.size() > kGroupSuffixSize && start_cursor.starts_with(suffix);
+    const uint64_t first_offset = is_continued ? static_cast<uint8_t>(start_cursor.back()) : 0;
+    if (const std::optional<uint64_t> next_offset = step.scan_group(group, slice_mask, first_offset)) {
+      cursor = suffix + static_cast<char>(*next_offset);
+      break;
     }
   }
-  return files;
+  return std::move(step.files);
 }
 
 void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs) {

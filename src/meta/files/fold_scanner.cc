@@ -40,11 +40,19 @@ void FoldScanner::recheck_next_chunks(std::string& cursor) {
   const BackgroundTransaction transaction(state_.leadership);
   const std::vector<std::string> keys = list_next_keys(*transaction, cursor, kStepChunkCount);
   cursor = keys.size() < kStepChunkCount ? std::string() : keys.back() + '\0';
+  uint64_t record_bytes = 0;
   for (std::string_view key : keys) {
+    if (record_bytes >= kStepRecordBytes) {
+      cursor = key;
+      return;
+    }
     std::optional<Inode> inode = state_.find_file(*transaction, take_key_component<InodeId>(key));
     if (!inode) continue;
     FileEdit edit(state_, *transaction, *inode);
-    edit.get_editor().recheck_chunk(take_key_component<ChunkIndex>(key));
+    const auto index = take_key_component<ChunkIndex>(key);
+    if (inode->contents.first_chunk) record_bytes += estimate_record_size(*inode->contents.first_chunk);
+    if (index != 0) record_bytes += estimate_record_size(edit.load_chunk(index).value_or(Chunk()));
+    edit.get_editor().recheck_chunk(index);
     if (!edit.has_changed_layout()) continue;
     RIDGE_RECORD_BRANCH("fold queued for space");
     edit.finish_and_store();

@@ -57,11 +57,18 @@ Task<> HealthScanner::run_passes() {
 }
 
 void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const ChunkCheck> checks) {
-  for (const ChunkCheck& check : checks) {
-    std::optional<Inode> inode = state_.find_file(transaction, check.inode_id);
+  // The inode holds chunk 0, which may be large, so all chunks of a file share one edit.
+  while (!checks.empty()) {
+    const InodeId inode_id = checks.front().inode_id;
+    const auto end =
+        std::ranges::find_if(checks, [&](const ChunkCheck& check) { return check.inode_id != inode_id; });
+    const std::span file_checks(checks.begin(), end);
+    checks = checks.subspan(file_checks.size());
+    std::optional<Inode> inode = state_.find_file(transaction, inode_id);
     if (!inode) continue;
     FileEdit edit(state_, transaction, *inode);
-    edit.get_editor().recheck_chunk(check.index, check.missing_blob_ids, check.present_blob_ids);
+    for (const ChunkCheck& check : file_checks)
+      edit.get_editor().recheck_chunk(check.index, check.missing_blob_ids, check.present_blob_ids);
     if (edit.has_changed_layout()) edit.finish_and_store();
   }
 }

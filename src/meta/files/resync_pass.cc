@@ -54,11 +54,12 @@ std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const Pass
   }
   // The flags of a chunk ignore mirrors with nosync.
   std::vector<ChunkIndex> indexes;
-  for (const Chunk& chunk :
-       state_.chunks.scan_chunks(*transaction, *inode, first_index, kEndChunkIndex, kCandidatePageSize)
-           .chunks) {
-    indexes.push_back(chunk.index);
-  }
+  if (first_index == 0 && inode->contents.first_chunk) indexes.push_back(0);
+  scan_key_suffixes(*transaction, make_key(FileKey::kChunk, inode_id), make_key(first_index),
+                    [&](std::string_view key, std::string_view /*value*/) {
+                      indexes.push_back(take_key_component<ChunkIndex>(key));
+                      return indexes.size() < kCandidatePageSize;
+                    });
   return indexes;
 }
 

@@ -164,16 +164,17 @@ void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode
 ShardChecker::Step ShardChecker::check_inode_range(InodeId first_inode_id) {
   const BackgroundTransaction transaction(state_.leadership);
   state_.map_tracker.update_map(*transaction);
-  const std::vector<Inode> inodes =
-      state_.shard.get_inodes().scan(*transaction, first_inode_id, kEndInodeId, kStepInodeCount);
   Step step;
-  // A step covers whole groups of the target index.
-  if (inodes.size() == kStepInodeCount) step.end_inode_id = get_group_start(inodes.back().id);
-  for (const Inode& inode : inodes) {
-    if (inode.id >= step.end_inode_id) break;
-    if (inode.type == FileType::kRegular) check_file(*transaction, inode, step);
-    if (step.chunk_key_count > kStepChunkCount) {
-      step.end_inode_id = InodeId{to_integer(get_group_start(inode.id)) + ChunkGroup::kInodeCount};
+  for (InodeId next_id = first_inode_id; next_id < step.end_inode_id;) {
+    const InodeTable::Page page =
+        state_.shard.get_inodes().scan(*transaction, next_id, step.end_inode_id, kStepInodeCount);
+    next_id = page.end_id;
+    for (const Inode& inode : page.inodes) {
+      if (inode.id >= step.end_inode_id) break;
+      if (inode.type == FileType::kRegular) check_file(*transaction, inode, step);
+      // A step covers whole groups of the target index.
+      if (step.chunk_key_count > kStepChunkCount || (&inode == &page.inodes.back() && next_id != kEndInodeId))
+        step.end_inode_id = InodeId{to_integer(get_group_start(inode.id)) + ChunkGroup::kInodeCount};
     }
   }
   compare_indexes(*transaction, first_inode_id, step);

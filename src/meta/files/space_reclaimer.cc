@@ -40,8 +40,8 @@ void SpaceReclaimer::add_deleted_file(Transaction& transaction, InodeId inode_id
 
 bool SpaceReclaimer::reclaim_chunks(InodeId inode_id, ChunkIndex& next_index) {
   const BackgroundTransaction transaction(state_.leadership);
-  const ChunkTable::Page page = state_.chunks.scan_later_chunks(*transaction, inode_id, next_index,
-                                                                kEndChunkIndex, kReclaimStepChunkCount);
+  const ChunkTable::Page page = state_.chunks.scan_later_chunks(
+      *transaction, inode_id, next_index, kEndChunkIndex, kReclaimStepChunkCount, kStepRecordBytes);
   for (const Chunk& chunk : page.chunks) state_.chunks.replace_chunk(*transaction, inode_id, &chunk, nullptr);
   state_.chunks.queue_dropped_blobs();
   next_index = page.end_index;

@@ -167,12 +167,12 @@ Task<> TreeTracker::count_old_inodes() {
     const BackgroundTransaction transaction(shard_.get_leadership());
     UsageLedger::Header header = ledger_.get_header(*transaction);
     if (header.counted_end_id == kEndInodeId) co_return;
-    const std::vector<Inode> inodes =
+    const InodeTable::Page page =
         shard_.get_inodes().scan(*transaction, header.counted_end_id, kEndInodeId, kPageSize);
-    header.counted_end_id =
-        inodes.size() < kPageSize ? kEndInodeId : InodeId{to_integer(inodes.back().id) + 1};
+    header.counted_end_id = page.end_id;
     ledger_.put_header(*transaction, header);
-    for (const Inode& inode : inodes) ledger_.replace_charge(*transaction, inode.id, {}, get_charge(inode));
+    for (const Inode& inode : page.inodes)
+      ledger_.replace_charge(*transaction, inode.id, {}, get_charge(inode));
   }
 }
 

@@ -53,10 +53,10 @@ Task<bool> UsageChecker::are_counters_right() {
   UsageLedger::Audit& audit = ledger.get_audit().emplace(UsageLedger::Audit());
   for (; audit.end_inode_id != kEndInodeId; co_await yield_now()) {
     const BackgroundTransaction transaction(shard_.get_leadership());
-    const std::vector<Inode> inodes =
+    const InodeTable::Page page =
         shard_.get_inodes().scan(*transaction, audit.end_inode_id, kEndInodeId, kPageSize);
-    for (const Inode& inode : inodes) audit.add_charge(get_charge(inode));
-    audit.end_inode_id = inodes.size() < kPageSize ? kEndInodeId : InodeId{to_integer(inodes.back().id) + 1};
+    for (const Inode& inode : page.inodes) audit.add_charge(get_charge(inode));
+    audit.end_inode_id = page.end_id;
   }
   for (const CounterKind kind : {CounterKind::kDirectory, CounterKind::kOwner, CounterKind::kTree}) {
     for (audit.end_key = {kind, 0}; audit.end_key.second != UINT64_MAX; co_await yield_now()) {

@@ -31,6 +31,16 @@ void record_branch(std::string_view name) {
   hooks.branch_reached.notify_all();
 }
 
+void count_work() {
+  // A step takes no virtual time, so this count stands for the CPU time that would delay Raft's heartbeats.
+  constexpr uint64_t kMaxStepWorkCount = 1'500'000;
+  SimulationHooks& hooks = get_hooks();
+  const Duration step_time = get_simulator().get_scheduler().get_time();
+  if (std::exchange(hooks.work_step_time, step_time) != step_time) hooks.work_count = 0;
+  if (++hooks.work_count == kMaxStepWorkCount)
+    ADD_FAILURE() << "unbounded step: " << kMaxStepWorkCount << " range operations without a suspension";
+}
+
 bool is_bug_planted(std::string_view name) { return name == get_hooks().planted_bug_name; }
 
 bool is_fault_injected(std::string_view name) {
