@@ -194,6 +194,7 @@ Task<Status> PathRequest::get_attributes(ClientThread& thread) {
   const SymlinkMode mode = has_flag(RIDGE_NO_FOLLOW) ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await resolve_path(client.get_namespace(), thread.get_credentials(), path_, mode));
+  co_await client.wait_for_concurrent_commit(reply.attributes);
   client.apply_buffered_writes(reply.attributes);
   attributes = export_attributes(reply.attributes);
   co_return {};
@@ -216,6 +217,7 @@ Task<Status> PathRequest::list_directory(ClientThread& thread) {
                     co_await client.get_namespace().read_directory(credentials, directory.attributes.inode_id,
                                                                    cursor, true, page_size));
     for (DirectoryEntry& entry : page.entries) {
+      co_await client.wait_for_concurrent_commit(*entry.attributes);
       client.apply_buffered_writes(*entry.attributes);
       entries_.push_back({.attributes = export_attributes(*entry.attributes)});
       entry_names_.push_back(std::move(entry.name));

@@ -333,6 +333,17 @@ void Client::apply_buffered_writes(Attributes& attributes) {
     writer->apply_buffered_writes(attributes);
 }
 
+Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
+  FileWriter* writer = implementation_->find_writer(attributes.inode_id);
+  if (writer == nullptr) co_return;
+  const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
+  co_await writer->wait_for_concurrent_commit(attributes);
+}
+
+void Client::set_discard_handler(std::function<void(InodeId)> handler) {
+  implementation_->context.discard_handler = std::move(handler);
+}
+
 Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId inode_id,
                                                 AttributeChange change) {
   Attributes attributes;

@@ -89,6 +89,11 @@ class Client {
   // Updates the size and modification time in `attributes` with this client's own writes. Call it on every
   // result of lookup, get_inode, link and read_directory.
   void apply_buffered_writes(Attributes& attributes);
+  // Call it before that if the size must be exact. It waits for a commit in flight that `attributes` may or
+  // may not include.
+  Task<> wait_for_concurrent_commit(Attributes attributes);
+  // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.
+  void set_discard_handler(std::function<void(InodeId)> handler);
   // NamespaceClient::set_attributes(), ordered after the inode's buffered writes.
   Task<Result<Attributes>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change);
 

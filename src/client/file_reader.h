@@ -19,6 +19,7 @@ class FileReader {
   // `reply` has a layout, and may have the first chunks.
   FileReader(ClientContext& context, Credentials credentials, InodeReply reply);
 
+  InodeId get_inode_id() const { return initial_attributes_.inode_id; }
   // The attributes are those of the last layout that was used.
   Task<Result<FileContents>> read(ByteRange range);
   // Returns all of `range` if a lease confirms the layout and the cache has the bytes.

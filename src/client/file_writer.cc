@@ -15,6 +15,8 @@ constexpr uint64_t kMaxBufferMemoryBytes = 2 * kChunkSize;
 constexpr uint64_t kMinStreamingGrowthBytes = kChunkSize / 8;
 // So does one of this size whose writer waits for buffer space.
 constexpr uint64_t kMinThrottledStreamBytes = 128 * kKiB;
+// Separates the times of two writes, so that each buffer of one seal gets its own time in between.
+constexpr Duration kMinWriteInterval = 1us;
 
 Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, SetAttributesRequest request) {
   RIDGE_CO_ASSIGN(const InodeReply reply,
@@ -117,10 +119,13 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   change.record_caller(caller.id, {offset, offset + data.size()});
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   ExtentBuffer& buffer = change.buffer;
+  last_write_time_ = std::max(get_runtime().get_wall_time(),
+                              std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);
+  if (buffer.get_byte_count() == 0) change.first_write_time = last_write_time_;
+  if (offset + data.size() > buffer.get_end_offset()) change.last_growth_time = last_write_time_;
   buffer.write(offset, data);
   change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);
   last_written_index_ = change.chunk_index;
-  last_write_time_ = get_runtime().get_wall_time();
   if (write_back_deadline_ == TimePoint::max()) {
     write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
     wake_committer();
@@ -134,6 +139,22 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
 }
 
 void FileWriter::seal_buffer(Change& change) {
+  if (change.chunk_index) seal_preceding_buffers(change);
+  enqueue_buffer(change);
+}
+
+// Until the earlier bytes of a sequential writer are committed, a later chunk would expose them as a hole.
+void FileWriter::seal_preceding_buffers(const Change& change) {
+  std::vector<Change*> preceding_changes;
+  for (auto entry = open_chunks_.lower_bound(attributes_.size / kChunkSize);
+       entry != open_chunks_.end() && entry->first < *change.chunk_index; ++entry) {
+    if (entry->second->last_growth_time < change.first_write_time)
+      preceding_changes.push_back(entry->second.get());
+  }
+  for (Change* preceding_change : preceding_changes) enqueue_buffer(*preceding_change);
+}
+
+void FileWriter::enqueue_buffer(Change& change) {
   change.sequence = ++queued_sequence_;
   change.account->mark_flushing();
   if (change.is_append()) {
@@ -143,6 +164,9 @@ void FileWriter::seal_buffer(Change& change) {
   } else {
     queue_.push_back(std::move(open_chunks_.extract(*change.chunk_index).mapped()));
   }
+  // Each commit must change the file's times, and the last one to the time that apply_buffered_writes()
+  // reports.
+  change.write_time = last_write_time_ - Duration(open_chunks_.size());
   if (open_chunks_.empty()) write_back_deadline_ = TimePoint::max();
   start_storing(change);
   wake_committer();
@@ -292,6 +316,13 @@ uint64_t FileWriter::get_projected_size() const {
   return size;
 }
 
+Task<> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
+  if (is_commit_in_flight_ && attributes.data_generation > attributes_.data_generation)
+    co_await changes_finished_.wait();
+  // A commit that is in flight now was sent after `attributes` were read.
+  if (attributes.data_generation > attributes_.data_generation) attributes_ = attributes;
+}
+
 void FileWriter::apply_buffered_writes(Attributes& attributes) {
   if (attributes.data_generation < attributes_.data_generation) {
     // A commit finished while the request for `attributes` was in flight.
@@ -307,7 +338,7 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
       std::ranges::any_of(queue_, [](const auto& change) { return !change->operation; });
   if (!has_queued_bytes && open_chunks_.empty() && !open_append_) return;
   attributes.size = std::max(attributes.size, get_projected_size());
-  attributes.modification_time = std::max(attributes.modification_time, last_write_time_);
+  apply_write_time(last_write_time_, attributes);
   // Programs such as cp and tar treat a file without blocks as one hole.
   uint64_t allocated_bytes =
       attributes.allocated_bytes + (open_append_ ? open_append_->buffer.get_byte_count() : 0);

@@ -94,6 +94,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   }
   // Also remembers `attributes`, if they are the newest.
   void apply_buffered_writes(Attributes& attributes);
+  Task<> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
@@ -112,6 +113,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_idle_buffers();
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data);
   void seal_buffer(Change& change);
+  void seal_preceding_buffers(const Change& change);
+  void enqueue_buffer(Change& change);
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
   Task<Result<Attributes>> run_in_order(Operation operation);
   Task<> wait_for_sequence(uint64_t sequence);
@@ -159,9 +162,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   InodeId inode_id_ = initial_inode_id_;
   std::unique_ptr<CreateRequest> deferred_create_;
   TimePoint create_deadline_ = TimePoint::max();
-  Attributes attributes_;                     // The newest seen. They never include the commit in flight.
-  std::shared_ptr<const FileLayout> layout_;  // The newest seen. It decides the shape of new blobs.
-  WallTime last_write_time_;
+  Attributes attributes_;                         // The newest seen. They never include the commit in flight.
+  std::shared_ptr<const FileLayout> layout_;      // The newest seen. It decides the shape of new blobs.
+  WallTime last_write_time_;                      // It rises with each write.
   std::optional<ChunkIndex> last_written_index_;  // Absent after an append.
 
   // At most one of these two is not empty.

@@ -70,6 +70,7 @@ Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> se
       co_await run_first_operation();
     } else if (const Status status = co_await commit_batch(co_await wait_for_batch()); !status) {
       co_await discard_buffers(status.error());
+      if (context_.discard_handler) context_.discard_handler(initial_inode_id_);
     }
     changes_finished_.notify_all();
   }
@@ -146,6 +147,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     // The set-id bits stay only if root wrote all the bytes.
     if (request.header.credentials.user_id == 0) request.header.credentials = change.credentials;
     request.is_closing |= change.is_closing;
+    request.write_time = change.write_time;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
   }
 

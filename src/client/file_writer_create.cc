@@ -64,6 +64,7 @@ Task<Result<InodeReply>> FileWriter::create_with_first_change() {
   }
   RIDGE_RECORD_BRANCH("create sent with its first commit");
   request.contents.emplace();
+  request.modification_time = change->write_time;
   sent_sequence_ = change->sequence;
   Result<InodeReply> reply = co_await context_.write_path.commit(
       std::move(request), std::move(**change->stored_chunks), /*is_deferred=*/true);

@@ -25,7 +25,10 @@ Task<FileWriter::Overlay> FileWriter::get_overlay(const Caller& caller, ByteRang
   const auto has_own_append = [&] {
     return open_append_ && std::ranges::equal(open_append_->caller_ids, std::span(&caller.id, 1));
   };
-  if (open_append_ && !has_own_append()) seal_buffer(*open_append_);
+  // During a wait, other callers could add their appends to the buffer.
+  const bool must_wait =
+      !queue_.empty() && queue_.front()->sequence <= std::max(barrier_sequence_, sent_sequence_);
+  if (open_append_ && (must_wait || !has_own_append())) seal_buffer(*open_append_);
   // A commit in flight may have been applied, and overwritten by another client's finished sync.
   Overlay overlay{.barrier_sequence = barrier_sequence_};
   co_await wait_for_sequence(std::max(barrier_sequence_, sent_sequence_));

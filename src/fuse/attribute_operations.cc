@@ -1,7 +1,9 @@
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "fuse/operations.h"
 #include "fuse/queries.h"
+#include "fuse/system_call.h"
 
 namespace ridge {
 namespace {
@@ -19,6 +21,7 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
 Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
   InodeRefresher& refresher = request.get_context().refresher;
   if (!is_inode_locked && reply.attributes.type == FileType::kRegular) {
     Attributes attributes = reply.attributes;
@@ -31,15 +34,40 @@ Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bo
   co_return reply.attributes;
 }
 
+// Returns the attributes for the permission checks of a refresh, which must not depend on other shards.
+std::optional<Attributes> make_placeholder_attributes(MountContext& context, InodeId inode_id,
+                                                      pid_t thread_id) {
+  if (inode_id == InodeRefresher::kDirectoryId) return InodeRefresher::get_directory_attributes();
+  if (inode_id == kRootInode ? !context.refresher.is_refresh_thread(thread_id)
+                             : !context.refresher.is_drop_thread(thread_id))
+    return std::nullopt;
+  return context.page_cache.prepare_placeholder_reply(inode_id);
+}
+
 Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
-  if (context.refresher.is_drop_thread(request.get_thread_id())) {
-    const struct stat status = to_stat(context.page_cache.prepare_placeholder_reply(inode_id));
+  const pid_t thread_id = request.get_thread_id();
+  context.recent_lookups.erase(thread_id);
+  if (const std::optional<Attributes> placeholder =
+          make_placeholder_attributes(context, inode_id, thread_id)) {
+    const struct stat status = to_stat(*placeholder);
     request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
     co_return {};
   }
-  RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_attributes(request, inode_id, is_inode_locked));
+  const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
+  // With `default_permissions`, this is the only request of chdir(2).
+  if (attributes.type == FileType::kDirectory && context.has_default_permissions && inode_id != kRootInode) {
+    const int64_t number = (co_await read_system_call(thread_id)).number;
+    if (number == SYS_chdir || number == SYS_fchdir)
+      context.directory_nodes.mark_as_working_directory(request.get_node_id());
+  }
+  // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
+  // that one may be older.
+  if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)
+    co_await context.refresher.refresh_inode(inode_id);
   co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
   reply_with_attributes(request, attributes);
   co_return {};
@@ -47,8 +75,9 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   MountContext& context = request.get_context();
+  // A later write-back of earlier stores would replace the time.
+  if (change.modification_time && !change.size) co_await context.page_cache.write_back_pages(inode_id);
   const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
-  if (change.size) context.refresher.record_resize(inode_id);
   RIDGE_CO_ASSIGN(Attributes attributes,
                   co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
@@ -60,6 +89,41 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
     co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
   } else {
     co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
+  }
+  reply_with_attributes(request, attributes);
+  co_return {};
+}
+
+// After an asynchronous write past its cached size has failed, the kernel truncates the file to that size,
+// which may lack other clients' saves. Its request equals that of ftruncate(2).
+Task<Result<bool>> may_be_write_rollback(Request& request, InodeId inode_id, uint64_t handle_id,
+                                         uint64_t size) {
+  MountContext& context = request.get_context();
+  if (handle_id == kNoHandleId) co_return false;
+  const bool has_failed_write = std::exchange(context.files.get(handle_id)->has_failed_write, false);
+  const SystemCall call = co_await read_system_call(request.get_thread_id());
+  if (call.number != SYS_io_uring_enter && (call.number == SYS_ftruncate || !has_failed_write))
+    co_return call.number == SYS_io_submit;
+  RIDGE_CO_ASSIGN(const uint64_t kernel_size, co_await context.refresher.read_kernel_size(inode_id));
+  co_return size == kernel_size;
+}
+
+Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle_id, AttributeChange change) {
+  MountContext& context = request.get_context();
+  const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
+  const auto tracking = context.page_cache.track_truncation(inode_id);
+  context.refresher.record_resize(inode_id);
+  RIDGE_CO_ASSIGN(const bool may_be_rollback,
+                  co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
+  if (!may_be_rollback) co_return co_await handle_setattr(request, inode_id, change);
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true));
+  // The kernel ignores the result of a rollback.
+  if (attributes.size != *change.size) {
+    co_return make_error(
+        ErrorCode::kIo,
+        "inode {} has size {}, and is not truncated to its cached size {} after a failed write", inode_id,
+        attributes.size, *change.size);
   }
   reply_with_attributes(request, attributes);
   co_return {};
@@ -165,7 +229,12 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     change.is_open_for_writing = file != nullptr;
     // chown(2) with -1 for both ids.
     change.should_clear_set_id_bits = changed_fields == 0;
-    start_request(request, handle_setattr, to_inode_id(request, node), change);
+    if (change.size) {
+      start_request(request, handle_truncate, to_inode_id(request, node),
+                    file != nullptr ? file->fh : kNoHandleId, change);
+    } else {
+      start_request(request, handle_setattr, to_inode_id(request, node), change);
+    }
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
     start_request(request, handle_access, to_inode_id(request, node), mask);

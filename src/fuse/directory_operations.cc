@@ -92,6 +92,13 @@ Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacit
   co_return {};
 }
 
+// Each change of a name other than a deferred create is durable when it returns.
+Task<Status> handle_fsyncdir(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
+  co_await request.get_namespace().get_leases().get_deferred_creates().finish_directory(inode_id);
+  co_return {};
+}
+
 Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
   request.get_context().directories.remove(handle_id);
   co_return {};
@@ -99,7 +106,6 @@ Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
 
 }  // namespace
 
-// There is no fsyncdir, which the kernel takes for success: each change of a name is durable when it returns.
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     start_request(request, handle_opendir, to_inode_id(request, node), *file);
@@ -107,6 +113,10 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t capacity, off_t offset,
                           fuse_file_info* file) {
     start_request(request, handle_readdir, file->fh, capacity, offset);
+  };
+  operations.fsyncdir = [](fuse_req_t request, fuse_ino_t node, int /*is_data_only*/,
+                           fuse_file_info* /*file*/) {
+    start_request(request, handle_fsyncdir, to_inode_id(request, node));
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
     start_request(request, handle_releasedir, file->fh);

@@ -1,5 +1,6 @@
 #include <linux/falloc.h>
 
+#include "fuse/caller_memory.h"
 #include "fuse/operations.h"
 #include "fuse/session.h"
 #include "fuse/system_call.h"
@@ -23,6 +24,14 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                    : request.get_context().page_cache.read_pages(
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
+  MountContext& context = request.get_context();
+  if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
+      info.lock_owner != 0 && !data.empty() && !mapped_ids.empty() && request.ignore_interrupts()) {
+    auto fill =
+        fill_mapped_buffer({request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
+                           std::vector(mapped_ids.begin(), mapped_ids.end()), context.notification_threads);
+    RIDGE_CO_TRY(co_await fill);
+  }
   if (offset == 0) request.get_context().file_read_times.insert(request.get_thread_id(), get_time());
   co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner != 0);
   co_return {};
@@ -44,40 +53,73 @@ Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
 }
 
 // The kernel raises its size to `end_offset`.
-Task<> prepare_write_reply(Request& request, const OpenFile& file, uint64_t end_offset) {
-  return request.get_context().page_cache.prepare_size_reply(
-      file.get_inode_id(), std::max(end_offset, file.get_cached_attributes().size));
+Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
+  co_await request.get_context().page_cache.prepare_size_reply(
+      handle.leased_inode_id, std::max(end_offset, handle.file.get_cached_attributes().size));
+  request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset);
+}
+
+// A call that reports a failed save returns only when the discarded bytes are no longer readable.
+Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status> save) {
+  const Status status = co_await save;
+  if (!status) co_await request.get_context().page_cache.wait_for_discarded_pages(handle.leased_inode_id);
+  co_return status;
+}
+
+// A drop of the pages waits for this request, so it must not wait for one.
+Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t offset, Bytes data) {
+  const auto handle = get_handle(request, handle_id);
+  const size_t size = data.size();
+  request.count_written_bytes(size);
+  RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
+  request.reply(fuse_reply_write, size);
+  co_return {};
+}
+
+Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, uint64_t offset, Bytes data) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = handle.leased_inode_id;
+  const ByteRange range{offset, offset + data.size()};
+  bool is_append = (flags & O_APPEND) != 0;
+  if (const std::optional<bool> call_flag = co_await find_append_flag(
+          {request.get_thread_id(), inode_id, offset, data.size()}, context.notification_threads))
+    is_append = *call_flag;
+  // For an append the kernel's offset is only the size that this host saw last.
+  auto change =
+      request.run_until_abandoned(is_append ? handle.file.append(data) : handle.file.write(offset, data));
+  if (!is_append) change = context.page_cache.run_write(inode_id, range, std::move(change));
+  RIDGE_CO_TRY(co_await change);
+  // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
+  if ((flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
+  // A refresh may have finished between the kernel's choice of `offset` and the append.
+  const bool is_offset_old = is_append && handle.file.get_cached_attributes().size != range.end;
+  co_await prepare_write_reply(request, handle, range.end);
+  if (is_offset_old) co_await context.refresher.refresh_inode(inode_id);
+  co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  co_return {};
 }
 
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
+  handle->has_failed_write = true;
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
   const size_t size = data.size();
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
     std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
   request.count_written_bytes(size);
-  if (info.writepage == 0) {
-    handle->writer_owner_ids.insert(info.lock_owner);
-    request.get_context().unflushed_handles[info.lock_owner].try_emplace(info.fh, handle);
-  }
-  // For O_APPEND the kernel's offset is only the size that this host saw last.
-  if ((info.flags & O_APPEND) != 0 && info.writepage == 0) {
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.append(std::move(data))));
-  } else {
-    const WriteSource source = info.writepage != 0 ? WriteSource::kMapping : WriteSource::kCall;
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.write(offset, std::move(data), source)));
-  }
-  // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
-  if ((info.flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.sync()));
-  InodeRefresher& refresher = request.get_context().refresher;
-  if (!handle->is_leased) refresher.mark_size_as_uncertain(handle->file.get_inode_id());
-  // A refresh itself waits for the write-back of mapped pages.
-  if (info.writepage == 0) {
-    co_await prepare_write_reply(request, handle->file, offset + size);
-    co_await refresher.wait_for_repeated_refresh(handle->file.get_inode_id());
-  }
+  handle->writer_owner_ids.insert(info.lock_owner);
+  request.get_context().unflushed_handles[info.lock_owner].try_emplace(info.fh, handle);
+  const Status status = co_await report_save(
+      request, *handle, write_bytes(request, *handle, info.flags, offset, std::move(data)));
+  RIDGE_CO_TRY(status);
+  handle->has_failed_write = false;
   request.reply(fuse_reply_write, size);
   co_return {};
+}
+
+bool has_partial_page(ByteRange range, uint64_t file_size) {
+  const uint64_t page_size = ::getpagesize();
+  return range.begin % page_size != 0 || (range.end % page_size != 0 && range.end < file_size);
 }
 
 // Without this operation the kernel would copy from its page cache, which may hold old bytes.
@@ -100,12 +142,22 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     }
     data = data.slice(0, size);
   }
-  if (!data.empty())
-    RIDGE_CO_TRY(
-        co_await request.run_until_abandoned(destination_handle->file.write(destination_offset, data)));
+  PageCache& page_cache = request.get_context().page_cache;
+  const ByteRange range{destination_offset, destination_offset + data.size()};
+  if (!data.empty() && has_partial_page(range, destination_handle->file.get_cached_attributes().size)) {
+    // After a copy the kernel discards whole pages, with the stores to their other bytes. After this error it
+    // reads the source's pages and sends writes instead.
+    co_await page_cache.drop_pages(source_handle->leased_inode_id);
+    co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
+  }
+  if (!data.empty()) {
+    RIDGE_CO_TRY(co_await page_cache.run_write(
+        destination_handle->leased_inode_id, range,
+        request.run_until_abandoned(destination_handle->file.write(destination_offset, data))));
+  }
   if (destination_handle->is_synchronous)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(destination_handle->file.sync()));
-  co_await prepare_write_reply(request, destination_handle->file, destination_offset + data.size());
+  co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
   request.reply(fuse_reply_write, data.size());
   co_return {};
 }
@@ -120,7 +172,7 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
-  co_return co_await request.run_until_abandoned(handle->file.sync());
+  co_return co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync()));
 }
 
 void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t handle_id) {
@@ -155,7 +207,10 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   co_await handle->initial_refresh.join();
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   Status sync_status;
-  if (handle->file.is_writable()) sync_status = co_await save_on_close(request, *handle, owner_id);
+  // The kernel has just written the dirty pages back, through a writable handle.
+  if (handle->file.is_writable() ||
+      request.get_context().page_cache.has_written_pages(handle->leased_inode_id))
+    sync_status = co_await report_save(request, *handle, save_on_close(request, *handle, owner_id));
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   co_return sync_status ? unlock_status : sync_status;
@@ -185,8 +240,10 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
-  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0)
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.punch_hole(range)));
+  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
+    RIDGE_CO_TRY(co_await request.get_context().page_cache.run_punch(
+        handle->leased_inode_id, range, request.run_until_abandoned(handle->file.punch_hole(range))));
+  }
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
@@ -215,7 +272,11 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t size, off_t offset,
                         fuse_file_info* file) {
     FuseSession& session = get_context(request).session;
-    start_request(request, handle_write, *file, offset, session.keep_request_bytes({data, size}));
+    if (file->writepage != 0) {
+      start_request(request, handle_write_back, file->fh, offset, session.keep_request_bytes({data, size}));
+    } else {
+      start_request(request, handle_write, *file, offset, session.keep_request_bytes({data, size}));
+    }
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t /*source_node*/, off_t source_offset,
                                   fuse_file_info* source, fuse_ino_t /*destination_node*/,

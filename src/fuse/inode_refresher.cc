@@ -1,13 +1,13 @@
 #include "fuse/inode_refresher.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <future>
-
 #include "client/shared_result.h"
+#include "fuse/isolated_thread.h"
 #include "runtime/secret_id.h"
 
 namespace ridge {
@@ -22,36 +22,72 @@ constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
 
-enum class Access : uint8_t { kLookUp, kOpen, kSeek };
+enum class Access : uint8_t { kLookUp, kOpen, kWriteBackAndOpen, kSeek };
+
+struct CachedAttributes {
+  uint64_t size = 0;
+  WallTime modification_time;
+};
 
 std::string generate_secret_name() { return fmt::format(".ridge-refresh-{:016x}", generate_secret_id()); }
 
-// Looks up `path`, and returns the modification time that the kernel has cached afterwards.
-//
-// A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
-// descriptor table. The thread of a pool does need that table, so this starts another.
-Result<WallTime> look_up_cached_time(const std::string& path, Access access) {
-  const auto look_up = [&]() -> Result<WallTime> {
-    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
-    // An open drops the cached pages.
-    if (access != Access::kLookUp) {
-      const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-      if (descriptor < 0) return make_system_error(errno, "open");
-      // It takes the inode's lock, which excludes a resize, and then asks for the size.
-      if (access == Access::kSeek) ::lseek(descriptor, 0, SEEK_END);
-      ::close(descriptor);
-      if (access == Access::kOpen) return WallTime();
-    }
+// An open drops the cached pages, unless its reply has FOPEN_KEEP_CACHE.
+Status open_path(const std::string& path, Access access) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return make_system_error(errno, "open");
+  // It takes the inode's lock, which excludes a resize, and then asks for the size.
+  if (access == Access::kSeek) ::lseek(descriptor, 0, SEEK_END);
+  // It sends large, concurrent requests. A drop would wait for one request for each dirty page.
+  if (access == Access::kWriteBackAndOpen) ::sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE);
+  ::close(descriptor);
+  return {};
+}
+
+// Returns the attributes that the kernel has cached for `path` after `access`. `thread_id` has the id of the
+// thread that sends the requests, for as long as it does.
+Result<CachedAttributes> access_path(const std::string& path, Access access,
+                                     const std::shared_ptr<std::atomic<pid_t>>& thread_id) {
+  return run_on_isolated_thread([&]() -> Result<CachedAttributes> {
+    *thread_id = ::gettid();
+    const absl::Cleanup clear_thread_id = [&] { *thread_id = InodeRefresher::kNoThreadId; };
+    if (access != Access::kLookUp) RIDGE_TRY(open_path(path, access));
+    if (access == Access::kWriteBackAndOpen) RIDGE_TRY(open_path(path, Access::kOpen));
+    if (access == Access::kOpen || access == Access::kWriteBackAndOpen) return CachedAttributes();
     struct statx status{};
-    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME, &status) != 0) {
+    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME | STATX_SIZE, &status) != 0) {
       return make_system_error(errno, "statx");
     }
-    return WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec));
-  };
-  return std::async(std::launch::async, look_up).get();
+    return CachedAttributes{status.stx_size, WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) +
+                                                      Duration(status.stx_mtime.tv_nsec))};
+  });
+}
+
+Task<Result<CachedAttributes>> look_up_path(ThreadPool& threads, std::string path) {
+  return threads.run(
+      std::bind_front(access_path, std::move(path), Access::kLookUp, std::make_shared<std::atomic<pid_t>>()));
 }
 
 }  // namespace
+
+InodeRefresher::InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point)
+    : client_(client),
+      threads_(threads),
+      mount_point_(std::move(mount_point)),
+      directory_name_(generate_secret_name()) {}
+
+Task<> InodeRefresher::cache_directory() {
+  if (!std::exchange(is_directory_cached_, true))
+    std::ignore = co_await look_up_path(threads_, make_path(""));
+}
+
+Attributes InodeRefresher::get_directory_attributes() {
+  return {.inode_id = kDirectoryId,
+          .type = FileType::kDirectory,
+          .mode = S_IXUSR,
+          .user_id = ::geteuid(),
+          .group_id = ::getegid(),
+          .link_count = 2};
+}
 
 Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
   co_await run_refresh(inode_id, /*should_wait_for_resize=*/false);
@@ -81,22 +117,23 @@ Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize
   const TimePoint start_time = get_time();
   for (;; attempt->write_delay = std::clamp(4 * (get_time() - start_time), kMinWriteDelay, kMaxWriteDelay)) {
     attempt->reply.reset();
+    attempt->has_other_size = false;
     const auto resize = resizes_.find(inode_id);
     const bool is_deferred = resize != resizes_.end();
     if (is_deferred) {
       resize->second.has_deferred_refresh = true;
       mark_size_as_uncertain(inode_id);
     }
-    const Result<WallTime> cached_time = co_await threads_.run(
-        std::bind_front(look_up_cached_time, mount_point_ + "/" + name,
-                        is_deferred && should_wait_for_resize ? Access::kSeek : Access::kLookUp));
-    if (!cached_time && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
+    const Access access = is_deferred && should_wait_for_resize ? Access::kSeek : Access::kLookUp;
+    const Result<CachedAttributes> cached =
+        co_await threads_.run(std::bind_front(access_path, make_path(name), access, attempt->thread_id));
+    if (!cached && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
-                   cached_time.error().message);
+                   cached.error().message);
     }
-    if (!cached_time || !attempt->reply || attempt->reply->has_error()) break;
-    if (*cached_time == (*attempt->reply)->modification_time) {
-      reported_sizes_.insert(inode_id, (*attempt->reply)->size);
+    if (!cached || !attempt->reply || attempt->reply->has_error()) break;
+    if (cached->modification_time == (*attempt->reply)->modification_time) {
+      if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
     }
     if (const auto entry = resizes_.find(inode_id); is_deferred && entry != resizes_.end()) {
@@ -106,28 +143,38 @@ Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize
   }
 }
 
-Task<bool> InodeRefresher::drop_pages(InodeId inode_id) {
+Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
   // The thread's requests must be recognized even if the caller stops waiting.
-  const auto is_opened = SharedResult<bool>::start_task(tasks_, open_file(inode_id));
+  const auto is_opened = SharedResult<bool>::start_task(tasks_, open_file(inode_id, may_be_dirty));
   co_await is_opened->wait();
   co_return is_opened->get_value();
 }
 
-Task<bool> InodeRefresher::open_file(InodeId inode_id) {
+Task<bool> InodeRefresher::open_file(InodeId inode_id, bool may_be_dirty) {
   const std::string name = generate_secret_name();
-  attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true);
-  const Result<WallTime> result =
-      co_await threads_.run(std::bind_front(look_up_cached_time, mount_point_ + "/" + name, Access::kOpen));
+  const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true, may_be_dirty);
+  const Access access = may_be_dirty ? Access::kWriteBackAndOpen : Access::kOpen;
+  const Result<CachedAttributes> result =
+      co_await threads_.run(std::bind_front(access_path, make_path(name), access, attempt->thread_id));
   attempts_.erase(name);
   co_return result.has_value();
+}
+
+Task<Result<uint64_t>> InodeRefresher::read_kernel_size(InodeId inode_id) {
+  const std::string name = generate_secret_name();
+  const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true);
+  const absl::Cleanup finish_attempt = [&] { attempts_.erase(name); };
+  const Result<CachedAttributes> cached = co_await threads_.run(
+      std::bind_front(access_path, make_path(name), Access::kLookUp, attempt->thread_id));
+  RIDGE_CO_TRY(cached);
+  co_return cached->size;
 }
 
 Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
   const Result<std::string> path = co_await client_.get_namespace().get_path(directory_id);
   if (!path) co_return;
   // The thread's last lookup may wait for the reply to the caller's, and continues after the timeout.
-  co_await with_timeout(kReattachTimeout, threads_.run(std::bind_front(
-                                              look_up_cached_time, mount_point_ + *path, Access::kLookUp)));
+  co_await with_timeout(kReattachTimeout, look_up_path(threads_, mount_point_ + *path));
 }
 
 InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
@@ -142,27 +189,35 @@ InodeRefresher::ResizeScope::~ResizeScope() {
   }
 }
 
-bool InodeRefresher::is_refresh_thread(pid_t thread_id) const {
-  return std::ranges::any_of(attempts_,
-                             [&](const auto& entry) { return entry.second->thread_id == thread_id; });
+InodeRefresher::Attempt* InodeRefresher::find_attempt(pid_t thread_id) const {
+  const auto entry = std::ranges::find(attempts_, thread_id,
+                                       [](const auto& other) { return other.second->thread_id->load(); });
+  return entry == attempts_.end() ? nullptr : entry->second.get();
 }
 
 bool InodeRefresher::is_drop_thread(pid_t thread_id) const {
-  return std::ranges::any_of(attempts_, [&](const auto& entry) {
-    return entry.second->thread_id == thread_id && entry.second->is_drop;
-  });
+  const Attempt* attempt = find_attempt(thread_id);
+  return attempt != nullptr && attempt->is_drop;
 }
 
-bool InodeRefresher::is_refresh_lookup(const Link& link) const {
-  return link.directory_id == kRootInode && attempts_.contains(link.name);
+bool InodeRefresher::handle_refresh_open(pid_t thread_id) {
+  return std::exchange(find_attempt(thread_id)->should_keep_pages, false);
+}
+
+bool InodeRefresher::is_directory_lookup(const Link& link) const {
+  return link.directory_id == kRootInode && link.name == directory_name_;
 }
 
 Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name, pid_t thread_id) {
-  const std::shared_ptr<Attempt> attempt = attempts_.at(name);
-  attempt->thread_id = thread_id;
+  const auto entry = attempts_.find(name);
+  if (entry == attempts_.end() || *entry->second->thread_id != thread_id)
+    co_return make_error(ErrorCode::kNotFound, "thread {} is not refreshing a file under this name",
+                         thread_id);
+  const std::shared_ptr<Attempt> attempt = entry->second;
   if (attempt->is_drop) co_return Attributes{attempt->inode_id};
   Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, attempt->inode_id);
   if (!reply) co_return attempt->reply.emplace(reply.error());
+  co_await client_.wait_for_concurrent_commit(reply->attributes);
   client_.apply_buffered_writes(reply->attributes);
   reply->attributes.modification_time += Duration(1 + reply_count_++ % kMaxTimeOffsetNs);
   co_return attempt->reply.emplace(reply->attributes);
@@ -174,6 +229,15 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
   // Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
   const bool is_certain = size == nullptr || *size == attributes.size;
   reported_sizes_.insert(attributes.inode_id, is_certain ? std::optional(attributes.size) : std::nullopt);
+  for (const auto& [name, attempt] : attempts_) {
+    attempt->has_other_size |= attempt->inode_id == attributes.inode_id && attempt->reply &&
+                               *attempt->reply && (*attempt->reply)->size != attributes.size;
+  }
+}
+
+void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset) {
+  const std::optional<uint64_t> size = find_reported_size(inode_id);
+  reported_sizes_.insert(inode_id, size ? std::optional(std::max(*size, end_offset)) : std::nullopt);
 }
 
 std::optional<uint64_t> InodeRefresher::find_reported_size(InodeId inode_id) const {

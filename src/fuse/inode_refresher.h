@@ -11,11 +11,19 @@ namespace ridge {
 // Gives the kernel a file's current size and drops its cached pages (journal/163-file-watches.md).
 //
 // No FUSE notification can set the size; only the reply to a request can. So a helper thread calls statx(2)
-// on a secret name in the mount's root directory, and the mount answers that lookup with the file's
+// on a secret name in a hidden directory, and the mount answers that thread's lookup with the file's
 // attributes. Their modification time is changed by less than a millisecond, which makes the kernel drop the
 // pages and shows whether it applied the reply. They expire at once, so stat(2) never returns them.
+//
+// The hidden directory exists only in the kernel's cache. No program can lock or watch it, as it can the
+// root.
 class InodeRefresher {
  public:
+  // Of the hidden directory. It is also its node id.
+  static constexpr InodeId kDirectoryId{UINT64_MAX};
+  // Not 0, which is the id of all threads of other PID namespaces.
+  static constexpr pid_t kNoThreadId = -1;
+
   // Spans a setattr, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
   // and the request may be waiting for a mount that is in the same state. So a refresh returns early, and is
   // repeated when the scope ends.
@@ -32,14 +40,22 @@ class InodeRefresher {
   };
 
   // The FUSE session must end before `threads` is destroyed, because a thread may be waiting for a reply.
-  InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point)
-      : client_(client), threads_(threads), mount_point_(std::move(mount_point)) {}
+  InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point);
+
+  // Call it when a file is opened. A lookup of the hidden directory waits for the root's lock unless it is
+  // cached.
+  Task<> cache_directory();
+  // Call it when the kernel has evicted the hidden directory.
+  void forget_directory() { is_directory_cached_ = false; }
+  static Attributes get_directory_attributes();
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
   Task<> refresh_inode(InodeId inode_id);
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
-  Task<bool> drop_pages(InodeId inode_id);
+  Task<bool> drop_pages(InodeId inode_id, bool may_be_dirty);
+  // Returns the kernel's cached size without changing it.
+  Task<Result<uint64_t>> read_kernel_size(InodeId inode_id);
 
   // Linux 6.1 and 6.12 detach a name when any user's lookup of it fails, after which getcwd(2) fails below
   // it. Call this before denying the lookup of a directory. It looks up the directory again.
@@ -52,19 +68,24 @@ class InodeRefresher {
   // Call it when a request starts that may change the size.
   void record_resize(InodeId inode_id);
 
-  bool is_refresh_lookup(const Link& link) const;
+  bool is_directory_lookup(const Link& link) const;
+  // For a name in the hidden directory. It exists only for the thread that the name was generated for.
   Task<Result<Attributes>> handle_refresh_lookup(std::string name, pid_t thread_id);
   // Such a thread opens the file only to drop its pages, so the open must succeed and needs no handle.
-  bool is_refresh_thread(pid_t thread_id) const;
-  // True for the thread of drop_pages(). It gets placeholder attributes, which the kernel must discard.
+  bool is_refresh_thread(pid_t thread_id) const { return find_attempt(thread_id) != nullptr; }
+  // Returns true if this open by such a thread must keep the pages.
+  bool handle_refresh_open(pid_t thread_id);
+  // True for the thread of drop_pages() or read_kernel_size(). It gets placeholder attributes, which the
+  // kernel must discard.
   bool is_drop_thread(pid_t thread_id) const;
 
   // Call it for the attributes in each reply to another lookup or to a getattr.
   void record_reported_size(const Attributes& attributes);
-  // For a handle without a content lease: its writes may make the kernel discard replies, until it is
-  // released.
+  // The kernel raises its size to `end_offset`.
+  void record_write_reply(InodeId inode_id, uint64_t end_offset);
+  // The kernel sets its size to zero.
+  void record_truncating_open(InodeId inode_id) { reported_sizes_.insert(inode_id, 0); }
   void mark_size_as_uncertain(InodeId inode_id) { reported_sizes_.insert(inode_id, std::nullopt); }
-  void forget_reported_size(InodeId inode_id) { reported_sizes_.erase(inode_id); }
   // Returns the size in the replies since the last refresh, if they are known and all had the same.
   std::optional<uint64_t> find_reported_size(InodeId inode_id) const;
 
@@ -76,9 +97,11 @@ class InodeRefresher {
   struct Attempt {
     InodeId inode_id{};
     bool is_drop = false;
-    Duration write_delay{};                   // Zero until it is repeated.
-    std::optional<pid_t> thread_id;           // Of the last lookup.
+    bool should_keep_pages = false;  // At the next open.
+    Duration write_delay{};          // Zero until it is repeated.
+    std::shared_ptr<std::atomic<pid_t>> thread_id = std::make_shared<std::atomic<pid_t>>(kNoThreadId);
     std::optional<Result<Attributes>> reply;  // The last one.
+    bool has_other_size = false;              // Another reply has followed `reply`, with a different size.
   };
 
   struct Resize {
@@ -87,11 +110,17 @@ class InodeRefresher {
   };
 
   Task<> run_refresh(InodeId inode_id, bool should_wait_for_resize);
-  Task<bool> open_file(InodeId inode_id);
+  Task<bool> open_file(InodeId inode_id, bool may_be_dirty);
+  Attempt* find_attempt(pid_t thread_id) const;
+  std::string make_path(const std::string& name) const {
+    return mount_point_ + "/" + directory_name_ + "/" + name;
+  }
 
   Client& client_;
   ThreadPool& threads_;
   const std::string mount_point_;
+  const std::string directory_name_;
+  bool is_directory_cached_ = false;
   absl::flat_hash_map<std::string, std::shared_ptr<Attempt>> attempts_;  // By secret name.
   Condition attempt_finished_;
   uint64_t reply_count_ = 0;

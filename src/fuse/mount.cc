@@ -62,6 +62,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
                        .refresher = refresher,
                        .notification_threads = notification_threads};
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
+  context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
   context.defers_creates = options.client.defers_creates;
   Event stopped;
   std::optional<Status> status;
@@ -110,7 +111,9 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
         ErrorCode::kInvalidArgument,
         "allow_other needs a key of role mount; with this user key, every user would act as its owner"};
   }
-  if (allows_other_users) options.fuse_options.emplace_back("allow_other");
+  // inotify_add_watch(2) sends no request, so only the kernel can refuse a watch on another user's directory.
+  if (allows_other_users)
+    options.fuse_options.insert(options.fuse_options.end(), {"allow_other", "default_permissions"});
   return {};
 }
 

@@ -52,7 +52,8 @@ struct FileHandle {
   pid_t opening_thread_id = 0;
   // The descriptor tables that have written through this handle.
   absl::btree_set<uint64_t> writer_owner_ids;
-  bool is_leased = false;
+  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
+  bool has_failed_write = false;  // True if the last write failed, and no truncation has followed.
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
   StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.
@@ -73,6 +74,17 @@ struct ThreadCredentials {
   TimePoint expiry_time;
 };
 
+// The last two different names that a thread has looked up.
+struct RecentLookups {
+  struct Lookup {
+    Link link;
+    std::optional<InodeId> inode_id;  // Absent if the lookup failed.
+  };
+
+  Lookup previous;
+  Lookup last;
+};
+
 // The state of a mount.
 struct MountContext {
   Client& client;
@@ -89,6 +101,7 @@ struct MountContext {
   std::map<ShardId, WriteBatchers> write_batchers;
   PendingCreates pending_creates;
   bool defers_creates = false;
+  bool has_default_permissions = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   HandleTable<DirectoryHandle> directories;
@@ -104,8 +117,8 @@ struct MountContext {
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;
 
-  // Only fill the attributes of lookup replies, which expire at once and never reach an application.
-  BoundedCache<InodeId, Attributes> directory_attributes;
+  // Erased by a getattr, which with `default_permissions` precedes each path component.
+  BoundedCache<pid_t, RecentLookups> recent_lookups;
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;

@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "fuse/caller_memory.h"
 #include "fuse/operations.h"
 #include "fuse/system_call.h"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kRetryTime = 2s;
 // A thread that spends longer on a file gains little from a prefetch of the next.
 constexpr Duration kRecentReadTime = 100ms;
+constexpr double kHiddenDirectoryTimeoutS = 1e9;
 
 Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
   co_await sleep_for(kRetryTime);
@@ -18,7 +20,6 @@ Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
 
 void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
   MountContext& context = request.get_context();
-  context.directory_attributes.insert(attributes.inode_id, attributes);
   fuse_entry_param entry = to_entry(attributes);
   entry.ino = node_id;
   if (!request.reply(fuse_reply_entry, &entry)) context.directory_nodes.remove_references(node_id, 1);
@@ -51,6 +52,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   context.directory_nodes.remove_link({request.get_node_id(), name});
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
+  co_await context.client.wait_for_concurrent_commit(attributes);
   context.client.apply_buffered_writes(attributes);
   co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
   context.refresher.record_reported_size(attributes);
@@ -73,6 +75,39 @@ Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
   co_return {};
 }
 
+// rename(2) looks up the old name and then the new one. If both give one inode, the kernel reports success
+// and sends no request, although another client may have made that rename in between. Returns the error that
+// the lookup of `link` must give in that case.
+Task<Status> check_concurrent_rename(Request& request, const Link& link, const Result<InodeReply>& reply) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_thread_id();
+  RecentLookups lookups;
+  if (const RecentLookups* recent = context.recent_lookups.find(thread_id)) {
+    // The kernel repeats a lookup that has invalidated a cached name.
+    lookups.previous = recent->last.link == link ? recent->previous : recent->last;
+  }
+  lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt};
+  context.recent_lookups.insert(thread_id, lookups);
+  if (!reply || lookups.previous.inode_id != lookups.last.inode_id) co_return {};
+
+  const Link& old_link = lookups.previous.link;
+  if (reply->attributes.type != FileType::kDirectory && reply->attributes.link_count > 1) {
+    const Result<InodeReply> old_entry = co_await request.get_namespace().lookup(
+        request.get_credentials(), old_link.directory_id, old_link.name);
+    if (old_entry && old_entry->attributes.inode_id == reply->attributes.inode_id) co_return {};
+  }
+  // With `default_permissions`, no other call makes two lookups without a getattr in between.
+  bool is_rename = context.has_default_permissions && thread_id != 0;
+  if (!is_rename)
+    is_rename =
+        co_await is_rename_target_lookup(thread_id, old_link.name, link.name, context.notification_threads);
+  // The kernel then sends the rename, and the shard decides it.
+  if (is_rename) co_return Error{ErrorCode::kNotFound, "another client has moved the source of the rename"};
+  // Any call repeats its lookups once after ESTALE.
+  context.recent_lookups.erase(thread_id);
+  co_return Error{ErrorCode::kStaleHandle, "another client has moved the file since its last lookup"};
+}
+
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link) {
@@ -89,7 +124,14 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
+  RIDGE_CO_TRY(co_await check_concurrent_rename(request, link, reply));
   co_return co_await reply_with_entry(request, link.name, std::move(reply));
+}
+
+void reply_with_hidden_directory(Request& request) {
+  fuse_entry_param entry = to_entry(InodeRefresher::get_directory_attributes());
+  entry.attr_timeout = entry.entry_timeout = kHiddenDirectoryTimeoutS;
+  request.reply(fuse_reply_entry, &entry);
 }
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
@@ -115,7 +157,12 @@ Task<Status> handle_lookup(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   request.mark_as_repeatable();
   const MountContext& context = request.get_context();
-  if (context.refresher.is_refresh_lookup(link)) co_return co_await handle_refresh_lookup(request, link.name);
+  if (link.directory_id == InodeRefresher::kDirectoryId)
+    co_return co_await handle_refresh_lookup(request, link.name);
+  if (context.refresher.is_directory_lookup(link)) {
+    reply_with_hidden_directory(request);
+    co_return {};
+  }
   const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
   if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
     co_return co_await handle_repeated_lookup(request, std::move(link));
@@ -128,14 +175,10 @@ Task<Status> handle_lookup(Request& request, Link link) {
             context.directory_nodes.find_working_directory({request.get_node_id(), link.name}))
       co_await context.refresher.reattach_directory(*directory_id);
   }
-  if (reply && reply->is_remote) {
-    const InodeId inode_id = reply->attributes.inode_id;
-    if (const Attributes* directory = context.directory_attributes.find(inode_id)) {
-      reply->attributes = *directory;
-    } else {
-      reply = co_await request.get_namespace().get_inode(credentials, inode_id);
-    }
-  }
+  // The kernel checks permissions with the attributes of any reply, so they must be current.
+  if (reply && reply->is_remote)
+    reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
+  RIDGE_CO_TRY(co_await check_concurrent_rename(request, link, reply));
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
@@ -219,6 +262,7 @@ Task<Status> handle_rmdir(Request& request, Link link) {
 Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
                            unsigned flags) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  request.get_context().recent_lookups.erase(request.get_thread_id());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
@@ -239,7 +283,9 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     start_request(request, handle_lookup, to_link(request, directory, name));
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
-    get_context(request).directory_nodes.remove_references(node, count);
+    MountContext& context = get_context(request);
+    context.directory_nodes.remove_references(node, count);
+    if (InodeId{node} == InodeRefresher::kDirectoryId) context.refresher.forget_directory();
     fuse_reply_none(request);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {

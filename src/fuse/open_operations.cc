@@ -7,24 +7,33 @@ namespace {
 // The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
 constexpr int kExecuteFlag = 0x20;
 
-bool is_readable(const fuse_file_info& info) { return (info.flags & O_ACCMODE) != O_WRONLY; }
+PendingCreates::Caller identify_caller(const Request& request) {
+  const Credentials credentials = request.get_credentials();
+  return {request.get_thread_id(), credentials.user_id, credentials.group_id};
+}
 
-void register_file(const Request& request, OpenFile file, fuse_file_info& info) {
+struct ContentLease {
+  InodeId inode_id{};
+  bool has_changed = false;  // Another client has changed the file since the open, without a recall.
+};
+
+void register_file(const Request& request, OpenFile file, const ContentLease& lease, fuse_file_info& info) {
   MountContext& context = request.get_context();
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
+  handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
-  handle->is_leased = is_readable(info);
   info.fh = context.files.add(handle);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
 }
 
-// Returns true if another client has changed the file since the open, without a recall.
-Task<Result<bool>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
-                                  uint64_t recall_count_before_open) {
-  if (!is_readable(info)) co_return false;
-  co_return co_await request.get_context().page_cache.add_file(file, recall_count_before_open,
-                                                               request.get_thread_id());
+Task<Result<ContentLease>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
+                                          uint64_t recall_count_before_open) {
+  ContentLease lease{file.get_inode_id()};
+  RIDGE_CO_ASSIGN(lease.has_changed, co_await request.get_context().page_cache.add_file(
+                                         file, recall_count_before_open, request.get_thread_id(),
+                                         (info.flags & O_ACCMODE) == O_RDWR));
+  co_return lease;
 }
 
 // A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
@@ -66,11 +75,12 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   RIDGE_CO_TRY(file);
   // The caller may have called mknod(2), and opens the file later.
   if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
-  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, *file, info, create.recall_count));
-  register_file(request, std::move(*file), info);
+  RIDGE_CO_ASSIGN(const ContentLease lease,
+                  co_await lease_contents(request, *file, info, create.recall_count));
+  register_file(request, std::move(*file), lease, info);
   if (create.batchers != nullptr)
     expect_save(request, info.fh, create.batchers->saves, create.batchers->creates);
-  finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), has_changed);
+  finish_open(request.get_context(), info.fh, request.reply(fuse_reply_open, &info), lease.has_changed);
   co_return {};
 }
 
@@ -79,12 +89,13 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     info.fh = kNoHandleId;
     // A flush takes the inode's lock, which a resize holds while it waits for other mounts.
     info.noflush = 1;
+    info.keep_cache = request.get_context().refresher.handle_refresh_open(request.get_thread_id());
     info.direct_io = 1;
     request.reply(fuse_reply_open, &info);
     co_return {};
   }
-  if (const auto create =
-          request.get_context().pending_creates.take_create(inode_id, request.get_thread_id(), info.flags)) {
+  if (const auto create = request.get_context().pending_creates.take_create(
+          InodeId{request.get_node_id()}, identify_caller(request), info.flags)) {
     co_return co_await open_created_file(request, *create, info);
   }
   const bool is_truncating = (info.flags & O_TRUNC) != 0;
@@ -100,16 +111,18 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     credentials.is_prechecked = true;
   }
   MountContext& context = request.get_context();
+  co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
+  RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   // The kernel has the size of a lookup before the open.
-  if (is_readable(info) && !is_truncating &&
-      (has_changed || context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)) {
+  if (!is_truncating && (lease.has_changed || context.refresher.find_reported_size(inode_id) !=
+                                                  file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);
   }
-  register_file(request, std::move(file), info);
-  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), has_changed && is_truncating);
+  if (is_truncating) context.refresher.record_truncating_open(inode_id);
+  register_file(request, std::move(file), lease, info);
+  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), lease.has_changed && is_truncating);
   co_return {};
 }
 
@@ -122,7 +135,7 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
   co_return file;
 }
 
-// Only the shard can decide O_EXCL, and a readable file needs a content lease.
+// Only the shard can decide O_EXCL, and a read needs the file on its shard.
 std::optional<OpenFile> defer_create(const Request& request, const Link& link, int flags, mode_t mode) {
   if (!request.get_context().defers_creates || (flags & (O_ACCMODE | O_EXCL)) != O_WRONLY)
     return std::nullopt;
@@ -134,7 +147,10 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   WriteBatchers& batchers = get_create_batchers(request, link);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
     const fuse_entry_param entry = to_entry(file->get_cached_attributes());
-    register_file(request, std::move(*file), info);
+    context.refresher.record_reported_size(file->get_cached_attributes());
+    RIDGE_CO_ASSIGN(const ContentLease lease,
+                    co_await lease_contents(request, *file, info, context.page_cache.get_recall_count()));
+    register_file(request, std::move(*file), lease, info);
     context.pending_creates.record_deferred_create();
     expect_save(request, info.fh, batchers.saves, batchers.saves);
     finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
@@ -152,13 +168,15 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
     co_await batchers.creates.wait_for_batch(request.get_thread_id());
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
-  RIDGE_CO_ASSIGN(const bool has_changed, co_await lease_contents(request, file, info, recall_count));
-  const fuse_entry_param entry = to_entry(file.get_cached_attributes());
+  RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
+  const Attributes attributes = file.get_cached_attributes();
+  const fuse_entry_param entry = to_entry(attributes);
   co_await context.page_cache.prepare_size_reply(file.get_inode_id(), entry.attr.st_size);
-  register_file(request, std::move(file), info);
+  context.refresher.record_reported_size(attributes);
+  register_file(request, std::move(file), lease, info);
   expect_save(request, info.fh, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(), context.files.get(info.fh));
-  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), has_changed);
+  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), lease.has_changed);
   co_return {};
 }
 
@@ -191,11 +209,12 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
                                              .group_id = credentials.group_id,
                                              .link_count = 1});
     context.pending_creates.add_create(
-        *inode_id, thread_id, flags, recall_count,
+        *inode_id, identify_caller(request), flags, recall_count,
         create_in_batch(batchers.creates, thread_id,
                         context.client.open_file(credentials, std::move(link), *flags | O_EXCL,
                                                  mode & ALLPERMS, *inode_id)),
         &batchers);
+    context.refresher.record_reported_size({.inode_id = *inode_id});
     request.reply(fuse_reply_entry, &entry);
     co_return {};
   }
@@ -208,7 +227,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   RIDGE_CO_TRY(file);
   const Attributes attributes = file->get_cached_attributes();
   co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
-  context.pending_creates.add_create(attributes.inode_id, thread_id, flags, recall_count,
+  context.refresher.record_reported_size(attributes);
+  context.pending_creates.add_create(attributes.inode_id, identify_caller(request), flags, recall_count,
                                      return_file(std::move(*file)));
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
@@ -217,11 +237,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
 
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
-  if (handle->is_leased) {
-    context.page_cache.remove_file(handle->file.get_inode_id());
-  } else {
-    context.refresher.forget_reported_size(handle->file.get_inode_id());
-  }
+  context.page_cache.remove_file(handle->leased_inode_id);
   return handle;
 }
 

@@ -11,14 +11,22 @@ constexpr Duration kDropTimeout = 150ms;
 constexpr size_t kMaxThreadCount = 64;
 constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
+constexpr Duration kRefreshTimeout = 5s;
+constexpr size_t kMaxReadRangeCount = 256;
 
 }  // namespace
 
 PageCache::PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads)
-    : session_(session),
+    : client_(client),
+      session_(session),
       refresher_(refresher),
       threads_(threads),
-      leases_(client.get_shard_caller(), client.get_namespace().get_leases(), *this) {}
+      leases_(client.get_shard_caller(), client.get_namespace().get_leases(), *this) {
+  client_.set_discard_handler(
+      [this](InodeId inode_id) { tasks_.spawn(invalidate_discarded_pages(inode_id)); });
+}
+
+PageCache::~PageCache() { client_.set_discard_handler(nullptr); }
 
 std::shared_ptr<PageCache::File> PageCache::find_file(InodeId inode_id) const {
   const auto entry = files_.find(inode_id);
@@ -26,13 +34,15 @@ std::shared_ptr<PageCache::File> PageCache::find_file(InodeId inode_id) const {
 }
 
 Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
-                                       pid_t thread_id) {
+                                       pid_t thread_id, bool is_read_write) {
+  const InodeId inode_id = file.get_inode_id();
   RIDGE_CO_ASSIGN(const bool has_changed,
                   co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open));
-  std::shared_ptr<File>& state = files_[file.get_inode_id()];
+  std::shared_ptr<File>& state = files_[inode_id];
   if (!state) state = std::make_shared<File>();
   ++state->handle_count;
-  state->has_writable_handle |= file.is_writable();
+  state->has_writable_handle |= is_read_write;
+  if (is_read_write && state->has_pages) mapped_inode_ids_.insert(inode_id);
   state->add_thread(thread_id);
   co_return has_changed;
 }
@@ -44,7 +54,9 @@ void PageCache::File::add_thread(pid_t thread_id) {
 
 void PageCache::remove_file(InodeId inode_id) {
   leases_.remove_file(inode_id);
-  if (--files_.at(inode_id)->handle_count == 0) files_.erase(inode_id);
+  if (--files_.at(inode_id)->handle_count > 0) return;
+  files_.erase(inode_id);
+  mapped_inode_ids_.erase(inode_id);
 }
 
 // Pages are read only through a handle, and the open of the first handle has dropped all earlier ones.
@@ -83,6 +95,10 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
       continue;
     }
     state->has_pages = true;
+    if (state->has_writable_handle) mapped_inode_ids_.insert(inode_id);
+    state->recently_read_ranges = state->recently_read_ranges.size() < kMaxReadRangeCount
+                                      ? unite_ranges(state->recently_read_ranges, {range})
+                                      : RangeList{kWholeFile};
     state->has_writable_reader |= file.is_writable();
     state->size_bounds = {std::max(state->size_bounds.minimum, bounds.minimum),
                           std::min(state->size_bounds.maximum, bounds.maximum)};
@@ -109,8 +125,7 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file || !file->record_replied_size(size) || file->has_writable_reader) co_return;
   // A writable mapping can also dirty the pages that another handle has read.
-  const auto dropped = std::make_shared<Event>();
-  tasks_.spawn(drop_pages_and_notify(inode_id, dropped));
+  const std::shared_ptr<Event> dropped = start_drop(inode_id, file);
   co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
 }
 
@@ -119,26 +134,101 @@ Task<> PageCache::write_back_pages(InodeId inode_id) {
   if (file && file->has_writable_handle) co_await drop_pages(inode_id);
 }
 
-Task<> PageCache::drop_pages_and_notify(InodeId inode_id, std::shared_ptr<Event> dropped) {
+// The kernel invalidates the range before it sends a write, and after it has the reply to the previous one.
+Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status> change) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return co_await change;
+  const auto entry = file->changing_ranges.insert(file->changing_ranges.end(), range);
+  const absl::Cleanup erase_entry = [&] { file->changing_ranges.erase(entry); };
+  const Status status = co_await change;
+  for (PageRead& read : file->reads) read.is_outdated |= !intersect_range(read.range, range).empty();
+  const RangeList read_ranges = std::exchange(file->recently_read_ranges, {});
+  if (!intersect_ranges(read_ranges, {range}).empty()) co_await drop_pages(inode_id);
+  co_return status;
+}
+
+// The kernel invalidates the range only after the reply.
+Task<Status> PageCache::run_punch(InodeId inode_id, ByteRange range, Task<Status> change) {
+  if (const std::shared_ptr<File> file = find_file(inode_id)) file->recently_read_ranges = {kWholeFile};
+  return run_write(inode_id, range, std::move(change));
+}
+
+Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
+  RangeList ranges = {{offset, offset + data.size()}};
+  if (const std::shared_ptr<File> state = find_file(file.get_inode_id())) {
+    state->has_written_pages = true;
+    for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
+  }
+  for (const ByteRange range : ranges) {
+    RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
+                                     WriteSource::kMapping));
+  }
+  co_return {};
+}
+
+bool PageCache::has_written_pages(InodeId inode_id) const {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  return file && file->has_written_pages;
+}
+
+Task<> PageCache::invalidate_discarded_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return;
+  ++file->discard_count;
   co_await drop_pages(inode_id);
-  dropped->set();
+  // A refresh needs the shard, whose outage may have caused the failure.
+  const auto refreshed = std::make_shared<Event>();
+  tasks_.spawn(refresh_size_and_notify(inode_id, refreshed));
+  co_await refreshed->wait_until(get_time() + kRefreshTimeout);
+  --file->discard_count;
+  file->discard_finished.notify_all();
+}
+
+Task<> PageCache::refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed) {
+  co_await refresh_size(inode_id);
+  refreshed->set();
+}
+
+Task<> PageCache::wait_for_discarded_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  while (file && file->discard_count > 0) co_await file->discard_finished.wait();
 }
 
 // The kernel discards the attributes of a request that started before a notification. One without pages does
 // not block.
 Attributes PageCache::prepare_placeholder_reply(InodeId inode_id) {
   if (!session_.invalidate_attributes(inode_id)) refresher_.mark_size_as_uncertain(inode_id);
-  return {.inode_id = inode_id, .mode = 0444, .link_count = 1};
+  const FileType type = inode_id == kRootInode ? FileType::kDirectory : FileType::kRegular;
+  return {.inode_id = inode_id, .type = type, .mode = 0444, .link_count = 1};
 }
 
 Task<> PageCache::drop_pages(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return;
+  const std::shared_ptr<Event> dropped = start_drop(inode_id, file);
+  // A truncation blocks the drop of dirty pages, and may itself wait for a mount in the same state.
+  for (bool is_blocked = false; !is_blocked;) {
+    if (co_await dropped->wait_until(get_time() + kDropTimeout)) break;
+    const auto truncation = truncation_times_.find(inode_id);
+    is_blocked = file->has_writable_handle && truncation != truncation_times_.end() &&
+                 get_time() >= truncation->second + kTruncationTimeout;
+  }
+}
+
+std::shared_ptr<Event> PageCache::start_drop(InodeId inode_id, std::shared_ptr<File> file) {
+  auto dropped = std::make_shared<Event>();
+  tasks_.spawn(run_drop(inode_id, std::move(file), dropped));
+  return dropped;
+}
+
+Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped) {
+  const absl::Cleanup notify_waiters = [&] { dropped->set(); };
   const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
   file->dropping_size_bounds = std::exchange(file->size_bounds, {});
   // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
-  std::optional<bool> is_dropped = co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id));
+  std::optional<bool> is_dropped =
+      co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id, file->has_writable_handle));
   for (Duration timeout = kDropTimeout; is_dropped != true; timeout *= 2)
     is_dropped = co_await with_timeout(timeout, drop_unlocked_pages(inode_id, *file));
   // A splice takes the last page, and only then the size.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -22,11 +23,15 @@ class PageCache final : private ExternalCache {
  public:
   // The FUSE session must end before `threads` is destroyed.
   PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads);
+  ~PageCache() override;
 
-  // These three are those of ContentLeases, for each readable handle. `thread_id` opens the file.
+  // These three are those of ContentLeases, for each handle. `thread_id` opens the file.
   uint64_t get_recall_count() const { return leases_.get_recall_count(); }
-  Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id);
+  Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id,
+                              bool is_read_write);
   void remove_file(InodeId inode_id);
+  // Returns the files that may have pages in a writable shared mapping.
+  const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
   // False if an open must drop the file's pages, because they may be from before its lease.
   bool may_keep_pages(InodeId inode_id) const;
@@ -36,8 +41,27 @@ class PageCache final : private ExternalCache {
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  Task<> drop_pages(InodeId inode_id) override;
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
+  // The kernel holds back the write-back of a file during its truncation, which must last until the result is
+  // destroyed.
+  [[nodiscard]] auto track_truncation(InodeId inode_id) {
+    truncation_times_[inode_id] = get_time();
+    return absl::Cleanup([this, inode_id] { truncation_times_.erase(inode_id); });
+  }
+
+  // These run `change`, a write or a hole punch of `range`, which bypasses the pages. A page that was read
+  // before it has the old bytes, so those are excluded from write-backs until the page is dropped.
+  Task<Status> run_write(InodeId inode_id, ByteRange range, Task<Status> change);
+  Task<Status> run_punch(InodeId inode_id, ByteRange range, Task<Status> change);
+  // Handles the kernel's write-back of dirty pages.
+  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
+  // Returns true if write_pages() was called since the file's first open.
+  bool has_written_pages(InodeId inode_id) const;
+  // Returns once the kernel has neither the bytes nor the size of the writes that failed saves have
+  // discarded.
+  Task<> wait_for_discarded_pages(InodeId inode_id);
   // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
   Attributes prepare_placeholder_reply(InodeId inode_id);
 
@@ -64,8 +88,13 @@ class PageCache final : private ExternalCache {
 
     uint32_t handle_count = 0;
     bool has_pages = false;            // That no drop has started on.
-    bool has_writable_handle = false;  // It had one, so its pages may be dirty.
+    bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
     bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
+    bool has_written_pages = false;
+    RangeList recently_read_ranges;  // Since the last run_write().
+    std::list<ByteRange> changing_ranges;
+    uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
+    Condition discard_finished;
     SizeBounds size_bounds;
     SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
     std::list<PageRead> reads;
@@ -73,17 +102,23 @@ class PageCache final : private ExternalCache {
     Semaphore drop_mutex{1};
   };
 
-  Task<> drop_pages(InodeId inode_id) override;
   Task<> refresh_size(InodeId inode_id) override { return refresher_.refresh_inode(inode_id); }
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
-  Task<> drop_pages_and_notify(InodeId inode_id, std::shared_ptr<Event> dropped);
+  // Returns an event that is set when the pages are dropped.
+  std::shared_ptr<Event> start_drop(InodeId inode_id, std::shared_ptr<File> file);
+  Task<> run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped);
+  Task<> invalidate_discarded_pages(InodeId inode_id);
+  Task<> refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed);
   Task<bool> drop_unlocked_pages(InodeId inode_id, File& file);
 
+  Client& client_;
   FuseSession& session_;
   InodeRefresher& refresher_;
   ThreadPool& threads_;
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  absl::btree_set<InodeId> mapped_inode_ids_;
+  absl::flat_hash_map<InodeId, TimePoint> truncation_times_;  // When each running truncation started.
   ContentLeases leases_;
   TaskGroup tasks_;
 };

@@ -25,9 +25,9 @@ void PendingCreates::record_handle(InodeId directory_id, pid_t thread_id, std::w
   last_creates_.insert(directory_id, {thread_id, std::move(handle)});
 }
 
-void PendingCreates::add_create(InodeId inode_id, pid_t thread_id, std::optional<int> flags,
+void PendingCreates::add_create(InodeId inode_id, Caller caller, std::optional<int> flags,
                                 uint64_t recall_count, Task<Result<OpenFile>> task, WriteBatchers* batchers) {
-  tasks_.spawn(run_create({inode_id, thread_id}, std::make_shared<Create>(flags, recall_count, batchers),
+  tasks_.spawn(run_create({inode_id, caller}, std::make_shared<Create>(flags, recall_count, batchers),
                           std::move(task)));
 }
 
@@ -41,14 +41,14 @@ Task<> PendingCreates::run_create(Key key, std::shared_ptr<Create> create, Task<
 }
 
 std::shared_ptr<PendingCreates::Create> PendingCreates::find_running_create(InodeId inode_id) const {
-  const auto entry = creates_.lower_bound({inode_id, 0});
+  const auto entry = creates_.lower_bound({inode_id, Caller{}});
   return entry != creates_.end() && entry->first.first == inode_id && !entry->second->file ? entry->second
                                                                                            : nullptr;
 }
 
-std::shared_ptr<PendingCreates::Create> PendingCreates::take_create(InodeId inode_id, pid_t thread_id,
+std::shared_ptr<PendingCreates::Create> PendingCreates::take_create(InodeId inode_id, Caller caller,
                                                                     int flags) {
-  auto entry = creates_.extract({inode_id, thread_id});
+  auto entry = creates_.extract({inode_id, caller});
   if (entry.empty()) return nullptr;
   Create& create = *entry.mapped();
   create.taken.set();

@@ -18,6 +18,14 @@ namespace ridge {
 // first is answered at once, with a reserved inode id. The second waits until the create is durable.
 class PendingCreates {
  public:
+  // All threads of other PID namespaces have the id 0, so the thread id alone does not identify a user.
+  struct Caller {
+    auto operator<=>(const Caller&) const = default;
+
+    pid_t thread_id = 0;
+    uint32_t user_id = 0;
+    uint32_t group_id = 0;
+  };
   struct Create {
     // Those of open(2). Absent if the mount may not inspect the caller, and then `file` is open with O_RDWR.
     std::optional<int> flags;
@@ -38,16 +46,16 @@ class PendingCreates {
   bool is_enabled() const { return is_enabled_; }
   void enable() { is_enabled_ = true; }
 
-  // Runs `task`, and keeps its result for the thread's next open of the inode.
-  void add_create(InodeId inode_id, pid_t thread_id, std::optional<int> flags, uint64_t recall_count,
+  // Runs `task`, and keeps its result for the caller's next open of the inode.
+  void add_create(InodeId inode_id, Caller caller, std::optional<int> flags, uint64_t recall_count,
                   Task<Result<OpenFile>> task, WriteBatchers* batchers = nullptr);
   // Returns null unless the inode's create is still running.
   std::shared_ptr<Create> find_running_create(InodeId inode_id) const;
-  // Returns null unless the thread has a finished create that permits an open with `flags`.
-  std::shared_ptr<Create> take_create(InodeId inode_id, pid_t thread_id, int flags);
+  // Returns null unless `caller` has a finished create that permits an open with `flags`.
+  std::shared_ptr<Create> take_create(InodeId inode_id, Caller caller, int flags);
 
  private:
-  using Key = std::pair<InodeId, pid_t>;
+  using Key = std::pair<InodeId, Caller>;
   struct LastCreate {
     pid_t thread_id = 0;
     std::weak_ptr<void> handle;

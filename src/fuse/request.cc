@@ -110,6 +110,13 @@ Credentials Request::get_credentials() const {
   return credentials;
 }
 
+bool Request::ignore_interrupts() {
+  if (request_ == nullptr) return false;
+  fuse_req_interrupt_func(request_, nullptr, nullptr);
+  interrupt_monitor_.cancel_all();
+  return true;
+}
+
 Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   if (request_ == nullptr) co_return;
   read_bytes_ += data.size();

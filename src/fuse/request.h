@@ -44,6 +44,8 @@ class Request {
   }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);
+  // From now on the caller waits for the handler's reply. Returns false if it has stopped waiting.
+  bool ignore_interrupts();
   void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);

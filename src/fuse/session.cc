@@ -24,11 +24,11 @@ constexpr size_t kMaxReaderCount = 4;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 
-// Without FUSE_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system call.
-constexpr uint64_t kRequestedFlags = FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES |
-                                     FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA | FUSE_ASYNC_DIO |
-                                     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
-                                     FUSE_INIT_EXT | kDirectIoAllowMmap;
+// Without FUSE_ASYNC_READ and FUSE_ASYNC_DIO a thread waits for its reads and writes, so the mount can
+// identify its system call, and each write holds the inode's lock until its reply.
+constexpr uint64_t kRequestedFlags =
+    FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA |
+    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES | FUSE_INIT_EXT | kDirectIoAllowMmap;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};

@@ -23,8 +23,8 @@ namespace {
 // A thread that has sent a request is still running until it starts to wait for the reply.
 constexpr Duration kRunningPollInterval = 100us;
 constexpr Duration kMaxPreemptionTime = 1s;
+constexpr int kImmediatePollCount = 8;
 constexpr int kMaxPollCount = 20'000;
-constexpr int64_t kNoSystemCall = -1;
 // The last is close of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 4> kExplicitCloseCalls = {kNoSystemCall, SYS_close, SYS_io_uring_enter, 6};
 constexpr Duration kBlockedPollInterval = 100ms;
@@ -33,32 +33,6 @@ constexpr Duration kDescriptorSearchTimeout = 5s;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
-
-struct SystemCall {
-  int64_t number = kNoSystemCall;
-  std::array<uint64_t, 6> arguments{};
-};
-
-// The format is that of proc_pid_syscall(5).
-Task<SystemCall> read_system_call(pid_t thread_id) {
-  SystemCall call;
-  const UniqueDescriptor file(
-      ::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    std::array<char, 256> text{};
-    if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
-    if (!std::string_view(text.data()).starts_with("running")) {
-      char* next_field = nullptr;
-      call.number = std::strtoll(text.data(), &next_field, 10);
-      for (uint64_t& argument : call.arguments) argument = std::strtoull(next_field, &next_field, 16);
-      // A worker of io_uring has no stack pointer, and the other registers of the thread that started it.
-      if (std::strtoull(next_field, nullptr, 16) == 0) call = {};
-      break;
-    }
-    co_await sleep_for(kRunningPollInterval);
-  }
-  co_return call;
-}
 
 // The format is that of proc_pid_stat(5).
 bool is_exiting(pid_t thread_id) {
@@ -100,16 +74,9 @@ Task<bool> is_holding_exec_lock(pid_t thread_id, ThreadPool& threads) {
   co_return !result;
 }
 
-// The format is that of proc_pid_fdinfo(5). Unlike a stat(2) of the descriptor, it asks no file system.
 bool is_writable_descriptor(const std::filesystem::path& info_path, InodeId inode_id) {
-  std::ifstream info(info_path);
-  int flags = 0;
-  for (std::string word; info >> word;) {
-    if (word == "flags:") info >> std::oct >> flags >> std::dec;
-    if (uint64_t number = 0; word == "ino:" && info >> number)
-      return InodeId{number} == inode_id && (flags & O_ACCMODE) != O_RDONLY;
-  }
-  return false;
+  const DescriptorInfo info = read_descriptor_info(info_path.string());
+  return info.inode_id == inode_id && (info.flags & O_ACCMODE) != O_RDONLY;
 }
 
 // The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
@@ -138,6 +105,46 @@ AccessMask get_open_access(uint64_t flags) {
 }
 
 }  // namespace
+
+// The format is that of proc_pid_syscall(5).
+Task<SystemCall> read_system_call(pid_t thread_id) {
+  SystemCall call;
+  const UniqueDescriptor file(
+      ::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+    std::array<char, 256> text{};
+    if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
+    if (!std::string_view(text.data()).starts_with("running")) {
+      char* next_field = nullptr;
+      call.number = std::strtoll(text.data(), &next_field, 10);
+      for (uint64_t& argument : call.arguments) argument = std::strtoull(next_field, &next_field, 16);
+      // A worker of io_uring has no stack pointer, and the other registers of the thread that started it.
+      if (std::strtoull(next_field, nullptr, 16) == 0) call = {SYS_io_uring_enter};
+      break;
+    }
+    if (poll_count >= kImmediatePollCount) co_await sleep_for(kRunningPollInterval);
+  }
+  co_return call;
+}
+
+// The format is that of proc_pid_fdinfo(5). Unlike a stat(2) of the descriptor, it asks no file system.
+DescriptorInfo read_descriptor_info(const std::string& info_path) {
+  std::ifstream file(info_path);
+  DescriptorInfo info;
+  for (std::string word; file >> word;) {
+    if (word == "pos:") file >> info.position;
+    if (word == "flags:") file >> std::oct >> info.flags >> std::dec;
+    if (uint64_t number = 0; word == "ino:" && file >> number) {
+      info.inode_id = InodeId{number};
+      break;
+    }
+  }
+  return info;
+}
+
+DescriptorInfo read_descriptor_info(pid_t thread_id, uint32_t descriptor) {
+  return read_descriptor_info(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+}
 
 Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);

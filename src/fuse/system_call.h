@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,24 @@
 #include "runtime/task.h"
 
 namespace ridge {
+
+inline constexpr int64_t kNoSystemCall = -1;
+
+struct SystemCall {
+  int64_t number = kNoSystemCall;  // Also if the mount may not inspect the thread.
+  std::array<uint64_t, 6> arguments{};
+};
+// A worker of io_uring has the number of io_uring_enter(2), and no arguments.
+Task<SystemCall> read_system_call(pid_t thread_id);
+
+// All members are zero if the mount may not inspect the descriptor.
+struct DescriptorInfo {
+  uint64_t position = 0;
+  int flags = 0;
+  InodeId inode_id{};
+};
+DescriptorInfo read_descriptor_info(const std::string& info_path);
+DescriptorInfo read_descriptor_info(pid_t thread_id, uint32_t descriptor);
 
 // Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns
 // nullopt for a page fault or another call, and if the mount may not inspect the thread.

@@ -114,10 +114,12 @@ class LeaseTable {
   struct Invalidation {
     bool is_acknowledged() const;
     bool is_pending() const;
+    TimePoint get_end_time() const;
 
     std::shared_ptr<Holder> holder;
     ContentRecall recall;
     TimePoint deadline;
+    Duration extension{};  // Of `deadline`, for a holder that has received the recall and still renews.
   };
   struct ExclusiveLease {
     std::shared_ptr<Holder> holder;

@@ -9,6 +9,9 @@
 namespace ridge {
 namespace {
 
+// With the content lease's own periods, this is half of the time for which a client retries a request.
+constexpr int kRecallExtensionPeriodCount = 54;
+
 struct ContentHolderRecord {
   Duration wait_period{};
 };
@@ -28,8 +31,13 @@ bool LeaseTable::Invalidation::is_acknowledged() const {
          !is_unfinished(kAllFiles);
 }
 
+TimePoint LeaseTable::Invalidation::get_end_time() const {
+  const bool is_received = holder->acknowledged_sequence >= recall.sequence;
+  return std::min(is_received ? deadline + extension : deadline, holder->contents_valid_until);
+}
+
 bool LeaseTable::Invalidation::is_pending() const {
-  return get_time() < std::min(deadline, holder->contents_valid_until) && !is_acknowledged();
+  return get_time() < get_end_time() && !is_acknowledged();
 }
 
 void LeaseTable::load_content_holders(Transaction& transaction) {
@@ -76,8 +84,12 @@ void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id) {
     RIDGE_RECORD_BRANCH("content lease recalled");
     send_recall(*holder, {inode_id, LeaseKind::kContents});
     // A later renewal does not move the deadline, because the client processes the recall first.
+    // A recall of kAllFiles gets no extension, because it delays all saves on the shard.
     invalidations_[{inode_id, key}] = {
-        holder, {inode_id, holder->get_recall_sequence()}, holder->contents_valid_until};
+        holder,
+        {inode_id, holder->get_recall_sequence()},
+        holder->contents_valid_until,
+        (inode_id == kAllFiles ? 0 : kRecallExtensionPeriodCount) * get_wait_period()};
   }
 }
 
@@ -115,7 +127,7 @@ Task<> LeaseTable::wait_for_invalidation(InodeId inode_id, SessionId writer_id) 
   for (const Invalidation& invalidation : list_pending_invalidations(inode_id, writer_id)) {
     Holder& holder = *invalidation.holder;
     const bool should_get_answer = invalidation.deadline - get_time() > get_wait_period();
-    while (invalidation.is_pending()) co_await holder.changed.wait_until(invalidation.deadline);
+    while (invalidation.is_pending()) co_await holder.changed.wait_until(invalidation.get_end_time());
     if (!should_get_answer || invalidation.is_acknowledged() || holder.id == 0) continue;
     RIDGE_RECORD_BRANCH("silent content lease holder waited out");
     spdlog::warn("shard {} waited until the content lease of session {} on inode {} expired",

@@ -77,7 +77,15 @@ struct CommitWriteRequest {
   // Makes `write.should_truncate` act as O_TRUNC: the retained snapshot is kept until `is_closing`.
   bool should_keep_snapshot = false;
   bool is_closing = false;  // Ends this session's O_TRUNC, after `write`.
+  // When the application made a buffered write. The shard ignores a time that is far from its own.
+  std::optional<WallTime> write_time;
 };
+
+// Sets the times of `file`, an inode or its attributes. Both change even if the writer's clock is behind.
+void apply_write_time(WallTime write_time, auto& file) {
+  file.change_time = std::max(write_time, file.change_time + Duration(1));
+  file.modification_time = write_time > file.modification_time ? write_time : file.change_time;
+}
 
 // A mutation that makes `range` zeros. The size does not change.
 struct PunchHoleRequest {

@@ -13,6 +13,9 @@
 namespace ridge {
 namespace {
 
+// Covers a save that waits through an outage, and clocks that differ.
+constexpr Duration kMaxWriteTimeOffset = 5min;
+
 constexpr size_t kMaxListedGrantCount = 4096;
 // The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
 constexpr uint64_t kMaxParkedLoadPercent = 400;
@@ -307,9 +310,13 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   if (is_append) append_reservations_.record_result(inode.id, context.session_id, byte_count, status);
   RIDGE_TRY(status);
   if (layout.data_generation != old_generation || should_truncate) {
-    record_content_change(context.caller, context.now, inode);
+    Attributes times{.modification_time = inode.modification_time, .change_time = inode.change_time};
+    const bool is_plausible = request.write_time > context.now - kMaxWriteTimeOffset &&
+                              request.write_time < context.now + kMaxWriteTimeOffset;
+    apply_write_time(is_plausible ? *request.write_time : context.now, times);
+    record_content_change(context.caller, times.change_time, inode);
     inode.modification_time =
-        select_modification_time(context.caller, inode, request.modification_time, context.now);
+        select_modification_time(context.caller, inode, request.modification_time, times.modification_time);
   }
   state_.shard.get_inodes().store(context.transaction, inode);
   return ChangeContentsReply{get_attributes(inode),

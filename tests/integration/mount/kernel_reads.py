@@ -5,10 +5,13 @@ import mmap
 import os
 import struct
 from collections.abc import Callable
+from typing import Any
 
 from mount_support import check_libc_result, libc
 
 BLOCK_SIZE = 1 << 16
+IOCB_CMD_PREAD = 0
+IOCB_CMD_PWRITE = 1
 IORING_OP_READ = 22
 # Larger than liburing's `struct io_uring`.
 RING_SIZE = 1024
@@ -46,24 +49,30 @@ def read_with_copy_file_range(descriptor: int) -> bytes:
             copy.fileno(), os.copy_file_range(descriptor, copy.fileno(), BLOCK_SIZE, offset, offset), offset))
 
 
-def read_with_libaio(descriptor: int) -> bytes:
+def get_address(buffer: Any) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, flags: int = 0) -> int:
+    """Returns the result of a `struct iocb` of linux/aio_abi.h, or raises its error."""
     context = ctypes.c_void_p()
-    buffer = ctypes.create_string_buffer(BLOCK_SIZE)
-
-    def read_block(offset: int) -> bytes:
-        # `struct iocb` and `struct io_event` of linux/aio_abi.h. Opcode zero is IOCB_CMD_PREAD.
-        request = struct.pack("=20xIQQq16x", descriptor, ctypes.addressof(buffer), BLOCK_SIZE, offset)
-        event = (ctypes.c_int64 * 4)()
-        assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
-        assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
-        assert event[2] >= 0, os.strerror(-event[2])
-        return buffer.raw[:event[2]]
-
+    request = struct.pack("=12xIH2xIQQq16x", flags, opcode, descriptor, get_address(buffer), len(buffer),
+                          offset)
+    event = (ctypes.c_int64 * 4)()
     assert libaio.io_setup(1, ctypes.byref(context)) == 0
     try:
-        return read_to_end(read_block)
+        assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
+        assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
     finally:
         libaio.io_destroy(context)
+    if event[2] < 0:
+        raise OSError(-event[2], os.strerror(-event[2]))
+    return int(event[2])
+
+
+def read_with_libaio(descriptor: int) -> bytes:
+    buffer = bytearray(BLOCK_SIZE)
+    return read_to_end(lambda offset: buffer[:run_libaio_request(IOCB_CMD_PREAD, descriptor, buffer, offset)])
 
 
 def is_io_uring_available() -> bool:

@@ -92,3 +92,14 @@ def test_create_of_a_paused_mount_loses_its_lease(shared_cluster: Cluster, share
         with pause_processes(mount_pid):
             remote_path.unlink(missing_ok=True)
             remote_path.parent.rmdir()
+
+
+def test_fsync_of_the_directory_sends_the_create(shared_cluster: Cluster, shared_mounts: Directories,
+                                                 mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point, "-o", "deferred_creates")
+    with expect_error(errno.ENOTCONN), defer_create(mount_point, shared_mounts[0]) as (_, path, other_path):
+        with open_descriptor(path.parent, os.O_RDONLY) as directory:
+            os.fsync(directory)
+        process.kill()
+        process.wait()
+    assert other_path.exists()

@@ -1,0 +1,252 @@
+#include "fuse/caller_memory.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <fstream>
+#include <map>
+
+#include "fuse/isolated_thread.h"
+#include "fuse/system_call.h"
+#include "layout/ranges.h"
+
+namespace ridge {
+namespace {
+
+// An attempt fails only if an invalidation falls into the microseconds of its copy.
+constexpr int kMaxStoreAttemptCount = 1000;
+
+// Ranges of the caller's addresses, in the order of the bytes that they hold.
+using AddressRanges = std::vector<ByteRange>;
+
+struct TransferArguments {
+  uint64_t offset = 0;
+  uint64_t address = 0;
+  uint64_t count = 0;  // Of bytes, or of `iovec` elements if `is_vectored`.
+  bool is_vectored = false;
+};
+
+std::optional<bool> parse_append_flag(uint64_t flags) {
+  constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+  if ((flags & (RWF_APPEND | kNoAppendFlag)) == 0) return std::nullopt;
+  return (flags & RWF_APPEND) != 0;
+}
+
+iovec to_iovec(ByteRange range) {
+  return {reinterpret_cast<void*>(range.begin), range.size()};  // NOLINT(performance-no-int-to-ptr)
+}
+
+// The result ends before the first element that is not readable.
+template <typename Element>
+std::vector<Element> read_memory(pid_t thread_id, const AddressRanges& ranges) {
+  std::vector<iovec> sources;
+  uint64_t byte_count = 0;
+  for (const ByteRange range : ranges) byte_count += sources.emplace_back(to_iovec(range)).iov_len;
+  std::vector<Element> elements(byte_count / sizeof(Element));
+  const iovec destination{elements.data(), byte_count};
+  const Result<size_t> read_size = run_on_isolated_thread([&]() -> Result<size_t> {
+    const ssize_t size = ::process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0);
+    return static_cast<size_t>(std::max<ssize_t>(size, 0));
+  });
+  elements.resize(read_size ? *read_size / sizeof(Element) : 0);
+  return elements;
+}
+
+template <typename Element>
+std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t element_count) {
+  return read_memory<Element>(thread_id, {{address, address + element_count * sizeof(Element)}});
+}
+
+// Returns those of the first IOV_MAX operations of an io_submit(2) that have one of two opcodes and are on
+// the transfer's file.
+std::vector<iocb> read_submitted_operations(const DirectTransfer& transfer, const SystemCall& call,
+                                            uint16_t opcode, uint16_t vectored_opcode) {
+  AddressRanges ranges;
+  const uint64_t count = std::min<uint64_t>(call.arguments[1], IOV_MAX);
+  for (const uint64_t address : read_array<uint64_t>(transfer.thread_id, call.arguments[2], count))
+    ranges.push_back({address, address + sizeof(iocb)});
+  std::vector<iocb> operations = read_memory<iocb>(transfer.thread_id, ranges);
+  std::map<uint32_t, InodeId> inode_ids;  // By descriptor.
+  std::erase_if(operations, [&](const iocb& operation) {
+    if (operation.aio_lio_opcode != opcode && operation.aio_lio_opcode != vectored_opcode) return true;
+    const auto [entry, is_new] = inode_ids.try_emplace(operation.aio_fildes);
+    if (is_new) entry->second = read_descriptor_info(transfer.thread_id, operation.aio_fildes).inode_id;
+    return entry->second != transfer.inode_id;
+  });
+  return operations;
+}
+
+TransferArguments to_transfer_arguments(const iocb& operation) {
+  return {static_cast<uint64_t>(operation.aio_offset), operation.aio_buf, operation.aio_nbytes,
+          operation.aio_lio_opcode == IOCB_CMD_PREADV || operation.aio_lio_opcode == IOCB_CMD_PWRITEV};
+}
+
+// Returns the part of the call's buffer that belongs to `transfer`, or nothing if the call does not include
+// it.
+AddressRanges locate_transfer(const DirectTransfer& transfer, const TransferArguments& arguments) {
+  if (transfer.offset < arguments.offset) return {};
+  const std::vector<iovec> segments =
+      arguments.is_vectored ? read_array<iovec>(transfer.thread_id, arguments.address,
+                                                std::min<uint64_t>(arguments.count, IOV_MAX))
+                            : std::vector{to_iovec({arguments.address, arguments.address + arguments.count})};
+  AddressRanges ranges;
+  uint64_t skipped_size = transfer.offset - arguments.offset;
+  uint64_t remaining_size = transfer.size;
+  for (const iovec& segment : segments) {
+    const uint64_t prefix_size = std::min(skipped_size, segment.iov_len);
+    const uint64_t size = std::min(remaining_size, segment.iov_len - prefix_size);
+    const uint64_t address = reinterpret_cast<uint64_t>(segment.iov_base) + prefix_size;
+    if (size > 0) ranges.push_back({address, address + size});
+    skipped_size -= prefix_size;
+    remaining_size -= size;
+  }
+  return remaining_size == 0 ? ranges : AddressRanges();
+}
+
+AddressRanges find_read_buffer(const DirectTransfer& transfer, const SystemCall& call) {
+  if (call.number == SYS_io_submit) {
+    AddressRanges buffer;
+    for (const iocb& operation : read_submitted_operations(transfer, call, IOCB_CMD_PREAD, IOCB_CMD_PREADV)) {
+      AddressRanges ranges = locate_transfer(transfer, to_transfer_arguments(operation));
+      if (ranges.empty()) continue;
+      // Of two reads of one range, the first may have completed, so that its buffer has another use.
+      if (!buffer.empty()) return {};
+      buffer = std::move(ranges);
+    }
+    return buffer;
+  }
+  const DescriptorInfo descriptor =
+      read_descriptor_info(transfer.thread_id, static_cast<uint32_t>(call.arguments[0]));
+  // A file system that is stacked on this one may read into its own buffer.
+  if (descriptor.inode_id != transfer.inode_id) return {};
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  return locate_transfer(transfer,
+                         {uses_position ? descriptor.position : call.arguments[3], call.arguments[1],
+                          call.arguments[2], call.number != SYS_read && call.number != SYS_pread64});
+}
+
+// Returns the writable shared mappings of the files `inode_ids`. The format is that of
+// proc_pid_maps(5).
+RangeList list_shared_mappings(pid_t thread_id, const std::vector<InodeId>& inode_ids) {
+  RangeList ranges;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    char* field = nullptr;
+    const uint64_t begin = std::strtoull(line.c_str(), &field, 16);
+    const uint64_t end = std::strtoull(field + 1, &field, 16);
+    if (field[2] != 'w' || field[4] != 's') continue;
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (std::ranges::count(inode_ids, InodeId{std::strtoull(fields.at(4).c_str(), nullptr, 10)}) > 0)
+      append_range(ranges, {begin, end});
+  }
+  return ranges;
+}
+
+// process_vm_writev(2) also pins the pages, so the bytes are in the file only if they can be read back.
+Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
+  std::string stored_bytes(bytes.size(), '\0');
+  for (int attempt_count = 0; attempt_count < kMaxStoreAttemptCount; ++attempt_count) {
+    const iovec remote = to_iovec({address, address + bytes.size()});
+    const iovec source{const_cast<char*>(bytes.data()), bytes.size()};
+    const iovec copy{stored_bytes.data(), bytes.size()};
+    if (::process_vm_writev(thread_id, &source, 1, &remote, 1, 0) < 0) break;
+    const ssize_t read_size = ::process_vm_readv(thread_id, &copy, 1, &remote, 1, 0);
+    if (read_size < 0) break;
+    const size_t equal_size =
+        std::ranges::mismatch(bytes, std::string_view(stored_bytes.data(), read_size)).in1 - bytes.begin();
+    address += equal_size;
+    bytes.remove_prefix(equal_size);
+    if (bytes.empty()) return {};
+  }
+  return make_error(ErrorCode::kIo,
+                    "cannot store {} bytes of a read into the shared mapping at address {:#x}", bytes.size(),
+                    address);
+}
+
+// Returns the components that need a lookup.
+std::vector<std::string> read_path_components(pid_t thread_id, uint64_t address) {
+  const std::vector<char> text = read_array<char>(thread_id, address, PATH_MAX);
+  std::vector<std::string> components =
+      absl::StrSplit(std::string(text.begin(), std::ranges::find(text, '\0')), '/', absl::SkipEmpty());
+  std::erase_if(components, [](const std::string& name) { return name == "." || name == ".."; });
+  return components;
+}
+
+// Returns the addresses of the old and the new path.
+std::optional<std::pair<uint64_t, uint64_t>> find_rename_paths(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
+#endif
+  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
+  return std::pair(call.arguments[1], call.arguments[3]);
+}
+
+}  // namespace
+
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, ThreadPool& threads) {
+  const SystemCall call = co_await read_system_call(transfer.thread_id);
+  if (call.number == SYS_pwritev2) co_return parse_append_flag(call.arguments[5]);
+  if (call.number != SYS_io_submit) co_return std::nullopt;
+  const auto inspect_operations = [transfer, call] {
+    std::optional<bool> result;
+    for (const iocb& operation :
+         read_submitted_operations(transfer, call, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV)) {
+      const std::optional<bool> flag = parse_append_flag(operation.aio_rw_flags);
+      if (flag == true) {
+        result = true;
+      } else if (!locate_transfer(transfer, to_transfer_arguments(operation)).empty()) {
+        return flag;
+      }
+    }
+    return result;
+  };
+  co_return co_await threads.run(inspect_operations);
+}
+
+Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
+                                ThreadPool& threads) {
+  constexpr auto kReadCalls =
+      std::to_array<int64_t>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_io_submit});
+  const SystemCall call = co_await read_system_call(transfer.thread_id);
+  if (std::ranges::count(kReadCalls, call.number) == 0) co_return {};
+  auto list_mappings = std::bind_front(list_shared_mappings, transfer.thread_id, std::move(inode_ids));
+  const RangeList mappings = co_await threads.run(std::move(list_mappings));
+  if (mappings.empty()) co_return {};
+  auto fill_buffer = [transfer, call, mappings, bytes = data.to_string()]() -> Status {
+    uint64_t position = 0;
+    for (const ByteRange segment : find_read_buffer(transfer, call)) {
+      for (const ByteRange range : intersect_ranges(mappings, {segment})) {
+        const std::string_view part(bytes.data() + position + (range.begin - segment.begin), range.size());
+        RIDGE_TRY(run_on_isolated_thread([&] { return store_bytes(transfer.thread_id, range.begin, part); }));
+      }
+      position += segment.size();
+    }
+    return {};
+  };
+  co_return co_await threads.run(std::move(fill_buffer));
+}
+
+Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,
+                                   ThreadPool& threads) {
+  const auto addresses = find_rename_paths(co_await read_system_call(thread_id));
+  if (!addresses) co_return false;
+  const auto compare_paths = [thread_id, addresses = *addresses, old_name, new_name] {
+    const std::vector<std::string> old_path = read_path_components(thread_id, addresses.first);
+    const std::vector<std::string> new_path = read_path_components(thread_id, addresses.second);
+    if (old_path.empty() || new_path.empty() || old_path.back() != old_name || new_path.back() != new_name)
+      return false;
+    // The kernel looks up the directories of both paths, and then the old name.
+    const bool has_directories = old_path.size() + new_path.size() > 2;
+    return std::ranges::count(new_path, new_name) == 1 &&
+           std::ranges::count(old_path, new_name) == (has_directories && old_name == new_name ? 1 : 0);
+  };
+  co_return co_await threads.run(compare_paths);
+}
+
+}  // namespace ridge

@@ -1,0 +1,42 @@
+#pragma once
+
+// Inspects the arguments that a system call has in its caller's memory. As in system_call.h, the thread must
+// be waiting for the reply to a request. That memory may be a mapping of this mount, so `threads` access it.
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "runtime/real/thread_pool.h"
+
+namespace ridge {
+
+// A FUSE_READ or FUSE_WRITE of direct I/O.
+struct DirectTransfer {
+  pid_t thread_id = 0;
+  InodeId inode_id{};
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// Returns true for a write with RWF_APPEND and false for one with RWF_NOAPPEND, which FUSE does not pass on.
+// Returns nullopt without either, and if the mount may not inspect the thread.
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, ThreadPool& threads);
+
+// Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
+//
+// The kernel copies the reply into pages that it pinned before the request. If it has invalidated them since,
+// they are no longer part of the file, and those bytes are lost. It does nothing if the mount may not inspect
+// the thread. The request must not be answered before it returns.
+Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
+                                ThreadPool& threads);
+
+// True if the thread renames `old_name` to `new_name`, and has no other reason to start its call with a
+// lookup of `new_name`. False if the mount may not inspect the thread.
+Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,
+                                   ThreadPool& threads);
+
+}  // namespace ridge

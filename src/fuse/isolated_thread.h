@@ -1,0 +1,24 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <future>
+
+#include "base/result.h"
+
+namespace ridge {
+
+// Calls `function`, which returns a Result, on a new thread with an empty descriptor table, and waits for it.
+//
+// A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
+// mount's descriptor table. The threads of a ThreadPool need that table.
+template <typename Function>
+std::invoke_result_t<Function> run_on_isolated_thread(const Function& function) {
+  const auto run_function = [&]() -> std::invoke_result_t<Function> {
+    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
+    return function();
+  };
+  return std::async(std::launch::async, run_function).get();
+}
+
+}  // namespace ridge

@@ -1,0 +1,171 @@
+"""Calls whose effect depends on the kernel's cached size of a file."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import re
+import struct
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
+                          run_io_uring_request, run_libaio_request)
+from mount_support import (KERNEL_VERSION, expect_error, open_descriptor, start_python,
+                           wait_for_blocked_request)
+from test_mount_kernel_copies import get_kernel_size
+
+IORING_OP_WRITE = 23
+RWF_NOAPPEND = 0x20
+
+
+def write_with_pwritev2(descriptor, data, offset, flags=0):
+    return os.pwritev(descriptor, [data], offset, flags)
+
+
+def write_with_libaio(descriptor, data, offset, flags=0):
+    return run_libaio_request(IOCB_CMD_PWRITE, descriptor, bytearray(data), offset, flags)
+
+
+def write_with_io_uring(descriptor, data, offset, flags=0):
+    if not is_io_uring_available():
+        pytest.skip("the kernel refuses io_uring")
+    buffer = bytearray(data)
+    return run_io_uring_request(struct.pack("=B3xiQQII32x", IORING_OP_WRITE, descriptor, offset,
+                                            get_address(buffer), len(buffer), flags))
+
+
+@contextlib.contextmanager
+def open_on_each_mount(directories, flags):
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(open_descriptor(directory / "file", flags | os.O_CREAT))
+               for directory in directories]
+
+
+@pytest.mark.parametrize("write_data", [write_with_pwritev2, write_with_libaio, write_with_io_uring])
+def test_rwf_append_follows_saved_appends(directories, write_data):
+    with open_on_each_mount(directories, os.O_WRONLY | os.O_SYNC) as writers:
+        for writer, record in list(zip(writers, (b"aaaa", b"bbbb"))) * 3:
+            write_data(writer, record, 0, os.RWF_APPEND)
+    assert (directories[0] / "file").read_bytes() == b"aaaabbbb" * 3
+
+
+@pytest.mark.parametrize("write_data", [
+    write_with_pwritev2, write_with_libaio,
+    pytest.param(write_with_io_uring, marks=pytest.mark.xfail(
+        reason="Known issue: the mount cannot see RWF_APPEND in an io_uring request", strict=True))])
+def test_unsaved_rwf_appends_of_two_mounts_both_land(directories, write_data):
+    with open_on_each_mount(directories, os.O_WRONLY) as writers:
+        for writer, record in list(zip(writers, (b"a", b"b"))) * 5:
+            write_data(writer, record, 0, os.RWF_APPEND)
+    assert bytes(sorted((directories[0] / "file").read_bytes())) == b"aaaaabbbbb"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_rwf_noappend_writes_at_its_offset(directories):
+    (directories[0] / "file").write_bytes(b"abc")
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND) as writer:
+        write_with_pwritev2(writer, b"X", 1, RWF_NOAPPEND)
+    assert (directories[1] / "file").read_bytes() == b"aXc"
+
+
+@pytest.mark.parametrize("write_data", [write_with_libaio, write_with_io_uring])
+def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, store_directory, tmp_path, write_data):
+    mount_point = tmp_path / "parent/mount"
+    mount_point.mkdir(parents=True)
+    shared_cluster.run("mount", mount_point)
+    shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "64K")
+    writer = os.open(f"{mount_point}{store_directory}/file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    # A mount cannot refresh the kernel's size through a mount point that was moved.
+    mount_point = mount_point.parent.rename(tmp_path / "moved") / "mount"
+    try:
+        os.write(writer, b"x" * 4096)
+        os.fsync(writer)
+        shared_cluster.write_file(f"{store_directory}/file", b"saved" * 2000)
+        with expect_error(errno.EDQUOT):
+            write_data(writer, bytes(1 << 20), 4096, os.RWF_DSYNC)
+        assert shared_cluster.read_file(f"{store_directory}/file") == b"saved" * 2000
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(writer)
+        subprocess.run(["fusermount3", "-uz", mount_point], check=True)
+
+
+STAT_LOOP = """
+import os, sys
+os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+print()
+while sys.argv[2] == "spin":
+    pass
+os.nice(10)
+while True:
+    os.fstat(descriptor)
+"""
+
+
+@pytest.mark.slow
+def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
+    with open_on_each_mount(directories, os.O_WRONLY) as writers, contextlib.ExitStack() as stack:
+        for mode in ["stat"] * 16 + ["spin"] * 2:
+            stack.enter_context(start_python(STAT_LOOP, directories[0] / "file", mode)).stdout.readline()
+        for size, writer in enumerate(writers * 1000):
+            fcntl.flock(writer, fcntl.LOCK_EX)
+            assert os.lseek(writer, 0, os.SEEK_END) == size
+            os.write(writer, b"x")
+            fcntl.flock(writer, fcntl.LOCK_UN)
+
+
+def test_write_only_descriptor_has_the_saved_size(directories):
+    with open_on_each_mount(directories, os.O_WRONLY | os.O_SYNC) as writers:
+        os.write(writers[1], b"saved")
+        assert get_kernel_size(writers[0]) == 5
+
+
+def test_kernel_size_includes_concurrent_appends(directories):
+    with (open_on_each_mount(directories, os.O_RDWR | os.O_APPEND | os.O_SYNC) as writers,
+          ThreadPoolExecutor(2) as pool):
+        for round_count in range(1, 100):
+            list(pool.map(os.write, writers, (b"a", b"b")))
+            for writer in writers:
+                os.lseek(writer, 0, os.SEEK_SET)
+            assert list(map(get_kernel_size, writers)) == [2 * round_count] * 2
+
+
+def test_stat_during_local_saves_follows_a_truncation(directories):
+    source = ("import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC)\nprint()\n"
+              "while True: os.pwrite(file, b'x', 0)")
+    with (open_on_each_mount(directories, os.O_WRONLY) as (observer, truncator),
+          start_python(source, directories[0] / "file") as writer):
+        writer.stdout.readline()
+        for size in [100_000, 100] * 50:
+            os.ftruncate(truncator, size)
+            assert os.fstat(observer).st_size == size
+
+
+def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    mounts = cluster.mount(), cluster.mount()
+    write_source = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC), b'x')"
+    rename_source = "import os, sys; os.rename(sys.argv[1], sys.argv[1] + '.old')"
+    slow_path = mounts[0] / "slow"
+    slow_path.touch()
+    with open_on_each_mount(mounts, os.O_RDWR) as (reader, writer), contextlib.ExitStack() as stack:
+        os.close(os.dup(reader))  # It waits for the background work of the open.
+        cluster.run_local("pause", "storage-0", "storage-1")
+        try:
+            slow_writer = stack.enter_context(start_python(write_source, slow_path))
+            wait_until(lambda: slow_path.stat().st_size == 1, "the write is buffered")
+            wait_for_blocked_request(slow_writer)
+            renamer = stack.enter_context(start_python(rename_source, slow_path))
+            channel_path = Path(f"/proc/{renamer.pid}/wchan")
+            wait_until(lambda: re.search("lock_two|rename|rwsem", channel_path.read_text()),
+                       "the rename waits for the file's lock")
+            os.ftruncate(writer, 10)
+            assert get_kernel_size(reader) == 10
+            assert read_with_sendfile(reader) == bytes(10)
+        finally:
+            cluster.run_local("resume", "storage-0", "storage-1")

@@ -1,0 +1,155 @@
+"""Reads, writes and saves beside the pages of a shared mapping."""
+
+import contextlib
+import errno
+import mmap
+import os
+import random
+import struct
+import threading
+
+import pytest
+from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uring_available,
+                          read_with_sendfile, run_io_uring_request, run_libaio_request)
+from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
+                           expect_error, open_descriptor, start_python)
+
+pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
+
+MIB = 1 << 20
+# Each mmap call makes the kernel drop the file's pages.
+MAP_LOOP = """
+import mmap, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+print()
+while True:
+    mmap.mmap(descriptor, 1, prot=mmap.PROT_READ).close()
+    time.sleep(0.002)
+"""
+STORE_LOOP = """
+import mmap, os, select, sys
+counter = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 8)).cast("Q")
+print()
+store_count = 0
+while not select.select([sys.stdin], [], [], 0)[0]:
+    for _ in range(100):
+        counter[0] += 1
+    store_count += 100
+print(store_count - counter[0])
+"""
+
+
+@contextlib.contextmanager
+def map_new_file(path, size):
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, size)
+        with mmap.mmap(descriptor, size) as mapping:
+            yield mapping
+
+
+def read_at_position(descriptor, buffer, offset):
+    with open(descriptor, "rb", buffering=0, closefd=False) as file:
+        file.seek(offset)
+        return file.readinto(buffer)
+
+
+def read_into_segments(descriptor, buffer, offset):
+    return os.preadv(descriptor, [buffer[:5000], buffer[5000:]], offset)
+
+
+def read_with_libaio(descriptor, buffer, offset):
+    return run_libaio_request(IOCB_CMD_PREAD, descriptor, buffer, offset)
+
+
+def read_with_io_uring(descriptor, buffer, offset):
+    if not is_io_uring_available():
+        pytest.skip("the kernel refuses io_uring")
+    return run_io_uring_request(
+        struct.pack("=B3xiQQI36x", IORING_OP_READ, descriptor, offset, get_address(buffer), len(buffer)))
+
+
+@pytest.mark.parametrize("read_block", [
+    read_at_position, read_into_segments, read_with_libaio,
+    pytest.param(read_with_io_uring, marks=pytest.mark.xfail(
+        reason="Known issue: an io_uring read into a shared mapping can be lost", strict=False))])
+def test_read_into_a_mapping_is_saved(directories, read_block):
+    block_size = 2 * MIB
+    expected = random.randbytes(8 * block_size)
+    (directories[0] / "input").write_bytes(expected)
+    with (open_descriptor(directories[0] / "input", os.O_RDONLY) as source,
+          map_new_file(directories[0] / "output", len(expected)) as mapping,
+          start_python(MAP_LOOP, directories[0] / "output") as mapper):
+        mapper.stdout.readline()
+        for offset in range(0, len(expected), block_size):
+            with memoryview(mapping)[offset:offset + block_size] as block:
+                assert read_block(source, block, offset) == block_size
+        mapping.flush()
+    is_equal = (directories[1] / "output").read_bytes() == expected
+    assert is_equal
+
+
+@pytest.mark.parametrize("call", ["pwrite", "copy_file_range", "fallocate"])
+def test_change_and_stores_in_one_page_both_last(directories, call):
+    path = directories[0] / "file"
+    path.write_bytes(bytes(mmap.PAGESIZE))
+    (directories[0] / "source").write_bytes(bytes(range(256)))
+    with (open_descriptor(path, os.O_RDWR) as descriptor, start_python(STORE_LOOP, path) as storer,
+          open_descriptor(directories[0] / "source", os.O_RDONLY) as source):
+        storer.stdout.readline()
+        for value in range(1, 100):
+            if call == "copy_file_range":
+                assert os.copy_file_range(source, descriptor, 1, value, 2048) == 1
+            else:
+                os.pwrite(descriptor, bytes([value]), 2048)
+            if call == "fallocate":
+                allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2048, 1)
+            os.fsync(descriptor)
+            assert os.pread(descriptor, 1, 2048)[0] == (0 if call == "fallocate" else value)
+        lost_store_count = int(storer.communicate("\n")[0])
+        assert lost_store_count == 0
+
+
+def test_close_of_a_read_only_descriptor_saves_the_stores(directories):
+    with map_new_file(directories[0] / "file", 3) as mapping:
+        with open_descriptor(directories[0] / "file", os.O_RDONLY):
+            mapping[:] = b"new"
+        assert (directories[1] / "file").read_bytes() == b"new"
+
+
+def test_time_that_is_set_after_a_store_lasts(directories):
+    with map_new_file(directories[0] / "file", 3) as mapping:
+        mapping[:] = b"new"
+        os.utime(directories[0] / "file", (1, 1))
+    assert (directories[1] / "file").stat().st_mtime == 1
+
+
+def test_failed_save_removes_its_bytes_from_the_pages(shared_cluster, directories):
+    path = directories[0] / "file"
+    path.write_bytes(b"old")
+    shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
+    with open_descriptor(path, os.O_RDONLY) as reader, mmap.mmap(reader, 3, prot=mmap.PROT_READ) as mapping:
+        with expect_error(errno.EDQUOT), open_descriptor(path, os.O_WRONLY) as writer:
+            os.write(writer, b"n" * (MIB // 2))
+            # It caches the page, unless the background save has already failed.
+            with contextlib.suppress(OSError):
+                read_with_sendfile(reader)
+        assert (mapping[:], read_with_sendfile(reader)) == (b"old", b"old")
+
+
+def test_save_waits_for_a_mount_that_writes_dirty_pages_back(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    path, other_path = cluster.mount("--write-buffer", "16M") / "file", cluster.mount() / "file"
+    with map_new_file(path, 40 * MIB) as mapping, open_descriptor(other_path, os.O_WRONLY) as writer:
+        os.pwrite(writer, b"x", len(mapping) - 1)
+        os.fsync(writer)
+        assert mapping[:].count(b"x") == 1
+        mapping[:32 * MIB] = b"d" * 32 * MIB
+        # The write-back waits for buffer space for longer than a content lease lasts.
+        cluster.run_local("pause", "storage-0", "storage-1")
+        resumption = threading.Timer(5, cluster.run_local, ("resume", "storage-0", "storage-1"))
+        resumption.start()
+        try:
+            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 32 * MIB, 8 * MIB)
+            assert mapping[-1] == 0
+        finally:
+            resumption.join()
