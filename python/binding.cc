@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <mutex>
 #include <shared_mutex>
 #include <thread>
@@ -21,6 +22,22 @@ namespace {
 constexpr size_t kLargeBufferBytes = size_t{64} * 1024;
 constexpr size_t kRequestsPerSubmit = 512;
 constexpr std::chrono::milliseconds kSignalCheckInterval(100);
+// A batch keeps its unfinished requests below these bounds, where ridge_submit() does not block.
+constexpr size_t kMaxUnfinishedRequestCount = 8192;
+constexpr size_t kMaxUnfinishedBytes = size_t{112} << 20;
+
+using SharedClient = std::shared_ptr<ridgefs::Client>;
+
+// Runs `function` on a thread of its own, which finishes alone if a signal handler raises an exception.
+template <typename Function>
+auto call_interruptibly(Function function) {
+  std::packaged_task<decltype(function())()> task(std::move(function));
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  while (call_without_gil([&] { return result.wait_for(kSignalCheckInterval); }) != std::future_status::ready)
+    check_status(PyErr_CheckSignals());
+  return result.get();
+}
 
 // Views that the library has finished with. Its thread cannot take the GIL, so a later call destroys them.
 class ReleasedViews {
@@ -138,13 +155,20 @@ Object convert_result(uint32_t operation, const ridgefs::Result& result, ResultC
   return entries;
 }
 
-// Each element of `tuples` is a connection.Request. Appends to `operations` until it has `end_index`
-// elements.
+struct SubmittedRequests {
+  std::vector<uint32_t> operations;
+  std::vector<size_t> data_sizes;
+  size_t unfinished_bytes = 0;
+};
+
+// Each element of `tuples` is a connection.Request. Submits the next ones before `end_index`, until
+// kMaxUnfinishedBytes is reached.
 void submit_requests(ridgefs::Queue& queue, PyObject* tuples, size_t end_index,
-                     std::vector<uint32_t>& operations) {
+                     SubmittedRequests& submitted) {
   std::vector<ridge_request> requests;
   std::vector<std::unique_ptr<BufferView>> views;
-  for (size_t index = operations.size(); index < end_index; ++index) {
+  for (size_t index = submitted.operations.size();
+       index < end_index && submitted.unfinished_bytes < kMaxUnfinishedBytes; ++index) {
     ridge_request& request = requests.emplace_back();
     PyObject* data = nullptr;
     parse_tuple(PyTuple_GetItem(tuples, static_cast<Py_ssize_t>(index)), "IyIKKOy", request.operation,
@@ -153,12 +177,15 @@ void submit_requests(ridgefs::Queue& queue, PyObject* tuples, size_t end_index,
     if (request.operation == RIDGE_PUT) request.size = view->size();
     request.data = view->data();
     request.user_data = reinterpret_cast<void*>(index);
-    operations.push_back(request.operation);
+    // The library may use the data after the result, so a buffer that the caller can change is copied.
+    if (view->size() >= kLargeBufferBytes && PyBytes_CheckExact(data) != 0)
+      request.release_data = ReleasedViews::add_view;
+    submitted.operations.push_back(request.operation);
+    submitted.data_sizes.push_back(view->size());
+    submitted.unfinished_bytes += view->size();
   }
   for (size_t index = 0; index < requests.size(); ++index) {
-    if (views[index]->size() < kLargeBufferBytes) continue;
-    requests[index].release_data = ReleasedViews::add_view;
-    requests[index].release_context = views[index].release();
+    if (requests[index].release_data != nullptr) requests[index].release_context = views[index].release();
   }
   call_without_gil([&] { queue.submit(requests); });
 }
@@ -171,19 +198,22 @@ Object execute_requests(PyObject* client, PyObject* arguments) {
   parse_tuple(arguments, "O!", tuple_type, requests);
   Object values(PyList_New(PyTuple_Size(requests)));
   const size_t request_count = PyTuple_Size(requests);
-  std::vector<uint32_t> operations;
-  ridgefs::Queue queue = Class<ridgefs::Client>::get_value(client).create_queue();
+  SubmittedRequests submitted;
+  const std::vector<uint32_t>& operations = submitted.operations;
+  ridgefs::Queue queue = Class<SharedClient>::get_value(client)->create_queue();
   for (size_t finished_count = 0; finished_count < request_count;) {
-    submit_requests(queue, requests, std::min(operations.size() + kRequestsPerSubmit, request_count),
-                    operations);
+    const size_t end_index = std::min(finished_count + kMaxUnfinishedRequestCount, request_count);
+    submit_requests(queue, requests, std::min(operations.size() + kRequestsPerSubmit, end_index), submitted);
+    const bool has_space = submitted.unfinished_bytes < kMaxUnfinishedBytes;
     const auto timeout =
-        operations.size() < request_count ? std::chrono::milliseconds(0) : kSignalCheckInterval;
+        has_space && operations.size() < end_index ? std::chrono::milliseconds(0) : kSignalCheckInterval;
     const std::vector<ridgefs::Result> results =
-        call_without_gil([&] { return queue.wait(kRequestsPerSubmit, timeout); });
+        call_without_gil([&] { return queue.wait(has_space ? kRequestsPerSubmit : 1, timeout); });
     ResultCopier copier;
     for (const ridgefs::Result& result : results) {
       const auto index = reinterpret_cast<Py_ssize_t>(result->user_data);
       PyList_SetItem(values.get(), index, convert_result(operations[index], result, copier).release());
+      submitted.unfinished_bytes -= submitted.data_sizes[index];
       ++finished_count;
     }
     copier.finish_copies();
@@ -277,7 +307,11 @@ Object connect_client(PyObject* /*module*/, PyObject* arguments) {
   ridge_options options{};
   parse_tuple(arguments, "yKKK", options.config_path, options.unavailable_timeout_ms, options.disables_leases,
               options.cache_bytes);
-  return Class<Client>::create_instance(call_without_gil([&] { return Client(options); }));
+  return Class<SharedClient>::create_instance(
+      call_interruptibly([options, path = std::string(options.config_path)]() mutable {
+        options.config_path = path.c_str();
+        return std::make_shared<Client>(options);
+      }));
 }
 
 Object open_file(PyObject* client, PyObject* arguments) {
@@ -285,14 +319,18 @@ Object open_file(PyObject* client, PyObject* arguments) {
   int flags = 0;
   parse_tuple(arguments, "yi", path, flags);
   return Class<SharedFile>::create_instance(
-      call_without_gil([&] { return Class<Client>::get_value(client).open(path, flags); }));
+      call_interruptibly([client = Class<SharedClient>::get_value(client), path = std::string(path), flags] {
+        return client->open(path, flags);
+      }));
 }
 
 Object open_unnamed_file(PyObject* client, PyObject* arguments) {
   const char* path = nullptr;
   parse_tuple(arguments, "y", path);
   return Class<SharedFile>::create_instance(
-      call_without_gil([&] { return Class<Client>::get_value(client).open_unnamed(path); }));
+      call_interruptibly([client = Class<SharedClient>::get_value(client), path = std::string(path)] {
+        return client->open_unnamed(path);
+      }));
 }
 
 // Converts the C++ exceptions of `Function` to Python's.
@@ -309,6 +347,9 @@ PyMethodDef make_method(const char* name) {
       }
     } catch (const std::bad_alloc&) {
       return PyErr_NoMemory();
+    } catch (const std::system_error& error) {
+      PyErr_SetString(PyExc_RuntimeError, error.what());  // A thread could not be started.
+      return nullptr;
     } catch (const PendingException&) {
       return nullptr;
     }
@@ -344,7 +385,7 @@ Object create_module() {
   static PyModuleDef definition{PyModuleDef_HEAD_INIT, "ridgefs._binding", nullptr, -1, functions};
 
   Object module(PyModule_Create(&definition));
-  Class<Client>::add_to_module(module.get(), "ridgefs._binding.Client", client_methods);
+  Class<SharedClient>::add_to_module(module.get(), "ridgefs._binding.Client", client_methods);
   Class<SharedFile>::add_to_module(module.get(), "ridgefs._binding.File", file_methods);
   attributes_type = PyStructSequence_NewType(&attributes);
   if (attributes_type == nullptr) throw PendingException();

@@ -43,10 +43,19 @@ void parse_tuple(PyObject* tuple, const char* format, Values&... values) {
   if (PyArg_ParseTuple(tuple, format, &values...) == 0) throw PendingException();
 }
 
+// During finalization, Python ends a daemon thread here with pthread_exit(). Its unwinding would run
+// destructors that need the GIL, so the thread blocks instead, as it does from Python 3.14 on.
+inline void acquire_gil(PyThreadState* state) {
+  try {
+    PyEval_RestoreThread(state);
+  } catch (...) {
+    while (true) ::pause();
+  }
+}
+
 template <typename Function>
 auto call_without_gil(Function function) {
-  const std::unique_ptr<PyThreadState, decltype(&PyEval_RestoreThread)> state(PyEval_SaveThread(),
-                                                                              PyEval_RestoreThread);
+  const std::unique_ptr<PyThreadState, decltype(&acquire_gil)> state(PyEval_SaveThread(), acquire_gil);
   return function();
 }
 

@@ -10,14 +10,26 @@ namespace {
 
 // CLI11 gives a meaning to "[a,b]", "++", "%%" and "{}", and ends a subcommand at "--". As operands these are
 // relative paths, which "./" protects. Returns the arguments in the reverse order that CLI11 takes.
-std::vector<std::string> protect_operands(int argument_count, char** arguments) {
+std::vector<std::string> protect_operands(const CLI::App* command, int argument_count, char** arguments) {
   std::vector<std::string> protected_arguments;
   bool have_options_ended = false;
+  bool is_option_value = false;
   for (const std::string_view argument : std::span(arguments, argument_count).subspan(1)) {
+    if (std::exchange(is_option_value, false)) {
+      protected_arguments.emplace_back(argument);
+      continue;
+    }
     if (argument == "--" && !have_options_ended) {
       have_options_ended = true;
       continue;
     }
+    if (!have_options_ended && argument.starts_with('-')) {
+      const CLI::Option* option = command->get_option_no_throw(std::string(argument));
+      is_option_value = option != nullptr && option->get_items_expected_min() > 0;
+    }
+    const auto subcommands = command->get_subcommands(
+        [&](const CLI::App* subcommand) { return subcommand->get_name() == argument; });
+    if (!subcommands.empty()) command = subcommands.front();
     const bool is_special = (argument.starts_with('[') && argument.ends_with(']')) || argument == "++" ||
                             argument == "%%" || argument == "{}" ||
                             (have_options_ended && argument.starts_with('-') && argument != "-");
@@ -86,7 +98,7 @@ ExitCode CommandLine::report_parse_error(const CLI::ParseError& error) {
 
 int CommandLine::run(int argument_count, char** arguments) {
   try {
-    root_.parse(protect_operands(argument_count, arguments));
+    root_.parse(protect_operands(&root_, argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return static_cast<int>(report_parse_error(error));
   }

@@ -6,8 +6,18 @@ namespace ridge {
 
 void add_copy_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<CopyArguments>();
-  CLI::App& command = add_file_command(command_line, "cp", "Copy files into, out of and within the store",
-                                       {.is_mutating = true, .is_quiet = true}, arguments, copy_files);
+  static constexpr FileCommandOptions kOptions{.is_mutating = true, .is_quiet = true};
+  CLI::App& command = command_line.add_command(
+      "cp", "Copy files into, out of and within the store", [arguments](const GlobalOptions& global) {
+        FileCommandOptions options = kOptions;
+        options.writes_data =
+            std::ranges::count(std::array{"-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"},
+                               arguments->destination) > 0;
+        arguments->is_verbose &= !options.writes_data;
+        return FileBatch::run(global, *arguments, options,
+                              [&](FileBatch& batch) { return copy_files(batch, *arguments); });
+      });
+  add_file_options(command, *arguments, kOptions);
   command.get_option("PATH")->description(
       "SOURCE... DESTINATION: ridge:/path, a local path, or - for stdin or stdout");
   command.add_flag("-p,--preserve", arguments->should_preserve, "Preserve modes and modification times");

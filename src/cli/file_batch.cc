@@ -243,7 +243,10 @@ Task<Status> FileBatch::visit_operands(OperandVisitor visitor, size_t max_concur
     Result<std::optional<Operand>> operand = co_await operands_.read_operand();
     // A path must be resolved after it has arrived.
     if (resolver_ && operands_.get_batch_count() != batch_count) resolver_->clear_cache();
-    if (!operand) stop(operand.error());
+    if (!operand) {
+      co_await tasks.join();  // The entries before an invalid one are done.
+      stop(operand.error());
+    }
     if (!operand || !*operand) break;
     tasks.spawn(visitor(std::move(**operand)));
     co_await tasks.join(max_concurrent_count - 1);

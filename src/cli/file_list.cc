@@ -13,6 +13,11 @@ constexpr size_t kMaxEntryLength = 16384;
 }  // namespace
 
 Status FileListParser::parse_block(std::string_view block, std::vector<std::string>& paths) {
+  if (block.empty() && !entry_.empty() && requires_final_nul_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "entry {} was skipped: it does not end in a NUL byte, so it may be truncated",
+                      entry_number_);
+  }
   if (block.empty()) finish_entry(paths);
   while (true) {
     const size_t end = block.find(separator_);

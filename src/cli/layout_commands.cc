@@ -2,6 +2,8 @@
 
 #include <fnmatch.h>
 
+#include <clocale>
+
 #include "cli/accounts.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
@@ -49,6 +51,21 @@ Task<Status> run_layout(FileBatch& batch, const FileArguments& arguments) {
   co_return co_await batch.visit_entries(selection, std::bind_front(print_layout, std::ref(batch)));
 }
 
+// "?" and bracket expressions match one UTF-8 character.
+bool matches_pattern(const std::string& pattern, const std::string& name) {
+  static auto* const utf8_locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  auto* const previous_locale = ::uselocale(utf8_locale);
+  // glibc also accepts a match of single bytes. For valid UTF-8, a prefix of one two-byte character excludes
+  // it.
+  const std::string prefixed_pattern = "?/" + pattern;
+  const std::string prefixed_name = "\u00e9/" + name;
+  const bool is_utf8 = ::mbstowcs(nullptr, (prefixed_pattern + prefixed_name).c_str(), 0) != SIZE_MAX;
+  const bool is_match = (is_utf8 ? ::fnmatch(prefixed_pattern.c_str(), prefixed_name.c_str(), 0)
+                                 : ::fnmatch(pattern.c_str(), name.c_str(), 0)) == 0;
+  ::uselocale(previous_locale);
+  return is_match;
+}
+
 bool matches_attributes(const FindArguments& arguments, const StoreEntry& entry) {
   const Attributes& file = entry.attributes;
   const WallTime now = get_runtime().get_wall_time();
@@ -57,8 +74,7 @@ bool matches_attributes(const FindArguments& arguments, const StoreEntry& entry)
          arguments.user_id.value_or(file.user_id) == file.user_id &&
          file.size >= arguments.min_size.value_or(0) &&
          file.size <= arguments.max_size.value_or(UINT64_MAX) &&
-         (!arguments.name_pattern ||
-          ::fnmatch(arguments.name_pattern->c_str(), get_base_name(entry.path).c_str(), 0) == 0);
+         (!arguments.name_pattern || matches_pattern(*arguments.name_pattern, get_base_name(entry.path)));
 }
 
 Task<Status> print_if_matching(FileBatch& batch, const FindArguments& arguments, const StoreEntry& entry) {

@@ -262,6 +262,7 @@ void add_namespace_commands(CommandLine& command_line) {
                 "Create missing parents, and accept existing directories");
   add_move_command(command_line);
   const auto remove = std::make_shared<RemoveArguments>();
+  remove->requires_final_nul = true;
   add_file_command(command_line, "rm", "Remove files", kQuietMutation, remove, run_remove)
       .add_flag("-f,--force", remove->should_ignore_missing, "Ignore files that do not exist");
 

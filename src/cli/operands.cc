@@ -70,7 +70,9 @@ class OperandReader::BlockingReader {
   };
 
   explicit BlockingReader(const FileArguments& arguments)
-      : paths_(arguments.paths), list_path_(arguments.list_path), parser_(arguments.is_nul_separated) {}
+      : paths_(arguments.paths),
+        list_path_(arguments.list_path),
+        parser_(arguments.is_nul_separated, arguments.requires_final_nul) {}
 
   Result<Batch> read_batch() {
     Batch batch{.is_last = list_path_.empty()};

@@ -17,6 +17,7 @@ struct FileArguments {
   std::vector<std::string> paths;
   std::string list_path;  // --files-from.
   bool is_nul_separated = false;
+  bool requires_final_nul = false;  // See FileListParser.
   bool is_recursive = false;
   bool is_dry_run = false;
   bool is_verbose = false;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 
 #include "base/units.h"
@@ -40,6 +41,8 @@ Output::Output() : is_terminal_(::isatty(STDOUT_FILENO) != 0) { tasks_.spawn(wri
 
 void Output::write(std::string_view text) {
   if (error_number_ != 0) return;
+  // A pipe takes PIPE_BUF bytes atomically, so a command that is killed leaves no partial path in it.
+  if (pending_text_.size() + text.size() > PIPE_BUF) seal_text();
   pending_text_ += text;
   changed_.notify_all();
 }

@@ -8,6 +8,7 @@
 #include "client/link_resolver.h"
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
+#include "client/oversized_put.h"
 
 namespace ridge {
 namespace {
@@ -39,19 +40,6 @@ Status require_layout(const InodeReply& reply) {
 
 Task<Result<ByteChain>> slice_data(const ByteChain& data, ByteRange range) {
   co_return data.slice(range.begin, range.size());
-}
-
-Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& source) {
-  for (uint64_t offset = 0; offset < source.size; offset += kChunkSize) {
-    RIDGE_CO_ASSIGN(ByteChain data,
-                    co_await source.read_range({offset, std::min(offset + kChunkSize, source.size)}));
-    const bool is_hole = data.empty();
-    RIDGE_CO_TRY(co_await file.write(offset, std::move(data)));
-    // A long hole would otherwise keep the event loop from its timers.
-    if (is_hole && offset % kGiB == 0) co_await yield_now();
-  }
-  RIDGE_CO_TRY(co_await file.truncate(source.size));
-  co_return co_await file.publish();
 }
 
 }  // namespace
@@ -178,9 +166,7 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
   RIDGE_CO_ASSIGN(const std::optional<Attributes> attributes,
                   co_await implementation_->putter.put_file(credentials, link, source, options));
   if (attributes) co_return *attributes;
-  RIDGE_CO_ASSIGN(OpenFile file,
-                  co_await create_unnamed_file(std::move(credentials), std::move(link), options));
-  co_return co_await copy_and_publish(file, source);
+  co_return co_await put_oversized_file(*this, credentials, link, source, options);
 }
 
 Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, FileSource source,

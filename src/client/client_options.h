@@ -51,6 +51,8 @@ struct FileSource {
   // Returns the bytes of a range of at most kChunkSize. Bytes missing from the end of the result are a hole.
   // Several calls run concurrently, and a range may be requested again.
   std::function<Task<Result<ByteChain>>(ByteRange)> read_range;
+  // If set, all other chunks are holes, and do not count against the limit of a commit.
+  std::optional<std::vector<ChunkIndex>> data_chunk_indexes;
 };
 
 struct FileContents {

@@ -51,6 +51,13 @@ uint64_t get_max_commit_size(const FileLayout& layout) {
   return std::min<uint64_t>(kMaxCommitChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
 }
 
+std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {
+  if (source.data_chunk_indexes) return *source.data_chunk_indexes;
+  std::vector<ChunkIndex> indexes(divide_rounding_up(source.size, kChunkSize));
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
 // The chunks of one attempt of a put.
 struct Upload {
   // Holds `permit` until the chunk is stored.
@@ -133,7 +140,9 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
     hints_.erase(link.directory_id);
     co_return layout.error();
   }
-  if (source.size > get_max_commit_size(*layout)) co_return std::optional<Attributes>();
+  const uint64_t data_size =
+      source.data_chunk_indexes ? source.data_chunk_indexes->size() * kChunkSize : source.size;
+  if (data_size > get_max_commit_size(*layout)) co_return std::optional<Attributes>();
 
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await store_and_commit(credentials, link, source, options, *layout));
@@ -183,8 +192,7 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
                                                     const FileSource& source) {
   Upload upload{context_.write_path, shard_id, layout, source};
   TaskGroup group;
-  std::vector<ChunkIndex> indexes(divide_rounding_up(source.size, kChunkSize));
-  std::iota(indexes.begin(), indexes.end(), 0);
+  std::vector<ChunkIndex> indexes = list_data_chunks(source);
   for (; !indexes.empty();
        indexes = upload.remove_refused_chunks(*context_.caller.get_connection().get_map())) {
     for (const ChunkIndex index : indexes) {

@@ -15,7 +15,11 @@ constexpr Duration kMinRenewalInterval = 10ms;
 void GrantPool::retire_grants() {
   while (!usable_grants_.empty()) {
     const Grant& grant = *usable_grants_.front();
-    if (grant.next_index < kBlobsPerGrant && get_time() < grant.retirement_time) return;
+    // A slow put holds all of its grants until its commit, so it uses up each one, which renewals keep open.
+    const bool is_extended = retired_grants_.size() >= kEagerReleaseGrantCount &&
+                             usable_grants_.front().use_count() > 1 &&
+                             grant.retirement_time != TimePoint::min();
+    if (grant.next_index < kBlobsPerGrant && (is_extended || get_time() < grant.retirement_time)) return;
     retired_grants_.push_back(std::move(usable_grants_.front()));
     usable_grants_.pop_front();
     if (retired_grants_.size() >= kEagerReleaseGrantCount) maintenance_requested_.notify_all();

@@ -36,7 +36,7 @@ void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_duration("meta_failure_delay", config.root.meta_failure_delay);
   reader.read_duration("disk_timeout", config.root.disk_timeout);
   reader.read_count("resync_share_percent", config.files.resync_share_percent, 0, 10000);
-  reader.read_duration("rebalance_interval", config.files.rebalance_interval);
+  reader.read_duration("rebalance_interval", config.files.rebalance_interval, /*allows_zero=*/true);
   reader.read_count("domain_count", config.format.domain_count, 1, UINT32_MAX);
   reader.read_count("meta_thread_count", config.format.thread_count, 1, kMaxMetaThreadCount);
   reader.read_count("shard_count", config.format.shard_count, 0, kMaxShardCount);

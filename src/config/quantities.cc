@@ -1,6 +1,8 @@
 #include "config/quantities.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include <array>
@@ -77,6 +79,10 @@ Result<Duration> parse_duration(std::string_view text) {
   if (!duration) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid duration '{}': expected a value like 250ms, 30s, 5m, 2h or 7d", text);
+  }
+  if (absl::StrContains(absl::StrReplaceAll(std::string(text), {{"MS", ""}, {"Ms", ""}}), 'M')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ambiguous duration '{}': write minutes with 'm', and months as days, like 90d", text);
   }
   if (*duration > kMaxDuration) {
     return make_error(ErrorCode::kInvalidArgument, "invalid duration '{}': the limit is 100 years", text);

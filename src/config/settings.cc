@@ -117,11 +117,11 @@ void SettingsReader::read_size(std::string_view key, uint64_t& value) {
   store_parsed(key, parse_size(node->as_string()->get()), value);
 }
 
-void SettingsReader::read_duration(std::string_view key, Duration& value) {
+void SettingsReader::read_duration(std::string_view key, Duration& value, bool allows_zero) {
   const toml::node* node = document_->find_value(key);
   if (node == nullptr) return;
   if (!node->is_integer() && !node->is_string()) return reject_value(key, "expected a duration like \"30s\"");
-  const Result<Duration> duration = parse_positive_duration(
+  const Result<Duration> duration = (allows_zero ? parse_duration : parse_positive_duration)(
       node->is_string() ? node->as_string()->get() : std::to_string(node->as_integer()->get()));
   store_parsed(key, duration, value);
 }

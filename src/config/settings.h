@@ -38,7 +38,7 @@ class SettingsReader {
   // An integer, or a string for parse_size().
   void read_size(std::string_view key, uint64_t& value);
   // An integer number of seconds, or a string for parse_duration(). Zero is invalid.
-  void read_duration(std::string_view key, Duration& value);
+  void read_duration(std::string_view key, Duration& value, bool allows_zero = false);
   // The port defaults to 0.
   void read_address(std::string_view key, Address& value);
   // A relative path starts at the directory of the file.

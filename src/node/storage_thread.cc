@@ -100,6 +100,7 @@ class StorageThread {
 
   Task<Status> start_target(const std::string& directory, Target& target) {
     co_await connected_.wait();
+    RIDGE_CO_TRY(check_disk_is_unique(directory, target));
     RegisterTargetsRequest request = registration_;
     request.targets = {{directory, target.get_disk_id(), target.get_id()}};
     RIDGE_CO_ASSIGN(const RegisterTargetsReply reply, co_await register_with_root(*connection_, request));
@@ -109,11 +110,21 @@ class StorageThread {
     }
     while (!co_await connection_->require_map_epoch(reply.epoch)) co_await sleep_for(1s);
     RIDGE_CO_TRY(co_await target.assign_id(reply.target_ids.front()));
+    RIDGE_CO_TRY(check_disk_is_unique(directory, target));  // A copy may have started meanwhile.
     target.start(server_, *connection_);
     // A registration makes the root group probe the target at once.
     next_registration_time_ = TimePoint::min();
     target_started_.notify_all();
     co_return {};
+  }
+
+  Status check_disk_is_unique(const std::string& directory, const Target& target) const {
+    for (const TargetRegistration& running : list_running_targets()) {
+      if (running.disk_id == target.get_disk_id())
+        return make_error(ErrorCode::kAlreadyExists, "{} is a copy of another target, {}", directory,
+                          running.directory);
+    }
+    return {};
   }
 
   std::vector<TargetRegistration> list_running_targets() const {

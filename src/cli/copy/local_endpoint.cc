@@ -15,8 +15,8 @@ namespace {
 
 constexpr size_t kThreadCount = 8;
 constexpr size_t kDirectoryPageSize = 256;
-// Changed paths are synced in batches, with concurrent calls that share journal commits. syncfs() is faster
-// on an idle file system, but it also waits for the writes of other programs.
+// Directories are synced in batches, and files before their rename, with concurrent calls that share journal
+// commits. syncfs() is faster on an idle file system, but it also waits for the writes of other programs.
 constexpr size_t kSyncBatchSize = 4096;
 constexpr size_t kSyncThreadCount = 32;
 
@@ -138,7 +138,7 @@ class LocalEndpoint final : public Endpoint {
       }
       return finish_target(*target, size);
     };
-    RIDGE_CO_ASSIGN(const std::optional<CopyNode> node, co_await thread_pool_.run(std::move(finish)));
+    RIDGE_CO_ASSIGN(const std::optional<CopyNode> node, co_await sync_thread_pool_.run(std::move(finish)));
     if (node) co_await record_change(*node);
     co_return {};
   }
@@ -215,8 +215,7 @@ class LocalEndpoint final : public Endpoint {
     const std::string& path = node.location.path;
     const std::string directory = get_parent_prefix(path) + ".";
     changed_paths_.insert(directory);
-    const FileType type = node.attributes.type;
-    if (type == FileType::kRegular || type == FileType::kDirectory) changed_paths_.insert(path);
+    if (node.attributes.type == FileType::kDirectory) changed_paths_.insert(path);
     if (changed_paths_.size() >= kSyncBatchSize) co_await sync_changed_paths();
   }
 

@@ -3,7 +3,9 @@
 #include <absl/random/random.h>
 #include <absl/time/time.h>
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <array>
 #include <cstring>
@@ -13,6 +15,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kHoleGranularity = 64 * kKiB;
+constexpr char kAclAttribute[] = "system.posix_acl_access";
 
 std::string make_temporary_path(const std::string& path) {
   thread_local absl::BitGen random;
@@ -49,6 +52,40 @@ RangeList find_nonzero_ranges(const ByteChain& data) {
     }
   }
   return ranges;
+}
+
+Status rename_temporary_file(const std::string& temporary_path, const std::string& path,
+                             bool should_overwrite) {
+  if (::renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(),
+                  should_overwrite ? 0 : RENAME_NOREPLACE) == 0)
+    return {};
+  // NFS refuses every flag of renameat2().
+  if (errno != EINVAL || should_overwrite || ::link(temporary_path.c_str(), path.c_str()) != 0)
+    return make_write_error(errno, path);
+  ::unlink(temporary_path.c_str());
+  return {};
+}
+
+// Gives `descriptor` the mode and ACL of the file `path`, and its owner and group as far as this user may.
+Status copy_permissions(const std::string& path, const struct stat& existing, int descriptor) {
+  const bool has_group = ::fchown(descriptor, existing.st_uid, existing.st_gid) == 0 ||
+                         (errno == EPERM && ::fchown(descriptor, -1, existing.st_gid) == 0);
+  if (!has_group && errno != EPERM) return make_write_error(errno, path);
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  const ssize_t acl_size = ::getxattr(path.c_str(), kAclAttribute, acl.data(), acl.size());
+  // The new file may have inherited an ACL from its directory.
+  const int acl_status = acl_size >= 0      ? ::fsetxattr(descriptor, kAclAttribute, acl.data(), acl_size, 0)
+                         : errno == ENODATA ? ::fremovexattr(descriptor, kAclAttribute)
+                                            : -1;
+  if (acl_status != 0 && errno != ENODATA && errno != EOPNOTSUPP) return make_write_error(errno, path);
+  mode_t mode = existing.st_mode & ACCESSPERMS;
+  if (!has_group) {
+    // With another group, nobody gains access if both the group and others get what both had.
+    const mode_t common_permissions = mode & (mode >> 3) & S_IRWXO;
+    mode = (mode & S_IRWXU) | (common_permissions << 3) | common_permissions;
+  }
+  if (::fchmod(descriptor, mode) != 0) return make_write_error(errno, path);
+  return {};
 }
 
 // True for names of open descriptors, which must not be replaced even if they lead to a regular file.
@@ -90,12 +127,7 @@ Status LocalTarget::open() {
                                         does_exist ? 0600 : target_.mode));
   if (!descriptor_.is_valid()) return make_write_error(errno, path_);
   temporary_path_ = temporary_path;
-  if (!does_exist) return {};
-  // The replacement keeps the mode, and the owner and group as far as this user may assign them.
-  if (::fchown(descriptor_.get(), existing.st_uid, existing.st_gid) != 0 && errno != EPERM)
-    return make_write_error(errno, path_);
-  if (::fchmod(descriptor_.get(), existing.st_mode & 0777) != 0) return make_write_error(errno, path_);
-  return {};
+  return does_exist ? copy_permissions(path_, existing, descriptor_.get()) : Status();
 }
 
 Status LocalTarget::write_in_place(uint64_t offset, const ByteChain& data) {
@@ -134,12 +166,13 @@ Result<std::string> LocalTarget::finish(uint64_t size) {
     if (::fsync(descriptor_.get()) != 0 && errno != EINVAL) return make_write_error(errno, path_);
     return std::string();
   }
-  if ((written_end_ < size && ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) ||
-      ::close(descriptor_.release()) != 0) {
+  if (written_end_ < size && ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)
     return make_write_error(errno, path_);
-  }
   if (target_.modification_time) RIDGE_TRY(set_local_attributes(temporary_path_, target_));
-  if (::rename(temporary_path_.c_str(), path_.c_str()) != 0) return make_write_error(errno, path_);
+  // A write error may show only here, and must not cost the file that has the name.
+  if (::fsync(descriptor_.get()) != 0 || ::close(descriptor_.release()) != 0)
+    return make_write_error(errno, path_);
+  RIDGE_TRY(rename_temporary_file(temporary_path_, path_, target_.should_overwrite));
   temporary_path_.clear();
   return path_;
 }
@@ -147,17 +180,17 @@ Result<std::string> LocalTarget::finish(uint64_t size) {
 Status make_local_special_file(const std::string& path, const Attributes& source,
                                const std::string& symlink_target, const TargetAttributes& target) {
   const bool is_symlink = source.type == FileType::kSymlink;
-  const auto create = [&] {
-    return (is_symlink
-                ? ::symlink(symlink_target.c_str(), path.c_str())
-                : ::mknod(path.c_str(), get_stat_mode(source.type, target.mode), source.device_number)) == 0;
-  };
-  if (!create() &&
-      (errno != EEXIST || !target.should_overwrite || ::unlink(path.c_str()) != 0 || !create())) {
+  const std::string temporary_path = make_temporary_path(path);
+  if ((is_symlink ? ::symlink(symlink_target.c_str(), temporary_path.c_str())
+                  : ::mknod(temporary_path.c_str(), get_stat_mode(source.type, target.mode),
+                            source.device_number)) != 0)
     return make_write_error(errno, path);
-  }
-  if (is_symlink || !target.modification_time) return set_modification_time(path, target.modification_time);
-  return set_local_attributes(path, target);
+  Status status = is_symlink || !target.modification_time
+                      ? set_modification_time(temporary_path, target.modification_time)
+                      : set_local_attributes(temporary_path, target);
+  if (status) status = rename_temporary_file(temporary_path, path, target.should_overwrite);
+  if (!status) ::unlink(temporary_path.c_str());
+  return status;
 }
 
 Status set_local_attributes(const std::string& path, const TargetAttributes& target) {

@@ -38,6 +38,17 @@ Task<Result<FileExtent>> SourceFile::read_next_extent() {
   co_return FileExtent{range.begin, std::move(data)};
 }
 
+Task<Result<std::optional<std::vector<uint64_t>>>> SourceFile::list_data_chunks(size_t max_count) {
+  std::vector<ChunkIndex> indexes;
+  for (uint64_t offset = 0; offset < get_size(); offset = get_chunk_range(indexes.back()).end) {
+    RIDGE_CO_ASSIGN(const ByteRange range, co_await find_data(offset));
+    if (range.empty()) break;
+    if (indexes.size() == max_count) co_return std::nullopt;
+    indexes.push_back(range.begin / kChunkSize);
+  }
+  co_return indexes;
+}
+
 Task<Result<ByteChain>> SourceFile::read_range(ByteRange range) {
   RIDGE_CO_ASSIGN(const ByteRange data_range, co_await find_data(range.begin));
   if (intersect_range(data_range, range).empty()) co_return ByteChain();

@@ -33,6 +33,9 @@ class SourceFile {
   Task<Result<FileExtent>> read_next_extent();
   // Not for streams. The result is empty if all of `range` is a hole. Calls may run concurrently.
   Task<Result<ByteChain>> read_range(ByteRange range);
+  // Not for streams. Returns the indexes of the chunks with data, or nullopt if there are more than
+  // `max_count`.
+  Task<Result<std::optional<std::vector<uint64_t>>>> list_data_chunks(size_t max_count);
 
  protected:
   SourceFile(std::optional<uint64_t> size, bool is_sparse) : size_(size), is_sparse_(is_sparse) {}

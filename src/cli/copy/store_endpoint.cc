@@ -1,10 +1,12 @@
 #include "cli/copy/endpoint.h"
 #include "cli/operands.h"
+#include "client/client_context.h"
+#include "protocol/file_messages.h"
 
 namespace ridge {
 namespace {
 
-// A stream that ends within this size is stored atomically with one put.
+// A stream that ends within this size needs no unnamed file.
 constexpr uint64_t kMaxBufferedStreamBytes = 4 * kChunkSize;
 
 class StoreSourceFile final : public SourceFile {
@@ -174,14 +176,26 @@ class StoreEndpoint final : public Endpoint {
     if (existing && !target.should_overwrite)
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     if (!source->is_stream() && (existing || !source->is_sparse())) {
-      const FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
+      FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
+      RIDGE_CO_ASSIGN(file_source.data_chunk_indexes,
+                      co_await source->list_data_chunks(kMaxCommitChunkCount));
       co_return co_await client_.put_file(credentials_, link, file_source, options);
     }
-    RIDGE_CO_ASSIGN(OpenFile file,
-                    co_await (existing ? client_.open_file(credentials_, link, O_WRONLY | O_TRUNC)
-                                       : client_.create_unnamed_file(credentials_, link, options)));
+    // The unnamed file of an existing one is only a buffer, from which a put then reads.
+    if (existing) {
+      RIDGE_CO_TRY(require_regular_file(existing->attributes));
+      RIDGE_CO_TRY(
+          co_await names_.get_inode(credentials_, existing->attributes.inode_id, {.access = kWriteAccess}));
+    }
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client_.create_unnamed_file(credentials_, link, options));
     RIDGE_CO_TRY(co_await write_extents(file, contents));
-    if (!existing) RIDGE_CO_TRY(co_await file.publish());
+    if (existing) {
+      RIDGE_CO_TRY(co_await file.sync());
+      const auto read_range = [&](ByteRange range) { return file.read(range.begin, range.size()); };
+      co_return co_await client_.put_file(credentials_, link, FileSource{source->get_size(), read_range},
+                                          options);
+    }
+    RIDGE_CO_TRY(co_await file.publish());
     RIDGE_CO_TRY(co_await file.close());
     co_return file.get_cached_attributes();
   }

@@ -236,10 +236,15 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
   return mirror_ids;
 }
 
+Status MirrorService::check_split_quota(Transaction& transaction, const Inode& inode,
+                                        const Inode& new_inode) {
+  return state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode),
+                                                {inode.contents.layout.size, 1});
+}
+
 Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                                  std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode) {
-  RIDGE_TRY(state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode),
-                                                   {inode.contents.layout.size, 1}));
+  RIDGE_TRY(check_split_quota(transaction, inode, new_inode));
   FileEdit edit(state_, transaction, inode);
   FileEdit new_edit(state_, transaction, new_inode);
   RIDGE_ASSIGN(new_inode.contents.layout,
@@ -305,6 +310,21 @@ Task<> MirrorService::synchronize_file(InodeId inode_id, TimePoint deadline) {
   co_await pass_runner_.finish_sweeps(inode_id);
 }
 
+// Runs the creation of the new file up to its decision, and aborts it with an error that is not stored.
+Task<Status> MirrorService::check_split_destination(const Identity& identity,
+                                                    const ChangeMirrorsRequest& request) {
+  bool is_accepted = false;
+  const auto check_quota = [&](RequestContext& context, Inode& new_inode) -> Result<std::string> {
+    RIDGE_ASSIGN(const Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+    RIDGE_TRY(check_split_quota(context.transaction, inode, new_inode));
+    is_accepted = true;
+    return Error{ErrorCode::kBusy, "a dry run creates no file"};
+  };
+  const Result<std::string> reply = co_await inode_creator_->create_named_file(
+      identity, request.header, request.inode_id, request.change.new_link, check_quota);
+  co_return reply || is_accepted ? Status() : reply.error();
+}
+
 Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& identity,
                                                                ChangeMirrorsRequest request) {
   const MirrorChange& change = request.change;
@@ -322,6 +342,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
     hold.emplace(state_.write_holds, request.inode_id, deadline);
     co_await synchronize_file(request.inode_id, deadline);
   }
+  if (change.action == MirrorAction::kSplit && change.is_dry_run)
+    RIDGE_CO_TRY(co_await check_split_destination(identity, request));
   if (change.action != MirrorAction::kSplit || change.is_dry_run) {
     co_return co_await state_.shard.run_mutation<ChangeMirrorsReply>(
         identity, request.header, request.inode_id,

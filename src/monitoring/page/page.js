@@ -86,7 +86,9 @@ function showStatus(status) {
   const hasRisk = status.unprotected_file_count + status.degraded_file_count + status.failed_disks.length +
     status.down_servers.length + status.down_meta_nodes.length + status.low_space_meta_nodes.length > 0 || status.counts_are_lower_bounds;
   showSummary(status.summary, hasUnreadableFiles ? "failed" : hasRisk ? "down" : "up");
-  const timeLeft = status.resync_time_left_s === null ? "unknown" : formatDuration(status.resync_time_left_s);
+  // An empty queue gives no estimate for files that wait for a server, or that have no redundancy.
+  const isStalled = status.resync_time_left_s === 0 && status.unprotected_file_count > 0;
+  const timeLeft = status.resync_time_left_s === null || isStalled ? "unknown" : formatDuration(status.resync_time_left_s);
   const formatFileCount = (count) => {
     if (!status.counts_are_lower_bounds) return formatCount(count);
     return count > 0 ? `at least ${formatCount(count)}` : "unknown";
@@ -137,10 +139,18 @@ function showBacklog(samples, endTime) {
   }
 }
 
+function showServerDetails(name, text) {
+  getElement("server-details").dataset.name = name;
+  getElement("server-details").textContent = text;
+}
+
 // Cells are kept between refreshes, so that the keyboard focus stays.
 function showServers(servers, holderNames) {
   const map = getElement("servers");
   servers.sort((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
+  while (map.children.length > servers.length) map.lastChild.remove();
+  const selectedName = getElement("server-details").dataset.name;
+  if (selectedName) showServerDetails(selectedName, `${selectedName} is not listed.`);
   servers.forEach((server, index) => {
     const state = getServerState(server);
     const cell = map.children[index] ?? addChild(map, "button");
@@ -149,7 +159,8 @@ function showServers(servers, holderNames) {
     cell.ariaLabel = cell.title = `${server.name} in ${server.failure_domain}: ${state}, ` +
       `${formatSize(server.stored_bytes)} of ${formatSize(server.capacity_bytes)}, ${formatCount(server.blob_count)} blobs`;
     cell.style.setProperty("--fill", `${(100 * server.stored_bytes) / (server.capacity_bytes || 1)}%`);
-    cell.onfocus = cell.onmouseenter = () => { getElement("server-details").textContent = cell.title; };
+    cell.onfocus = cell.onmouseenter = () => showServerDetails(server.name, cell.title);
+    if (server.name === selectedName) showServerDetails(server.name, cell.title);
   });
   const legend = clearElement("legend");
   for (const state of Object.keys(STATE_SYMBOLS)) {
@@ -182,6 +193,13 @@ async function showLayout(path) {
   return layout.mirrors.flatMap((mirror) => mirror.servers);
 }
 
+function showOutdated(reason) {
+  document.body.className = "outdated";
+  showSummary(`The status is unknown, and the figures below are out of date: ${reason}`, "failed");
+}
+
+let outdatedTimer;
+
 async function refreshPage(path) {
   try {
     const [overview, history, holderNames] =
@@ -194,13 +212,18 @@ async function refreshPage(path) {
     showBacklog([...history.filter((sample) => sample[0] < time), ...latestSamples], time);
     showServers(overview.servers, new Set(holderNames));
     document.body.className = "";
+    clearTimeout(outdatedTimer);
+    outdatedTimer = setTimeout(showOutdated, REQUEST_TIMEOUT_MS, `no answer for ${REQUEST_TIMEOUT_MS / 1000} s`);
   } catch (error) {
-    document.body.className = "outdated";
-    showSummary(`The status is unknown, and the figures below are out of date: ${error.message}`, "failed");
+    clearTimeout(outdatedTimer);
+    showOutdated(error.message);
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS, path);
 }
 
 const selectedPath = new URLSearchParams(location.search).get("path") ?? "";
-document.querySelector("input").value = selectedPath;
+const pathInput = Object.assign(document.querySelector("input"), { value: selectedPath });
+// The field drops line breaks and bytes that are not UTF-8, so its unchanged text may name another file.
+const displayedPath = pathInput.value;
+pathInput.form.onsubmit = () => pathInput.value !== displayedPath;
 refreshPage(selectedPath);

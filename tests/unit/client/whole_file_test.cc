@@ -176,6 +176,40 @@ SIMULATION_TEST_F(WholeFile, StreamsSourceThatIsTooLargeForOneCommit) {
   EXPECT_ERROR(co_await client->get_file(root_user, in_root("a")), ErrorCode::kTooLarge);
 }
 
+Task<Result<ByteChain>> read_one_byte(Duration delay, Semaphore* mutex, ByteRange /*range*/) {
+  const Semaphore::Permit permit = co_await mutex->acquire();
+  co_await sleep_for(delay);
+  co_return to_chain("x");
+}
+
+SIMULATION_TEST_F(WholeFile, SlowPutStaysBelowTheGrantLimit) {
+  CO_ASSERT_OK(co_await start());
+  Semaphore mutex(1);
+  const FileSource source{(kMaxOpenGrantsPerSession + 20) * kChunkSize,
+                          std::bind_front(read_one_byte, 12s, &mutex)};
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), source));
+}
+
+SIMULATION_TEST_F(WholeFile, OversizedPutKeepsLayoutAndMetadata) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = client->get_namespace();
+  const PutOptions options{.mode = 0640, .policy = Policy{.data_mirror_count = 2, .geometry = {2, 1}}};
+  CO_ASSERT_ASSIGN(const Attributes old_file,
+                   co_await client->put_file(root_user, in_root("a"), to_chain("old"), options));
+  CO_ASSERT_OK(co_await names.set_attributes(root_user, old_file.inode_id, {.user_id = 7, .group_id = 8}));
+  CO_ASSERT_OK(co_await names.set_xattr(root_user, old_file.inode_id, "user.run", "7"));
+  const FileSource source{33 * kGiB + 100, std::bind_front(read_sparse_source, 33 * kGiB + 100)};
+  CO_ASSERT_ASSIGN(const Attributes file, co_await client->put_file(root_user, in_root("a"), source));
+  EXPECT_EQ(std::tuple(file.mode, file.user_id, file.group_id), std::tuple(0640U, 7U, 8U));
+  CO_ASSERT_OK(co_await names.get_xattr(root_user, file.inode_id, "user.run"));
+  CO_ASSERT_ASSIGN(const InodeReply reply,
+                   co_await names.get_inode(root_user, file.inode_id, {.access = kReadAccess}));
+  EXPECT_EQ(reply.layout->mirrors.size(), 4);
+
+  CO_ASSERT_OK(co_await names.link(root_user, file.inode_id, kRootInode, "b"));
+  EXPECT_ERROR(co_await client->put_file(root_user, in_root("a"), source), ErrorCode::kTooLarge);
+}
+
 SIMULATION_TEST_F(WholeFile, CountsOptionalRedundancyAgainstTheBlobLimitOfACommit) {
   // Each chunk has up to 24 blobs.
   CO_ASSERT_OK(co_await start({.data_mirror_count = 4, .geometry = {4, 2}}));

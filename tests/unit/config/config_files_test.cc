@@ -114,6 +114,13 @@ TEST_F(ConfigFilesTest, MetaNodeTakesNameOrAddressFromList) {
   EXPECT_EQ(make_meta_node_options(config).value().node.name, "meta-0");
 }
 
+TEST_F(ConfigFilesTest, RebalanceIntervalMayBeZero) {
+  const std::string text = read_file(kNodeConfigName) + "rebalance_interval = '0s'\n";
+  const Result<NodeConfig> config = load_node_config(write_file("test.toml", text));
+  ASSERT_TRUE(config);
+  EXPECT_EQ(config->files.rebalance_interval, 0s);
+}
+
 TEST_F(ConfigFilesTest, AddressWithoutPortServesBothRoles) {
   const std::string text =
       "meta = ['[::1]', 'b']\nsecret_file = 'cluster.secret'\naddress = 'b'\ndata_directory = 'm'\ntargets = "

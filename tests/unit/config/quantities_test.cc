@@ -42,7 +42,7 @@ TEST(QuantitiesTest, ParsesDurations) {
 }
 
 TEST(QuantitiesTest, RejectsInvalidDurations) {
-  for (const char* text : {"", "s", "-5s", "inf", "5x", "soon", "40000d", "99999999999999999999999h"}) {
+  for (const char* text : {"", "s", "-5s", "inf", "5x", "3M", "soon", "40000d", "99999999999999999999999h"}) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }
   EXPECT_FALSE(parse_positive_duration("0s"));

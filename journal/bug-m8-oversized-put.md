@@ -1,0 +1,19 @@
+# A put above 32 GiB dropped the mirrors and links of the file
+
+**Found by:** a review of the documented limits.
+
+**Symptom:** the name got a new inode with the directory's policy and a default mode. Other hard links kept the old
+contents, and a symbolic link was replaced.
+
+**Cause:** one commit holds at most 4,096 chunks, so a larger put publishes an unnamed file.
+
+**Fix:** `cp` counts only chunks with data, so a sparse source keeps the inode. Otherwise the new inode gets the old
+one's mirrors, parity, sync mode, owner, mode and extended attributes, and write permission is checked. A put that would
+lose hard links, mirror flags, mixed parity or the owner fails with `EFBIG` before it stores anything.
+
+**Still open:** such a put changes the inode number, so open descriptors keep the old contents and there is no retained
+snapshot. Keeping the inode needs a commit that spans transactions, which was not attempted.
+
+**Test:** `WholeFile.OversizedPutKeepsLayoutAndMetadata`, and `test_huge_sparse_upload_keeps_inode`.
+
+**Cost:** those puts are refused.

@@ -1,0 +1,70 @@
+"""The binding at exit, under signals, and with the caller's buffers."""
+
+import subprocess
+import sys
+
+import pytest
+
+from api_environment import PACKAGE_DIRECTORY, connect_file_system
+from harness import COMMAND_TIMEOUT_S
+
+PRELUDE = """
+import os, signal, sys, threading, ridgefs
+fs = ridgefs.RidgeFileSystem(use_leases=False)
+fs.exists("/")
+"""
+DAEMON_PROGRAM = """
+has_started = threading.Event()
+def poll_root():
+    while fs.exists("/"):
+        has_started.set()
+for _ in range(4):
+    threading.Thread(target=poll_root, daemon=True).start()
+has_started.wait()
+"""
+INTERRUPTED_PROGRAM = """
+from ridgefs.connection import Request, get_client
+client, requests = get_client(fs.settings), (Request(ridgefs._binding.STAT, b"/file"),) * 20000
+print(flush=True)
+sys.stdin.read()
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    signal.alarm(1)
+    eval(sys.argv[1])
+except KeyboardInterrupt:
+    os._exit(42)
+"""
+
+
+def start_python(cluster, program, *arguments, **options):
+    return subprocess.Popen([sys.executable, "-B", "-c", PRELUDE + program, *arguments],
+                            env={**cluster.environment, "PYTHONPATH": str(PACKAGE_DIRECTORY)}, **options)
+
+
+def test_exit_with_daemon_threads(shared_cluster):
+    for _ in range(4):
+        assert start_python(shared_cluster, DAEMON_PROGRAM).wait(COMMAND_TIMEOUT_S) == 0
+
+
+@pytest.mark.parametrize("call", ["fs.open('/file')", "client.execute_requests(requests)"])
+def test_signal_interrupts_call_during_outage(start_cluster, call):
+    cluster = start_cluster(storage_count=1)
+    cluster.config_path.write_text(cluster.config_path.read_text() + 'request_timeout = "1h"\n')
+    with start_python(cluster, INTERRUPTED_PROGRAM, call, stdin=subprocess.PIPE,
+                      stdout=subprocess.PIPE) as caller:
+        try:
+            caller.stdout.readline()
+            cluster.run_local("kill", "meta-0")
+            caller.stdin.close()
+            assert caller.wait(120) == 42
+        finally:
+            caller.kill()
+
+
+def test_pipe_releases_mutable_buffer(start_cluster):
+    fs = connect_file_system(start_cluster(storage_count=4))
+    for _ in range(100):
+        buffer = bytearray(b"x" * (1 << 20))
+        fs.pipe("/file", buffer)
+        buffer.clear()  # It raises BufferError while the buffer is exported.
+    assert fs.size("/file") == 1 << 20
