@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "backup/verification.h"
+#include "meta/files/map_tracker.h"
 #include "meta/files/totals.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/records.h"
+#include "meta/session_table.h"
 #include "protocol/change_log.h"
 #include "protocol/session_messages.h"
+#include "raft/incarnation.h"
 #include "replica/group_store.h"
 #include "replica/write_list.h"
 #include "root/records.h"
@@ -18,28 +21,38 @@ namespace {
 // Present in each group from the restore until its first term.
 constexpr std::string_view kMarkerKey = "\xffrestore";
 
+// The incarnation for which a leader has last adapted the group's keys.
+constexpr std::string_view kIncarnationKey = "\xffincarnation";
+
 struct Marker {
   WallTime backup_time;
   Duration newer_blob_retention{};
 };
 
-// The restored log continues far ahead of the backup's, so a disk of the lost cluster counts as an old disk.
-constexpr raft::Position kPositionGap{.term = uint64_t{1} << 32, .index = uint64_t{1} << 48};
-
 // Bounds on what one group consumes each second, on average.
-constexpr uint64_t kMaxInodesPerSecond = uint64_t{1} << 21;
+constexpr uint64_t kMaxVersionsPerSecond = uint64_t{1} << 19;  // Of one file.
 constexpr uint64_t kMaxGrantsPerSecond = uint64_t{1} << 9;
 constexpr uint64_t kMaxChangeBatchesPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxEpochsPerSecond = uint64_t{1} << 10;
-static_assert(kMaxInodesPerSecond % kInodeRunLength == 0);
 
-// Returns a value that a counter cannot have reached since it held `saved_value`. The margin covers
-// wrong clocks, and the replay of the change log raises a shard's counters further if they were higher.
-uint64_t skip_used_values(uint64_t saved_value, uint64_t max_rate, const Marker& marker) {
-  constexpr Duration kMargin = 30 * 24h;
+struct Incarnation {
+  uint64_t number = 0;
+  std::optional<Marker> marker;  // Absent after an override.
+};
+
+// Returns a value that a counter cannot have reached since it held `saved_value`, in any earlier incarnation.
+// The margin covers wrong clocks, and the replay of the change log raises a shard's counters further if they
+// were higher.
+uint64_t skip_used_values(uint64_t saved_value, uint64_t max_rate, const Incarnation& incarnation) {
+  constexpr Duration kRestoreMargin = 30 * 24h;
   constexpr Duration kMaxAge = 10 * 365 * 24h;
-  const Duration age = std::clamp(get_runtime().get_wall_time() - marker.backup_time, Duration{}, kMaxAge);
-  return saved_value + static_cast<uint64_t>((age + kMargin) / 1s) * max_rate;
+  const Duration skipped_time =
+      incarnation.marker
+          ? kRestoreMargin + std::clamp(get_runtime().get_wall_time() - incarnation.marker->backup_time,
+                                        Duration{}, kMaxAge)
+          : get_random_duration(24h, 48h);
+  return std::max(saved_value + static_cast<uint64_t>(skipped_time / 1s) * max_rate,
+                  incarnation.number * max_rate);
 }
 
 void erase_prefix(Transaction& transaction, const std::string& prefix) {
@@ -55,61 +68,90 @@ void put_root_record(Transaction& transaction, Record record, uint64_t epoch) {
   transaction.put(make_key(Record::kKeyPrefix, record.info.id), encode(record));
 }
 
-void complete_root_restore(Transaction& transaction, const ClusterFormat& format, const Marker& marker) {
-  RootHeader header = load_record<RootHeader>(transaction, kRootHeaderKey).value();
-  // This does not depend on the clock of the host that wrote the backup, which may have been ahead.
-  header.epoch += get_wall_time_s() * kMaxEpochsPerSecond;
-  header.epoch = skip_used_values(header.epoch, kMaxEpochsPerSecond, marker);
+// Changes each record of a table, and gives it `epoch`, so that it replaces the entry in every copy of the
+// map.
+template <typename Record, typename Change>
+void update_root_records(Transaction& transaction, uint64_t epoch, Change change) {
+  std::vector<Record> records;
+  scan_prefix(transaction, make_key(Record::kKeyPrefix), [&](auto /*suffix*/, std::string_view value) {
+    records.push_back(decode_record<Record>(value));
+  });
+  for (Record& record : records) {
+    change(record);
+    put_root_record(transaction, std::move(record), epoch);
+  }
+}
+
+void apply_format(Transaction& transaction, const ClusterFormat& format, RootHeader& header) {
   header.thread_count = format.thread_count;
   header.replica_count = format.replica_count;
   header.is_replica_count_fixed = format.is_replica_count_fixed;
-  header.is_restored = true;
   header.replaying_shard_ids.clear();
   for (uint32_t index = 1; index <= format.shard_count; ++index)
     header.replaying_shard_ids.push_back(ShardId{index});
-  transaction.put(kRootHeaderKey, encode(header));
-
   const ClusterMap map = make_initial_map(format, header.cluster_id);
   erase_prefix(transaction, make_key(MetaNodeRecord::kKeyPrefix));
   for (const MetaNodeInfo& node : map.meta_nodes)
     put_root_record(transaction, MetaNodeRecord{node}, header.epoch);
   for (const ShardInfo& shard : map.shards) put_root_record(transaction, ShardRecord{shard}, header.epoch);
-
-  std::vector<TargetRecord> targets;
-  scan_prefix(transaction, make_key(TargetRecord::kKeyPrefix), [&](auto /*suffix*/, std::string_view value) {
-    targets.push_back(decode_record<TargetRecord>(value));
-  });
-  for (TargetRecord& target : targets) {
-    ++target.info.reconcile_sequence;
-    target.info.is_declared_lost = target.is_removed;  // The others may have returned after the backup.
-    put_root_record(transaction, std::move(target), header.epoch);
-  }
 }
 
-void complete_shard_restore(Transaction& transaction, const Marker& marker) {
-  const std::string header_key = make_key(KeyPrefix::kShardHeader);
-  if (std::optional<ShardHeader> header = load_record<ShardHeader>(transaction, header_key)) {
-    header->next_run_sequence = skip_used_values(header->next_run_sequence, kMaxInodesPerSecond, marker);
-    transaction.put(header_key, encode(*header));
-  }
+void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat>& format,
+                     const Incarnation& incarnation) {
+  std::optional<RootHeader> header = load_record<RootHeader>(transaction, kRootHeaderKey);
+  if (!header) return;
+  // This does not depend on the clock of the host that wrote the backup, which may have been ahead.
+  header->epoch += get_wall_time_s() * kMaxEpochsPerSecond;
+  header->epoch = skip_used_values(header->epoch, kMaxEpochsPerSecond, incarnation);
+  header->is_restored = true;
+  // After a restore, no node can join before this term commits, so this node has the format.
+  if (incarnation.marker) apply_format(transaction, format.value(), *header);
+  transaction.put(kRootHeaderKey, encode(*header));
 
-  const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
-  ChangeLogState log = load_record<ChangeLogState>(transaction, change_log_key).value();
-  erase_prefix(transaction, make_key(KeyPrefix::kChangeBatch));
-  log.restored_end_sequence = log.end_sequence;
-  log.first_sequence = log.end_sequence =
-      skip_used_values(log.end_sequence, kMaxChangeBatchesPerSecond, marker);
-  log.stored_fragment_count = 0;
-  log.follows_restore = log.needs_replay = true;
-  log.is_unsealed = false;
-  log.newer_blob_retention = marker.newer_blob_retention;
-  transaction.put(change_log_key, encode(log));
+  const auto keep_record = [](const auto& /*record*/) {};
+  update_root_records<MetaNodeRecord>(transaction, header->epoch, keep_record);
+  update_root_records<ShardRecord>(transaction, header->epoch, keep_record);
+  update_root_records<ServerRecord>(transaction, header->epoch, keep_record);
+  update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
+    // It rises at most once in each epoch, so no earlier incarnation has had this value.
+    target.info.reconcile_sequence = header->epoch;
+    if (incarnation.marker)
+      target.info.is_declared_lost = target.is_removed;  // The others may have returned after the backup.
+  });
+}
 
-  erase_prefix(transaction, make_key(FileKey::kOpenGrant));
+void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) {
   FileTotals totals(transaction);
   FileTotals::Record& record = totals.modify();
-  record.last_grant_sequence = skip_used_values(record.last_grant_sequence, kMaxGrantsPerSecond, marker);
+  const std::string header_key = make_key(KeyPrefix::kShardHeader);
+  std::optional<ShardHeader> header = load_record<ShardHeader>(transaction, header_key);
+  // InodeAllocator formats a shard without a header.
+  if (header) {
+    header->next_run_sequence = skip_used_values(header->next_run_sequence, kMaxInodesPerSecond, incarnation);
+    transaction.put(header_key, encode(*header));
+    record.first_new_inode_sequence = header->next_run_sequence;
+  }
+  record.minimum_version = skip_used_values(record.minimum_version, kMaxVersionsPerSecond, incarnation);
+  record.last_grant_sequence = skip_used_values(record.last_grant_sequence, kMaxGrantsPerSecond, incarnation);
   totals.flush(transaction);
+  erase_prefix(transaction, make_key(FileKey::kOpenGrant));
+  erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
+  SessionTable::fence_lock_holders(transaction);
+  MapTracker::schedule_full_verification(transaction);
+
+  const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
+  std::optional<ChangeLogState> log = load_record<ChangeLogState>(transaction, change_log_key);
+  if (!log) return;
+  // An override may interrupt the replay of an earlier incarnation.
+  if (!log->needs_replay) log->restored_end_sequence = log->end_sequence;
+  log->first_sequence = log->end_sequence =
+      skip_used_values(log->end_sequence, kMaxChangeBatchesPerSecond, incarnation);
+  log->stored_fragment_count = 0;
+  log->follows_restore = log->needs_replay = true;
+  log->is_unsealed = false;
+  log->newer_blob_retention =
+      incarnation.marker ? incarnation.marker->newer_blob_retention : RestoreOptions().newer_blob_retention;
+  transaction.put(change_log_key, encode(*log));
 }
 
 using GroupStores = absl::btree_map<ShardId, std::unique_ptr<GroupStore>>;
@@ -138,9 +180,8 @@ Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> pos
   for (GroupDefinition& group : groups) {
     co_await stage_keys(group_stores, group.shard_id, Bytes::copy_from(marker));
     const raft::Position position = positions.at(to_integer(group.shard_id));
-    const raft::SnapshotMetadata snapshot{
-        {position.term + kPositionGap.term, position.index + kPositionGap.index},
-        {.voters = std::move(group.members)}};
+    const raft::SnapshotMetadata snapshot{raft::get_restored_position(position),
+                                          {.voters = std::move(group.members)}};
     while (!group_stores[group.shard_id]->try_activate_staging(snapshot))
       co_await sleep_for(kStoreRetryInterval);
   }
@@ -164,15 +205,19 @@ Task<Result<RestorePlan>> plan_restore(RestoreOptions options, ClusterFormat for
 
 void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format) {
   const BackgroundTransaction transaction(leadership);
-  const std::optional<Marker> marker = load_record<Marker>(*transaction, kMarkerKey);
-  if (!marker) return;
-  spdlog::info("group {} was restored from a backup", leadership.get_shard_id());
+  const Incarnation incarnation{raft::get_incarnation(leadership.get_term()),
+                                load_record<Marker>(*transaction, kMarkerKey)};
+  const std::string value = make_key(incarnation.number);
+  if (!incarnation.marker && (incarnation.number == 0 || transaction->get(kIncarnationKey) == value)) return;
+  spdlog::info("group {} {}, and starts incarnation {}", leadership.get_shard_id(),
+               incarnation.marker ? "was restored from a backup" : "may have lost committed entries",
+               incarnation.number);
   transaction->erase(std::string(kMarkerKey));
+  transaction->put(std::string(kIncarnationKey), value);
   if (leadership.get_shard_id() == kRootShard)
-    complete_root_restore(*transaction, format.value(),
-                          *marker);  // No node can join before this term commits.
+    adapt_root_keys(*transaction, format, incarnation);
   else
-    complete_shard_restore(*transaction, *marker);
+    adapt_shard_keys(*transaction, incarnation);
 }
 
 }  // namespace ridge

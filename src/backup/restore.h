@@ -28,9 +28,10 @@ struct RestorePlan {
 // to format_meta_node().
 Task<Result<RestorePlan>> plan_restore(RestoreOptions options, ClusterFormat format, uint64_t cluster_id);
 
-// Call it in every term before the group's service is created. In the first term after a restore, it makes
-// the nodes of `format` the cluster's metadata nodes, makes the shards check every blob, closes the open
-// grants, and raises the counters past every inode id, grant id and map epoch that was used after the backup.
+// Call it in every term before the group's service is created. In the first term after a restore or an
+// override (raft/incarnation.h), it makes the shards check every blob, ends the open grants and the locks,
+// and raises the counters past every inode id, grant id, file version and map epoch of the earlier
+// incarnations. After a restore, the nodes of `format` become the cluster's metadata nodes.
 void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format);
 
 }  // namespace ridge

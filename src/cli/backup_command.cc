@@ -9,12 +9,14 @@
 #include "backup/verification.h"
 #include "cli/commands.h"
 #include "cli/node_config_option.h"
+#include "cli/replica_survey.h"
 #include "cli/session.h"
 #include "cli/table.h"
 #include "config/client_config.h"
 #include "config/node_config.h"
 #include "config/quantities.h"
 #include "node/process.h"
+#include "node/server_connection.h"
 #include "report/text.h"
 #include "runtime/real/real_runtime.h"
 
@@ -92,6 +94,20 @@ Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& ar
   return ExitCode::kSuccess;
 }
 
+Task<Status> check_no_leader(NodeOptions options) {
+  RpcClient client(derive_server_key(options), options.transport);
+  const ReplicaSurvey survey = co_await survey_replicas(client, options.meta_addresses);
+  for (const ReplicaReport& replica : survey.replicas) {
+    if (replica.group.leader_id == MetaNodeId{}) continue;
+    co_return make_error(ErrorCode::kRefused,
+                         "{} is running, and metadata group {} has a leader; to replace this node's disk, "
+                         "start the node on an empty directory; "
+                         "to return the whole cluster to the backup, stop all metadata nodes first",
+                         replica.node_name, replica.group.shard_id);
+  }
+  co_return {};
+}
+
 Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments& arguments) {
   RIDGE_ASSIGN(NodeConfig config, load_selected_node_config(global));
   if (!arguments.node_name.empty()) config.node.name = arguments.node_name;
@@ -100,6 +116,7 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   RIDGE_ASSIGN(const RestorePlan plan,
                RealRuntime().run(
                    plan_restore(arguments.restore, config.format, options.node.cluster_secret.cluster_id)));
+  RIDGE_TRY(RealRuntime().run(check_no_leader(options.node)));
   RIDGE_TRY(format_meta_node(options, plan.format, plan.load_groups));
   RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
   if (global.is_json) return ExitCode::kSuccess;

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/progress.h"
+#include "cli/replica_survey.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
 #include "cluster/health.h"
@@ -25,12 +26,6 @@ struct OverrideArguments {
   std::optional<uint32_t> shard_id;
   bool should_force_sole_voter = false;
   bool is_data_loss_accepted = false;
-};
-
-struct ReplicaReport {
-  std::string node_name;
-  Address address;
-  GroupStatus group;
 };
 
 Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
@@ -119,33 +114,12 @@ Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<std::string> name, Clust
   co_return co_await run_cluster_wait(wait_for_redundancy, context);
 }
 
-Task<Result<std::vector<ReplicaReport>>> query_node(RpcClient& client, Address address) {
-  std::vector<ReplicaReport> replicas;
-  for (uint32_t thread_index = 0, thread_count = 1; thread_index < thread_count;
-       ++thread_index, ++address.port) {
-    RIDGE_CO_ASSIGN(GetReplicaStatusReply reply,
-                    co_await client.call(address, kNodeRoute, GetReplicaStatusRequest{}));
-    thread_count = std::min(reply.thread_count, kMaxMetaThreadCount);
-    for (GroupStatus& group : reply.groups) replicas.push_back({reply.name, address, std::move(group)});
-  }
-  co_return replicas;
-}
-
-// Asks the nodes of the client configuration directly, so it works without a leader. Fails if none answers.
+// Fails if no node answers.
 Task<Result<std::vector<ReplicaReport>>> query_replicas(RpcClient& client, const ConnectionOptions& options) {
-  std::vector<Task<Result<std::vector<ReplicaReport>>>> queries;
-  queries.reserve(options.meta_addresses.size());
-  for (const Address& address : options.meta_addresses) queries.push_back(query_node(client, address));
-  std::vector<ReplicaReport> replicas;
-  bool has_answer = false;
-  for (auto& result : co_await when_all(std::move(queries))) {
-    has_answer |= result.has_value();
-    if (result) std::ranges::move(*result, std::back_inserter(replicas));
-    if (!result) print_error(result.error().message);
-  }
-  if (!has_answer) co_return make_error(ErrorCode::kUnreachable, "no metadata node answers");
-  std::ranges::stable_sort(replicas, {}, [](const ReplicaReport& replica) { return replica.group.shard_id; });
-  co_return replicas;
+  ReplicaSurvey survey = co_await survey_replicas(client, options.meta_addresses);
+  for (const Error& error : survey.errors) print_error(error.message);
+  if (!survey.has_answer) co_return make_error(ErrorCode::kUnreachable, "no metadata node answers");
+  co_return std::move(survey.replicas);
 }
 
 Json convert_replica_to_json(const ReplicaReport& replica) {

@@ -52,7 +52,7 @@ void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
 }
 
 void LayoutEditor::finish_edit() {
-  ++layout_.layout_version;
+  layout_.layout_version = std::max(layout_.layout_version + 1, minimum_version_);
   RIDGE_ASSERT(get_primary_mirror(layout_).size == layout_.size);
   if (std::exchange(has_dropped_candidate_copies_, false)) release_snapshot(remove_candidate_snapshot());
   update_snapshots();

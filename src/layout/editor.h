@@ -86,6 +86,9 @@ class LayoutEditor {
   LayoutEditor(FileLayout& layout, ChunkStore& store, const ClusterMap& map)
       : layout_(layout), store_(store), map_(map) {}
 
+  // Makes each new layout_version and data_generation at least `version`.
+  void set_minimum_version(uint64_t version) { minimum_version_ = version; }
+
   // Contents. Each change lands on the primary mirror and makes the others stale. With immediate sync it
   // lands on all in-sync mirrors.
 
@@ -148,6 +151,7 @@ class LayoutEditor {
   std::optional<Chunk> load_chunk(ChunkIndex index, Chunk& normalized_chunk);
   void store_chunk(const Chunk* old_chunk, Chunk chunk);
   void finish_edit();
+  Generation get_next_generation() const { return std::max(layout_.data_generation + 1, minimum_version_); }
   Status check_targets(const Layer& layer) const;
 
   Status check_layers(const ChunkWrite& write) const;
@@ -182,6 +186,7 @@ class LayoutEditor {
   FileLayout& layout_;
   ChunkStore& store_;
   const ClusterMap& map_;
+  uint64_t minimum_version_ = 0;
   bool is_resync_running_ = false;
   bool has_dropped_candidate_copies_ = false;
   uint64_t swept_record_bytes_ = 0;  // At kStepRecordBytes, the sweeps continue in a later edit.

@@ -131,10 +131,10 @@ void LayoutEditor::begin_generation(uint64_t new_size, SyncMode sync_mode) {
                                   ? get_mirror_state(layout_, mirror) == MirrorState::kInSync
                                   : mirror.id == primary_id;
     if (!takes_change) continue;
-    mirror.generation = layout_.data_generation + 1;
+    mirror.generation = get_next_generation();
     mirror.size = new_size;
   }
-  ++layout_.data_generation;
+  layout_.data_generation = get_next_generation();
   if (new_size < layout_.size) layout_.truncation_generation = layout_.data_generation;
   layout_.size = new_size;
 }

@@ -123,7 +123,7 @@ Status LayoutEditor::restore_retained_snapshot() {
                       snapshot.mirror_ids.front(), snapshot.generation);
   }
 
-  Generation generation = layout_.data_generation + 1;
+  Generation generation = get_next_generation();
   std::vector<std::pair<Chunk, Chunk>> changes;
   uint64_t changed_lost_count = 0;
   for (const ByteRange range : snapshot.changed_ranges) {
@@ -133,7 +133,7 @@ Status LayoutEditor::restore_retained_snapshot() {
       normalize_chunk(layout_, chunk);
       changed_lost_count += old_chunk.flags.is_lost;
       if (chunk.generation > snapshot.generation)
-        chunk = restore_chunk(std::move(chunk), mirror_ids, layout_.data_generation + 1);
+        chunk = restore_chunk(std::move(chunk), mirror_ids, get_next_generation());
       generation = std::max(generation, chunk.generation);
       if (const RangeList lost_ranges = find_lost_ranges(chunk, map_); !lost_ranges.empty()) {
         return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes {} of chunk {}",

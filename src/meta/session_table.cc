@@ -35,19 +35,30 @@ void insert_result(SessionTable::Session& session, uint64_t sequence, Result<std
   if (session.results.try_emplace(sequence, std::move(result)).second) session.result_bytes += size_bytes;
 }
 
+std::vector<SessionId> list_active_sessions(Transaction& transaction) {
+  std::vector<SessionId> session_ids;
+  scan_prefix(transaction, make_key(KeyPrefix::kActiveSession), [&](std::string_view key, std::string_view) {
+    session_ids.push_back(take_key_component<SessionId>(key));
+  });
+  return session_ids;
+}
+
 }  // namespace
+
+void SessionTable::fence_lock_holders(Transaction& transaction) {
+  for (const SessionId session_id : list_active_sessions(transaction)) {
+    SessionRecord record = load_record<SessionRecord>(transaction, make_session_key(session_id)).value();
+    record.incarnation = std::max(record.incarnation + 1, get_wall_time_s());
+    transaction.put(make_session_key(session_id), encode(record));
+  }
+}
 
 SessionTable::SessionTable(Leadership& leadership, const ShardOptions& options)
     // The slots of earlier terms may be overwritten only after their results are in the records.
     : leadership_(leadership), options_(options), next_slot_index_(kJournalSlotCount) {
   {
     const BackgroundTransaction transaction(leadership_);
-    std::vector<SessionId> session_ids;
-    scan_prefix(*transaction, make_key(KeyPrefix::kActiveSession),
-                [&](std::string_view key, std::string_view) {
-                  session_ids.push_back(take_key_component<SessionId>(key));
-                });
-    for (const SessionId session_id : session_ids) {
+    for (const SessionId session_id : list_active_sessions(*transaction)) {
       insert_session(session_id,
                      load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
     }

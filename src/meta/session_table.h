@@ -45,6 +45,9 @@ class SessionTable {
   // Reads the active sessions in a transaction of its own.
   SessionTable(Leadership& leadership, const ShardOptions& options);
 
+  // Makes the mutations fail that depend on a lock taken so far. Call it before the table is constructed.
+  static void fence_lock_holders(Transaction& transaction);
+
   // Null if the session is not active.
   Session* find_active(SessionId session_id);
   // Returns kPermissionDenied if the session belongs to another key.

@@ -34,6 +34,9 @@ bool Node::can_campaign() const {
 
 bool Node::can_vote_for(Position candidate_position) const {
   if (is_recovering() || candidate_position < log_.get_last_position()) return false;
+  // A backup replaces a group's history only if a majority was restored from it.
+  if (is_restored_position(candidate_position) && !is_restored_position(log_.get_last_position()))
+    return false;
   return !restart_proof_ || candidate_position >= *restart_proof_->get_vote_floor();
 }
 
@@ -46,7 +49,10 @@ void Node::send_to_other_members(const Message& message) {
 }
 
 void Node::start_election() {
-  adopt_term(term_ + 1);
+  if (is_restored_position(log_.get_last_position()))
+    start_incarnation();
+  else
+    adopt_term(term_ + 1);
   // A split vote is retried soon. The range widens with each failure, so that an election finishes even if a
   // sync takes several timeouts.
   election_tick_count_ = 0;

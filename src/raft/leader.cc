@@ -203,7 +203,8 @@ void Node::send_appends(Follower& follower) {
                                    .commit_index = commit_index_,
                                    .retained_index = retained_index_,
                                    .read_sequence = read_sequence_,
-                                   .nonce = is_admitted ? follower.nonce : 0});
+                                   .nonce = is_admitted ? follower.nonce : 0,
+                                   .term_start_index = term_start_index_});
   };
   if (is_admitted && !std::exchange(follower.was_sent_admission, true)) follower.needs_heartbeat = true;
   if (std::exchange(follower.needs_heartbeat, false)) send_append({});

@@ -122,6 +122,13 @@ void Node::adopt_term(uint64_t term) {
   acknowledged_index_ = leader_read_sequence_ = 0;
 }
 
+void Node::start_incarnation() {
+  // The random part separates two incarnations to which a wrong clock gives one number.
+  constexpr uint64_t kMaxRandomTermCount = uint64_t{1} << 30;
+  adopt_term(get_next_incarnation_term(term_, options_.get_wall_time_s()) + 1 +
+             random_() % kMaxRandomTermCount);
+}
+
 void Node::become_follower() {
   if (is_leader()) reset_election_timer();
   role_ = Role::kFollower;
@@ -246,8 +253,21 @@ uint64_t Node::get_quorum_value(absl::FunctionRef<uint64_t(MetaNodeId)> get_valu
                   get_majority_value(log_.get_configuration_at(log_.get_latest_configuration_index() - 1)));
 }
 
+bool Node::conflicts_with_committed_log(Position position) const {
+  if (position.index > commit_index_) return false;
+  return position.index < log_.get_base().index ? position.term > log_.get_base().term
+                                                : !log_.contains(position);
+}
+
 void Node::receive_append(const Member& sender, Message message) {
   if (is_leader()) return;
+  if (get_incarnation(term_) != 0 && has_state() &&
+      (conflicts_with_committed_log(message.position) ||
+       conflicts_with_committed_log({term_, message.term_start_index}))) {
+    // This replica is of another incarnation. Its owner deletes it, and the leader then sends a snapshot.
+    is_removed_ = true;
+    return;
+  }
   role_ = Role::kFollower;
   if (!leader_) leader_ = sender;
   failed_election_count_ = 0;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/units.h"
+#include "raft/incarnation.h"
 #include "raft/log.h"
 #include "raft/restart_proof.h"
 
@@ -19,6 +20,8 @@ struct NodeOptions {
   uint64_t max_in_flight_bytes = 8 * kMiB;  // Sent to one follower and not yet durable there.
   // A follower withholds acknowledgements while its state machine is further behind than this.
   uint64_t max_unapplied_bytes = 32 * kMiB;
+  // Only for the number of a new incarnation.
+  uint64_t (*get_wall_time_s)() = [] { return uint64_t{0}; };
 };
 
 struct OutgoingMessage {
@@ -147,6 +150,8 @@ class Node {
   // node.cc
   void send_message(const Member& receiver, Message message);
   void adopt_term(uint64_t term);
+  void start_incarnation();
+  bool conflicts_with_committed_log(Position position) const;
   void become_follower();
   bool is_vote_durable() const { return !has_unsaved_vote_ && !is_saving_vote_; }
   void raise_commit_index(uint64_t index);

@@ -95,11 +95,12 @@ void Node::override_recovery() {
   restart_proof_.emplace();
   recovery_tick_count_ = 0;
   is_recovery_overridden_ = true;
+  start_incarnation();
 }
 
 void Node::force_sole_voter() {
   restart_proof_.reset();
-  adopt_term(term_ + 1);
+  start_incarnation();
   const uint64_t epoch = log_.get_latest_configuration().epoch;
   log_.append({.term = term_, .configuration = Configuration{.voters = {options_.self}, .epoch = epoch}});
   raise_commit_index(log_.get_last_index());

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "raft/incarnation.h"
 #include "raft/log.h"
 
 namespace ridge::raft {
 
 void RestartProof::add_report(MetaNodeId member_id, Report report) {
+  // A restored backup holds no entry that a leader has committed since.
+  if (is_restored_position(report.last_position)) report.last_position = {};
   reports_[member_id] = std::move(report);
 }
 

@@ -102,6 +102,7 @@ struct Message {
   std::vector<Configuration> configurations;
   bool is_slow = false;                // kAppendReply: see Node::set_slow().
   bool is_state_machine_lost = false;  // kAppendReply: see Node::mark_state_machine_lost().
+  uint64_t term_start_index = 0;       // kAppend: the first entry of the leader's term.
 };
 
 }  // namespace ridge::raft

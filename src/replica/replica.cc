@@ -22,7 +22,11 @@ raft::NodeOptions make_node_options(const ReplicaHostOptions& options) {
           .nonce = nonce | 1,
           .max_message_bytes = options.fragment_bytes,
           .max_in_flight_bytes = options.max_uncommitted_bytes,
-          .max_unapplied_bytes = 4 * options.max_uncommitted_bytes};
+          .max_unapplied_bytes = 4 * options.max_uncommitted_bytes,
+          .get_wall_time_s = [] {
+            return static_cast<uint64_t>(
+                std::max(Duration{}, get_runtime().get_wall_time().time_since_epoch()) / 1s);
+          }};
 }
 
 }  // namespace

@@ -169,7 +169,9 @@ class RootService final : public LeaderService {
 
   Task<Result<StartScrubReply>> start_scrub(const Identity& /*caller*/, StartScrubRequest /*request*/) {
     ClusterSettings settings = state_.get_header().settings;
-    ++settings.scrub_sequence;
+    // The targets remember the sequence numbers of earlier incarnations, which are below their epochs.
+    settings.scrub_sequence =
+        state_.get_header().is_restored ? state_.get_next_epoch() : settings.scrub_sequence + 1;
     state_.put_settings(settings);
     co_await state_.commit();
     co_return StartScrubReply{settings.scrub_sequence};

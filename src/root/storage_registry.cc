@@ -107,10 +107,10 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
 
 Task<Result<MapEpochReply>> StorageRegistry::report_restored_targets(const Identity& /*caller*/,
                                                                      ReportRestoredTargetsRequest request) {
-  if (std::ranges::count(state_.get_header().replaying_shard_ids, request.shard_id) == 0)
-    co_return MapEpochReply{co_await state_.commit()};
   if (is_unclaimed(TargetId{request.target_count})) reserve_target_ids(request.target_count);
-  if (!request.is_finished) co_return MapEpochReply{co_await state_.commit()};
+  if (!request.is_finished ||
+      std::ranges::count(state_.get_header().replaying_shard_ids, request.shard_id) == 0)
+    co_return MapEpochReply{co_await state_.commit()};
 
   std::vector<TargetId>& target_ids = request.evacuated_target_ids;
   std::erase_if(target_ids,

@@ -79,6 +79,21 @@ void apply_change(FileState& state, LayoutChange change) {
   edit.finish_and_store();
 }
 
+// The batches that the shard had not stored before its restore or override may be on no target, and the
+// restore of an older backup needs their layouts.
+void requeue_batches(Transaction& transaction, ChangeLogState& log) {
+  std::vector<std::pair<std::string, ChangeBatch>> batches;
+  const std::string prefix = make_key(KeyPrefix::kChangeBatch);
+  scan_prefix(transaction, prefix, [&](std::string_view suffix, std::string_view value) {
+    batches.emplace_back(make_key(prefix, suffix), decode_record<ChangeBatch>(value));
+  });
+  for (auto& [key, batch] : batches) {
+    transaction.erase(std::move(key));
+    batch.changes.clear();
+    if (!batch.layout_fragment.empty()) transaction.put(make_key(prefix, log.end_sequence++), encode(batch));
+  }
+}
+
 class Replay {
  public:
   explicit Replay(FileState& state) : state_(state) {}
@@ -194,6 +209,7 @@ class Replay {
     log.restored_end_sequence = next_sequence_;
     log.backed_up_sequence = log.first_sequence = log.end_sequence =
         std::max(log.end_sequence, next_sequence_ + kSequenceMargin);
+    requeue_batches(*transaction, log);
     // The random term separates two restores that have read the same pages.
     log.next_page_number += to_integer(last_blob_id_) - to_integer(first_blob_id_) + kGrantMargin +
                             get_runtime().get_random()() % kGrantMargin;

@@ -106,6 +106,12 @@ void MapTracker::recheck_all_targets(Transaction& transaction) {
   store_record(transaction);
 }
 
+void MapTracker::schedule_full_verification(Transaction& transaction) {
+  Record record = load_record<Record>(transaction, make_key(FileKey::kTargetMarks)).value_or(Record());
+  for (TargetMark& mark : record.marks) mark.needs_recheck = mark.needs_verification = true;
+  transaction.put(make_key(FileKey::kTargetMarks), encode(record));
+}
+
 bool MapTracker::can_verify(size_t target_index) const {
   return record_.marks[target_index].needs_verification && target_index < map_->targets.size() &&
          map_->targets[target_index].state == TargetState::kUp;

@@ -47,6 +47,8 @@ class MapTracker {
 
   // Makes the next pass derive all flags again, and ask every target for its blobs.
   void recheck_all_targets(Transaction& transaction);
+  // The same, before the tracker is constructed.
+  static void schedule_full_verification(Transaction& transaction);
 
   // Counts the targets that are in the present pass, or ready for the next.
   uint64_t count_unchecked_targets() const;

@@ -27,6 +27,10 @@ class FileTotals {
     WallTime restored_blob_expiry_time;  // Only format version 1 used it.
     // The highest ChunkFlags::domain_count since `counts.deferred_bytes` was last zero.
     uint32_t deferred_domain_count = 0;
+    // The inodes below this one are of an earlier incarnation, which may have given them versions that
+    // clients still cache. Their next layout_version and data_generation are at least `minimum_version`.
+    uint64_t first_new_inode_sequence = 0;
+    uint64_t minimum_version = 0;
   };
 
   // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be

@@ -4,6 +4,7 @@
 #include "meta/records.h"
 #include "meta/session_table.h"
 #include "protocol/namespace_messages.h"
+#include "raft/incarnation.h"
 
 namespace ridge {
 namespace {
@@ -34,7 +35,9 @@ InodeAllocator::InodeAllocator(Shard& shard)
   const std::string key = make_key(KeyPrefix::kShardHeader);
   std::optional<ShardHeader> header = load_record<ShardHeader>(*transaction, key);
   if (!header) {
-    transaction->put(key, encode(header.emplace()));
+    header.emplace().next_run_sequence +=
+        raft::get_incarnation(shard_.get_leadership().get_term()) * kMaxInodesPerSecond;
+    transaction->put(key, encode(*header));
     if (shard_.get_id() == get_shard_id(kRootInode)) {
       shard_.get_inodes().store(*transaction,
                                 make_root_directory(shard_.get_connection().get_settings().default_policy));

@@ -10,6 +10,11 @@
 
 namespace ridge {
 
+// A bound on the ids that a shard consumes, on average. Those of incarnation N start at N times this, or
+// later.
+inline constexpr uint64_t kMaxInodesPerSecond = uint64_t{1} << 21;
+static_assert(kMaxInodesPerSecond % kInodeRunLength == 0);
+
 struct ShardHeader {
   static constexpr uint32_t kFormatVersion = 1;
 

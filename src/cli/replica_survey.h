@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/root_messages.h"
+#include "rpc/client.h"
+
+namespace ridge {
+
+struct ReplicaReport {
+  std::string node_name;
+  Address address;
+  GroupStatus group;
+};
+
+struct ReplicaSurvey {
+  std::vector<ReplicaReport> replicas;  // Sorted by shard.
+  std::vector<Error> errors;            // One for each node that did not answer.
+  bool has_answer = false;
+};
+
+// Asks the metadata nodes at `addresses`, and the voters that they name, directly. It needs no leader.
+Task<ReplicaSurvey> survey_replicas(RpcClient& client, std::vector<Address> addresses);
+
+}  // namespace ridge
