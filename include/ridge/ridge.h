@@ -179,6 +179,9 @@ int ridge_get_attributes(ridge_file* file, ridge_attributes* attributes);
 // Returns once the writes are durable and visible to all clients. After buffered writes were lost, every
 // ridge_write(), ridge_sync() and ridge_close() of the file fails.
 int ridge_sync(ridge_file* file);
+// Declares that the application will ignore the file's later results, as in a destructor. A failed save that
+// no earlier call has returned is then marked as lost.
+int ridge_stop_reporting(ridge_file* file);
 // Syncs the file, and frees it whatever the result.
 int ridge_close(ridge_file* file);
 

@@ -108,7 +108,7 @@ class Queue {
 };
 
 // Call close() to learn whether the writes were saved: the destructor closes too, but cannot report a
-// failure.
+// failure, so it marks the unsaved bytes as lost.
 class File {
  public:
   explicit File(ridge_file* file) : file_(file) {}
@@ -136,10 +136,16 @@ class File {
   }
   void sync() { internal::check_status(ridge_sync(file_.get())); }
   void publish() { internal::check_status(ridge_publish(file_.get())); }
+  void stop_reporting() { internal::check_status(ridge_stop_reporting(file_.get())); }
   void close() { internal::check_status(ridge_close(file_.release())); }
 
  private:
-  std::unique_ptr<ridge_file, internal::Deleter<ridge_close>> file_;
+  static void close_without_report(ridge_file* file) {
+    ridge_stop_reporting(file);
+    ridge_close(file);
+  }
+
+  std::unique_ptr<ridge_file, internal::Deleter<close_without_report>> file_;
 };
 
 // Its files and queues may outlive it.

@@ -60,6 +60,11 @@ Task<Result<Attributes>> fetch_attributes(ridge_file& file) {
   co_return reply.attributes;
 }
 
+Task<Status> stop_reporting(ridge_file& file) {
+  file.handle->stop_reporting();
+  co_return {};
+}
+
 Task<Status> close_handle(ridge_file& file) {
   const Status status = co_await file.handle->close();
   file.handle.reset();
@@ -165,6 +170,11 @@ int ridge_get_attributes(ridge_file* file, ridge_attributes* attributes) {
 
 int ridge_sync(ridge_file* file) {
   return call_with_object(file, [&] { return report_status(call_method(*file, &OpenFile::sync)); });
+}
+
+int ridge_stop_reporting(ridge_file* file) {
+  return call_with_object(
+      file, [&] { return report_status(file->thread->run_task([file] { return stop_reporting(*file); })); });
 }
 
 int ridge_close(ridge_file* file) {

@@ -15,6 +15,7 @@
 #include "cli/allocator.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
+#include "cli/log_format.h"
 
 namespace ridge {
 namespace {
@@ -52,7 +53,7 @@ void map_code_with_huge_pages() {
 // SPDLOG_LEVEL overrides the level.
 void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ridge"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f %l: %v");
+  set_log_pattern("%Y-%m-%dT%H:%M:%S.%f %l: %v");
   spdlog::set_level(spdlog::level::warn);
   spdlog::cfg::load_env_levels();
 }

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/log_format.h"
 #include "config/client_config.h"
 #include "fuse/mount.h"
 #include "runtime/real/real_runtime.h"
@@ -44,8 +45,10 @@ void detach_from_terminal(const UniqueDescriptor& log_file) {
   ::dup2(null_device.get(), STDIN_FILENO);
   ::dup2(null_device.get(), STDOUT_FILENO);
   ::dup2((log_file.is_valid() ? log_file : null_device).get(), STDERR_FILENO);
-  if (!log_file.is_valid())
-    spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "ridge", LOG_PID, LOG_DAEMON));
+  if (log_file.is_valid()) return;
+  spdlog::set_default_logger(
+      spdlog::syslog_logger_mt("mount", "ridge", LOG_PID, LOG_DAEMON, /*enable_formatting=*/true));
+  set_log_pattern("%v");
 }
 
 // Runs in the child. Until the file system is mounted, errors go to the command's stderr.

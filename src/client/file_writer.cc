@@ -118,6 +118,8 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data) {
   change.record_caller(caller.id, {offset, offset + data.size()});
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
+  if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
+  change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
   ExtentBuffer& buffer = change.buffer;
   last_write_time_ = std::max(get_runtime().get_wall_time(),
                               std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);

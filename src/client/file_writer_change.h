@@ -22,6 +22,10 @@ struct FileWriter::Change {
   std::shared_ptr<OperationResult> operation_result;
 
   Credentials credentials;
+  // Of all writes to `buffer`, and the file's generation at the first that had any, which preceded their
+  // loss.
+  absl::btree_set<SessionFence> lock_fences;
+  Generation fenced_generation = 0;
   std::optional<ChunkIndex> chunk_index;  // Absent for appends.
   uint64_t base_offset = 0;               // The file offset of the buffer's offset 0. A guess, for appends.
   ExtentBuffer buffer;

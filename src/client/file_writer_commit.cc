@@ -140,6 +140,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
   StoredChunks chunks;
+  absl::btree_set<SessionFence> lock_fences;
   for (size_t index = 0; index < change_count; ++index) {
     Change& change = *queue_[index];
     RIDGE_CO_TRY(*change.stored_chunks);
@@ -149,7 +150,9 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     request.is_closing |= change.is_closing;
     request.write_time = change.write_time;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
+    lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
   }
+  request.header.credentials.lock_fences.assign(lock_fences.begin(), lock_fences.end());
 
   is_commit_in_flight_ = true;
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));

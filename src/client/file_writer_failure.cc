@@ -89,7 +89,13 @@ Status FileWriter::check_unsaved_range(ByteRange range) const {
 
 void FileWriter::record_unreported_writes() {
   absl::btree_map<uint64_t, UnreportedWrite> writes;
+  Generation base_generation = attributes_.data_generation;
+  const bool may_have_lost_other_lock = last_failure_.code == ErrorCode::kIo &&
+                                        context_.caller.get_lock_fences().get_incarnation(inode_id_) == 0;
   const auto add_change = [&](const Change& change) {
+    // The mark must spare what the later owners of a lock on another file have saved in this one.
+    if (may_have_lost_other_lock && !change.lock_fences.empty())
+      base_generation = std::min(base_generation, change.fenced_generation);
     const auto add_range = [&](uint64_t caller_id, ByteRange range) {
       UnsavedWrite& write = writes[caller_id].write;
       if (change.chunk_index)
@@ -108,7 +114,8 @@ void FileWriter::record_unreported_writes() {
 
   for (auto& [caller_id, unreported] : writes) {
     UnsavedWrite& write = unreported.write;
-    write.base_generation = attributes_.data_generation;
+    write.base_generation = base_generation;
+    unreported.credentials.lock_fences.clear();
     // A mapping's pages are accepted after a failure, so one caller can have many failures.
     const auto [begin, end] = unreported_writes_.equal_range(caller_id);
     if (begin != end && std::prev(end)->second.write.base_generation == write.base_generation) {

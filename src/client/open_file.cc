@@ -178,6 +178,16 @@ void OpenFile::set_writer_credentials(Credentials credentials) {
   handle_->caller.credentials = std::move(credentials);
 }
 
+void OpenFile::set_lock_fences(std::vector<SessionFence> fences) {
+  handle_->caller.credentials.lock_fences = std::move(fences);
+}
+
+Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
+  ShardCaller& caller = handle_->context.caller;
+  if (caller.get_lock_fences().get_incarnation(get_inode_id()) != 0) co_return {};
+  co_return co_await caller.check_fences(std::move(fences));
+}
+
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(offset, data.size()));

@@ -54,6 +54,10 @@ class OpenFile {
 
   // Later writes are committed with `credentials`, which decide whether the file keeps its set-id bits.
   void set_writer_credentials(Credentials credentials);
+  // Sets the Credentials::lock_fences of later changes.
+  void set_lock_fences(std::vector<SessionFence> fences);
+  // Returns kIo if one of the locks is lost, unless this file has a fence of its own, which refuses the save.
+  Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);

@@ -19,6 +19,8 @@ NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
   const NodeId node_id = entry == ids_by_inode_and_parent_.end() || should_replace_node(entry->second)
                              ? ++last_node_id_
                              : entry->second;
+  if (entry != ids_by_inode_and_parent_.end() && entry->second != node_id)
+    nodes_.at(entry->second).is_replaced = true;
   Node& node = nodes_[node_id];
   // The kernel needs no lock to change a node's name within its parent.
   if (node.link != link) {
@@ -108,9 +110,23 @@ void DirectoryNodes::add_requests(NodeId node_id, int count) {
   if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) entry->second.request_count += count;
 }
 
+void DirectoryNodes::add_opens(NodeId node_id, int count) {
+  if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) entry->second.open_count += count;
+}
+
+bool DirectoryNodes::pin_replacement(NodeId node_id) {
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end() || !node->second.is_replaced) return false;
+  const auto entry = ids_by_inode_and_parent_.find({node->second.inode_id, node->second.link.parent_id});
+  if (entry == ids_by_inode_and_parent_.end()) return false;
+  nodes_.at(entry->second).is_pinned = true;
+  return true;
+}
+
 bool DirectoryNodes::should_replace_node(NodeId node_id) const {
   const Node& node = nodes_.at(node_id);
-  if (node.request_count == 0 || node.contains_working_directory) return false;
+  if (node.request_count == 0 || node.open_count > 0 || node.is_pinned || node.contains_working_directory)
+    return false;
   NodeLink first_link;
   first_link.parent_id = node_id;
   const auto child = ids_by_link_.lower_bound({first_link, 0});

@@ -50,9 +50,13 @@ class DirectoryNodes {
   // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
   std::vector<NodeId> remove_link(const NodeLink& link);
 
-  // From now on add_reference() replaces a node that has requests, unless it has subdirectories or is a
-  // working directory.
+  // From now on add_reference() replaces a node that has requests, unless it has subdirectories, is open or
+  // is a working directory.
   void enable_aliases() { uses_aliases_ = true; }
+  // The kernel keeps the flocks of a directory in its node, so all opens must share one node.
+  void add_opens(NodeId node_id, int count);
+  // Returns true if another node has replaced `node_id`. That one is then never replaced.
+  bool pin_replacement(NodeId node_id);
   // Counts a request that may hold the kernel's lock of the node, until the result is destroyed.
   [[nodiscard]] auto track_request(NodeId node_id) {
     add_requests(node_id, 1);
@@ -77,6 +81,9 @@ class DirectoryNodes {
     NodeLink link;
     uint64_t reference_count = 0;
     int request_count = 0;
+    int open_count = 0;
+    bool is_replaced = false;
+    bool is_pinned = false;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;

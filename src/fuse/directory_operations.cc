@@ -53,6 +53,17 @@ Task<Result<std::span<const DirectoryEntry>>> read_entries(NamespaceClient& name
 
 Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info file) {
   request.mark_as_repeatable();
+  MountContext& context = request.get_context();
+  const NodeId node_id = request.get_node_id();
+  // ESTALE repeats the lookup. A path such as "." leads to the same node again, and must still be opened.
+  const NodeId* refused_node_id = context.refused_node_ids.find(request.get_thread_id());
+  if ((refused_node_id == nullptr || *refused_node_id != node_id) &&
+      context.directory_nodes.pin_replacement(node_id)) {
+    context.refused_node_ids.insert(request.get_thread_id(), node_id);
+    co_return make_error(ErrorCode::kStaleHandle, "directory {} has a newer node than {}", inode_id, node_id);
+  }
+  context.directory_nodes.add_opens(node_id, 1);
+  absl::Cleanup remove_open = [&] { context.directory_nodes.add_opens(node_id, -1); };
   Credentials credentials = request.get_credentials();
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
@@ -60,7 +71,11 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info f
   auto& directories = request.get_context().directories;
   file.fh = directories.add(
       std::make_shared<DirectoryHandle>(std::move(credentials), inode_id, reply.attributes.parent_id));
-  if (!request.reply(fuse_reply_open, &file)) directories.remove(file.fh);
+  if (request.reply(fuse_reply_open, &file)) {
+    std::move(remove_open).Cancel();
+  } else {
+    directories.remove(file.fh);
+  }
   co_return {};
 }
 
@@ -101,6 +116,7 @@ Task<Status> handle_fsyncdir(Request& request, InodeId inode_id) {
 
 Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
   request.get_context().directories.remove(handle_id);
+  request.get_context().directory_nodes.add_opens(request.get_node_id(), -1);
   co_return {};
 }
 

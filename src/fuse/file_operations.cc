@@ -52,6 +52,13 @@ Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
   co_return {};
 }
 
+Task<Status> prepare_change(Request& request, OpenFile& file) {
+  const std::vector<SessionFence> fences = request.list_lock_fences(request.get_thread_id());
+  if (!fences.empty()) RIDGE_CO_TRY(co_await request.run_until_abandoned(file.check_lock_fences(fences)));
+  file.set_lock_fences(fences);
+  co_return co_await clear_set_id_bits(request, file);
+}
+
 // The kernel raises its size to `end_offset`.
 Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
   co_await request.get_context().page_cache.prepare_size_reply(
@@ -71,6 +78,7 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
+  handle->file.set_lock_fences(request.list_lock_fences(handle->opening_thread_id));
   RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
   request.reply(fuse_reply_write, size);
   co_return {};
@@ -102,7 +110,7 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, uint64
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
   handle->has_failed_write = true;
-  RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
+  RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   const size_t size = data.size();
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
     std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
@@ -130,7 +138,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
-  RIDGE_CO_TRY(co_await clear_set_id_bits(request, destination_handle->file));
+  RIDGE_CO_TRY(co_await prepare_change(request, destination_handle->file));
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
@@ -213,6 +221,8 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
     sync_status = co_await report_save(request, *handle, save_on_close(request, *handle, owner_id));
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
+  if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
+    co_await announce_close(request, handle->file.get_inode_id());
   co_return sync_status ? unlock_status : sync_status;
 }
 
@@ -239,7 +249,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
-  RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
+  RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
     RIDGE_CO_TRY(co_await request.get_context().page_cache.run_punch(
         handle->leased_inode_id, range, request.run_until_abandoned(handle->file.punch_hole(range))));

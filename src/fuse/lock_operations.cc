@@ -3,13 +3,14 @@
 #include <sys/file.h>
 
 #include "fuse/operations.h"
+#include "fuse/system_call.h"
 
 namespace ridge {
 namespace {
 
-// close(2) returns before the kernel tells the mount to release a flock, so a program on another host that
-// opens the file right afterwards can meet that lock. A conflict is reported only if it lasts this long.
-constexpr Duration kFlockRetryDelay = 50ms;
+// close(2) and munmap(2) return before the kernel tells the mount to release the locks of an open file
+// description. The RELEASE usually arrives within this time.
+constexpr Duration kReleaseDelay = 50ms;
 
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
@@ -46,6 +47,26 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   co_return report_save_failure(request, file, co_await finish_guarded_changes(context, file));
 }
 
+std::vector<pid_t> list_fenced_processes(const Request& request, const FileHandle& handle,
+                                         const FileLock& lock) {
+  if (lock.mode != LockMode::kExclusive) return {};
+  std::vector<pid_t> process_ids = read_lineage(request.get_thread_id(), 1);
+  // `flock 9` locks the descriptor for the shell that opened it.
+  if (lock.kind == LockKind::kFlock && handle.opening_thread_id != request.get_thread_id())
+    std::ranges::copy(read_lineage(handle.opening_thread_id, 1), std::back_inserter(process_ids));
+  return process_ids;
+}
+
+Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thread_id) {
+  co_await sleep_for(kReleaseDelay / 2);
+  co_await wait_for_preempted_threads({thread_id});
+  co_await sleep_for(kReleaseDelay / 2);
+  co_await wait_for_lock_releases(context, inode_id);
+  context.closing_inode_ids.erase(context.closing_inode_ids.find(inode_id));
+  if (!context.closing_inode_ids.contains(inode_id))
+    co_await context.client.get_namespace().announce_close(inode_id, /*is_finished=*/true);
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -54,15 +75,16 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   if (lock.mode == LockMode::kUnlocked)
     co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
+  const std::vector<pid_t> process_ids = list_fenced_processes(request, *handle, lock);
   for (bool is_retry = false;; is_retry = true) {
-    const Status status = co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock,
+    const Status status = co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, process_ids,
                                                           [&request] { return request.is_abandoned(); });
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
     if (should_wait) {
       RIDGE_CO_TRY(co_await request.run_until_interrupted(
           request.get_namespace().wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock)));
     } else if (lock.kind == LockKind::kFlock && !is_retry) {
-      co_await sleep_for(kFlockRetryDelay);
+      co_await sleep_for(kReleaseDelay);
     } else {
       co_return status;
     }
@@ -102,6 +124,13 @@ Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint
     }
   }
   co_return co_await save_and_unlock(context, handle.file, lock);
+}
+
+Task<> announce_close(const Request& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  context.closing_inode_ids.insert(inode_id);
+  co_await request.get_namespace().announce_close(inode_id, /*is_finished=*/false);
+  context.background_tasks.spawn(end_close_announcement(context, inode_id, request.get_thread_id()));
 }
 
 Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id) {

@@ -30,6 +30,11 @@ class LockTable::OwnerReference {
   OwnerReference(const OwnerReference&) = delete;
   ~OwnerReference() {
     Owner& owner = entry_->second;
+    if (owner.exclusive_ranges.empty()) {
+      for (const ProcessFence& fence : std::exchange(owner.fences, {})) {
+        if (--table_.fence_counts_[fence] == 0) table_.fence_counts_.erase(fence);
+      }
+    }
     if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
   }
 
@@ -55,7 +60,7 @@ void LockTable::Owner::remove_ranges(const RangeList& ranges) {
 }
 
 Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock,
-                                 std::function<bool()> is_abandoned) {
+                                 std::vector<pid_t> process_ids, std::function<bool()> is_abandoned) {
   const OwnerReference owner(*this, {inode_id, lock});
   const Semaphore::Permit permit = co_await owner->mutex.acquire();
   const Status release_status = co_await send_pending_releases(owner);
@@ -68,8 +73,12 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
   if (status && !is_abandoned()) {
     owner->remove_ranges(ranges);
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
-    if (lock.mode == LockMode::kExclusive)
-      owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
+    if (lock.mode != LockMode::kExclusive) co_return {};
+    owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
+    for (const pid_t process_id : process_ids) {
+      const ProcessFence fence{process_id, names_.get_lock_fence(inode_id)};
+      if (owner->fences.insert(fence).second) ++fence_counts_[fence];
+    }
     co_return {};
   }
   if (!status && !is_shard_outage(status.error().code)) {
@@ -126,6 +135,23 @@ LockMode LockTable::get_held_mode(InodeId inode_id, const FileLock& lock) const 
   if (!intersect_ranges(entry->second.exclusive_ranges, ranges).empty()) return LockMode::kExclusive;
   return intersect_ranges(entry->second.get_locked_ranges(), ranges).empty() ? LockMode::kUnlocked
                                                                              : LockMode::kShared;
+}
+
+bool LockTable::has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const {
+  return std::ranges::any_of(list_owners(inode_id, handle_id), [&](const OwnerKey& key) {
+    return key != OwnerKey(inode_id, {.owner_id = owner_id}) &&
+           !owners_.at(key).ranges_by_handle.at(handle_id).empty();
+  });
+}
+
+std::vector<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids) const {
+  absl::btree_set<SessionFence> fences;
+  for (const pid_t process_id : process_ids) {
+    for (auto entry = fence_counts_.lower_bound({process_id, {}});
+         entry != fence_counts_.end() && entry->first.first == process_id; ++entry)
+      fences.insert(entry->first.second);
+  }
+  return {fences.begin(), fences.end()};
 }
 
 std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64_t handle_id) const {

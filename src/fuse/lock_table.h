@@ -22,7 +22,8 @@ class LockTable {
 
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
-  Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock,
+  // `process_ids` are the processes that an exclusive lock fences.
+  Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, std::vector<pid_t> process_ids,
                         std::function<bool()> is_abandoned);
   Task<Status> unlock_range(InodeId inode_id, FileLock lock);
   Task<Status> unlock_handle(InodeId inode_id, uint64_t handle_id);
@@ -35,8 +36,16 @@ class LockTable {
   bool has_handle(InodeId inode_id, uint64_t handle_id) const {
     return !list_owners(inode_id, handle_id).empty();
   }
+  // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
+  bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
+
+  bool has_fences() const { return !fence_counts_.empty(); }
+  // Returns the distinct fences of the exclusive locks of the processes.
+  std::vector<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
 
  private:
+  using ProcessFence = std::pair<pid_t, SessionFence>;
+
   struct OwnerKey {
     OwnerKey(InodeId id, const FileLock& lock) : inode_id(id), kind(lock.kind), owner_id(lock.owner_id) {}
     auto operator<=>(const OwnerKey&) const = default;
@@ -53,6 +62,7 @@ class LockTable {
     absl::btree_map<uint64_t, RangeList>
         ranges_by_handle;  // Disjoint. A failed request leaves an empty list.
     RangeList exclusive_ranges;
+    absl::btree_set<ProcessFence> fences;   // Cleared with the last exclusive range.
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
     bool is_retrying = false;
     uint32_t reference_count = 0;
@@ -67,6 +77,7 @@ class LockTable {
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;
+  absl::btree_map<ProcessFence, uint64_t> fence_counts_;  // The number of owners with each fence.
   std::map<OwnerKey, Owner> owners_;
   TaskGroup retry_tasks_;
 };

@@ -71,8 +71,10 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   RIDGE_CO_TRY(session.mount(options, make_operations(), context));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
-  tasks.cancel_all();
+  // The mount still reads requests, because a page invalidation can wait for a write-back.
   co_await with_timeout(kDrainTimeout, context.requests.join());
+  co_await session.stop_page_invalidations();
+  tasks.cancel_all();
   co_return status.value_or(Status());
 }
 

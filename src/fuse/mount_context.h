@@ -85,6 +85,11 @@ struct RecentLookups {
   Lookup last;
 };
 
+struct ThreadLineage {
+  std::vector<pid_t> process_ids;
+  TimePoint expiry_time;
+};
+
 // The state of a mount.
 struct MountContext {
   Client& client;
@@ -116,12 +121,17 @@ struct MountContext {
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;
+  // The files for which announce_close() is in effect.
+  absl::btree_multiset<InodeId> closing_inode_ids;
 
   // Erased by a getattr, which with `default_permissions` precedes each path component.
   BoundedCache<pid_t, RecentLookups> recent_lookups;
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
+  BoundedCache<pid_t, ThreadLineage> thread_lineages;
+  // The replaced directory node whose open last gave each thread ESTALE.
+  BoundedCache<pid_t, NodeId> refused_node_ids;
   // When each thread last got ESTALE, after which the kernel repeats its path lookup once.
   BoundedCache<pid_t, TimePoint> stale_error_times;
   QueryService queries{client};

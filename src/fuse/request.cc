@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "fuse/session.h"
+#include "fuse/system_call.h"
 
 namespace ridge {
 namespace {
@@ -98,6 +99,20 @@ void Request::resolve_node_move() {
 }
 
 Credentials Request::get_credentials() const {
+  Credentials credentials = get_user_credentials();
+  if (kind_ == Kind::kChange) credentials.lock_fences = list_lock_fences(caller_.pid);
+  return credentials;
+}
+
+std::vector<SessionFence> Request::list_lock_fences(pid_t thread_id) const {
+  if (!context_.locks.has_fences()) return {};
+  const ThreadLineage* cached = context_.thread_lineages.find(thread_id);
+  if (cached == nullptr || get_time() >= cached->expiry_time)
+    context_.thread_lineages.insert(thread_id, {read_lineage(thread_id), get_time() + kGroupCacheTime});
+  return context_.locks.list_fences(context_.thread_lineages.find(thread_id)->process_ids);
+}
+
+Credentials Request::get_user_credentials() const {
   Credentials credentials{.user_id = caller_.uid, .group_id = caller_.gid};
   if (caller_.uid == 0 || request_ == nullptr) return credentials;
   const ThreadCredentials* cached = context_.thread_credentials.find(caller_.pid);

@@ -34,6 +34,8 @@ class Request {
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
+  // Returns the fences of the exclusive locks that the thread's process and its ancestors hold on this mount.
+  std::vector<SessionFence> list_lock_fences(pid_t thread_id) const;
   // Null once the reply is sent.
   fuse_req_t get_native_handle() const { return request_; }
 
@@ -69,6 +71,7 @@ class Request {
   enum class Kind : uint8_t { kChange, kRepeatable, kLockChange, kLockWait };
 
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
+  Credentials get_user_credentials() const;
   void mark_as_abandoned();
   void finish_abandoned_change();
   static void handle_interrupt(fuse_req_t request, void* self);

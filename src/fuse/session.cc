@@ -180,6 +180,7 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
 }
 
 std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
+  if (invalidation_token_ == nullptr) return [] {};
   struct Notification {
     fuse_out_header header;
     fuse_notify_inval_inode_out arguments;
@@ -190,9 +191,14 @@ std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, B
   // The function may outlive the session. It fails only if the kernel no longer has the inode.
   const auto descriptor =
       std::make_shared<UniqueDescriptor>(::fcntl(fuse_session_fd(session_), F_DUPFD_CLOEXEC, 0));
-  return [descriptor, notification] {
+  return [descriptor, notification, token = invalidation_token_] {
     std::ignore = ::write(descriptor->get(), &notification, sizeof(notification));
   };
+}
+
+Task<> FuseSession::stop_page_invalidations() {
+  const std::weak_ptr<char> token = std::exchange(invalidation_token_, nullptr);
+  for (Backoff backoff(1ms, 100ms); !token.expired();) co_await backoff.wait();
 }
 
 Bytes FuseSession::keep_request_bytes(std::string_view bytes) {

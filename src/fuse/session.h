@@ -36,6 +36,9 @@ class FuseSession {
   }
   // Returns a function, for any thread, that drops the cached pages of `range`. It waits for locked pages.
   std::function<void()> prepare_page_invalidation(InodeId inode_id, ByteRange range) const;
+  // Waits until those functions have ended. Later ones do nothing. A running one would keep the connection
+  // open after the unmount, with nobody to answer the request that it waits for.
+  Task<> stop_page_invalidations();
 
  private:
   struct Callbacks;
@@ -46,6 +49,7 @@ class FuseSession {
 
   fuse_session* session_ = nullptr;
   bool is_mounted_ = false;
+  std::shared_ptr<char> invalidation_token_ = std::make_shared<char>();  // Each page invalidation shares it.
   std::function<void()> report_ready_;
   std::optional<Status> exit_status_;
   Buffer request_buffer_;

@@ -170,6 +170,20 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   }
 }
 
+// The format is that of proc_pid_status(5).
+std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
+  std::vector<pid_t> process_ids;
+  while (thread_id != 0 && process_ids.size() < max_count) {
+    std::ifstream status(fmt::format("/proc/{}/status", std::exchange(thread_id, 0)));
+    for (std::string line; std::getline(status, line);) {
+      const auto parse_id = [&line] { return std::stoi(line.substr(line.find(':') + 1)); };
+      if (line.starts_with("Tgid:")) process_ids.push_back(parse_id());
+      if (line.starts_with("PPid:")) thread_id = parse_id();
+    }
+  }
+  return process_ids;
+}
+
 bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
   return ::access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
 }

@@ -40,6 +40,10 @@ Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id);
 // Waits, for at most a second, until each thread sleeps or has had CPU time. They need not wait for a reply.
 Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 
+// Returns the ids of the thread's process and of its ancestors, at most `max_count` in all. Empty if the
+// thread has ended or is outside the mount's PID namespace.
+std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count = 64);
+
 // False also if one of the threads has ended or is outside the mount's PID namespace.
 bool is_same_process(pid_t thread_id, pid_t other_thread_id);
 

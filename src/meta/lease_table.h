@@ -83,6 +83,7 @@ class LeaseTable {
 
   // These two enclose the transaction of a request.
   void begin_request(const RequestHeader& header);
+  SessionId get_request_session_id() const { return header_ == nullptr ? SessionId{} : header_->session_id; }
   Dependencies finish_request(bool is_replay);
   bool has_passed(uint64_t barrier) const { return barrier <= passed_barrier_; }
   Task<> wait_for_barrier(uint64_t barrier);

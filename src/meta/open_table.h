@@ -20,6 +20,9 @@ class OpenTable {
            std::views::take_while([inode_id](const auto& open) { return open.first == inode_id; }) |
            std::views::transform([](const auto& open) { return open.second; });
   }
+  bool has_open(InodeId inode_id, SessionId session_id) const {
+    return opens_.contains({inode_id, session_id});
+  }
   bool is_open(InodeId inode_id) const { return !list_sessions(inode_id).empty(); }
 
  private:

@@ -90,7 +90,8 @@ Caller make_caller(const Identity& identity, const Credentials& asserted_credent
                           .group_id = identity.group_ids.empty() ? kOverflowId : identity.group_ids.front(),
                           .supplementary_group_ids = identity.group_ids},
           .is_user_key = true,
-          .key_id = identity.key_id};
+          .key_id = identity.key_id,
+          .secret_generation = identity.secret_generation};
 }
 
 bool is_privileged(const Caller& caller) {
@@ -111,6 +112,7 @@ Status check_access(const Caller& caller, const Attributes& attributes, AccessMa
 
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access) {
   if (!caller.is_user_key || caller.credentials.user_id == inode.user_id) return {};
+  if (access == kWriteAccess && caller.writable_inode_id == inode.id) return {};
   return check_access(caller, inode, access);
 }
 

@@ -12,6 +12,8 @@ struct Caller {
   Credentials credentials;
   bool is_user_key = false;  // Otherwise the key may assert any uid.
   uint64_t key_id = 0;
+  uint32_t secret_generation = 0;  // Of a user key.
+  InodeId writable_inode_id{};  // The file for which the request has a valid RequestHeader::open_capability.
 };
 
 Caller make_caller(const Identity& identity, const Credentials& asserted_credentials);

@@ -81,10 +81,13 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                             const RequestHeader& header, InodeId subject_id,
                                                             bool is_mutation, RequestBody<std::string> body,
                                                             ReplyBarrier* barrier) {
-  const Caller caller = make_caller(identity, header.credentials);
+  Caller caller = make_caller(identity, header.credentials);
   Status precondition;
   if (caller.is_user_key && subject_id != InodeId{}) {
-    precondition = co_await check_reachability(caller, subject_id);
+    if (header.open_capability == capabilities_.issue_open_capability(identity, subject_id))
+      caller.writable_inode_id = subject_id;
+    else
+      precondition = co_await check_reachability(caller, subject_id);
   }
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_TRY(precondition);

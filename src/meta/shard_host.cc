@@ -26,6 +26,7 @@ class ShardService final : public LeaderService {
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
+    service_.add_handler(this, &ShardService::handle_get_incarnation);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
@@ -61,11 +62,23 @@ class ShardService final : public LeaderService {
 
   Task<Result<EmptyReply>> handle_close_session(const Identity& identity, CloseSessionRequest request) {
     const auto close_session = [&](RequestContext& context) -> Result<EmptyReply> {
+      RIDGE_TRY(shard_.activate_session(context));
+      get_lifetime().release_opens(context.session_id);
       RIDGE_TRY(shard_.get_sessions().close(context.transaction, context.caller, request.header));
       shard_.get_leases().release_holder(context);
       return EmptyReply{};
     };
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
+  }
+
+  Task<Result<GetIncarnationReply>> handle_get_incarnation(const Identity& identity,
+                                                           GetIncarnationRequest request) {
+    const auto get_incarnation = [&](RequestContext& context) -> Result<GetIncarnationReply> {
+      RIDGE_TRY(shard_.activate_session(context));
+      return GetIncarnationReply{shard_.get_sessions().find_active(context.session_id)->incarnation};
+    };
+    co_return co_await shard_.run_read<GetIncarnationReply>(identity, request.header, InodeId{},
+                                                            get_incarnation);
   }
 
   Task<Result<EmptyReply>> handle_wait_for_invalidation(const Identity& identity,

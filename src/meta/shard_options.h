@@ -11,6 +11,8 @@ struct ShardOptions {
   Duration session_timeout = 30s;
   // How long the stored results of a silent or closed session are kept. Older retries are refused.
   Duration session_retention = 24h;
+  // How long an expired session keeps the open files that were unlinked before it fell silent.
+  Duration orphan_retention = 24h;
   // A directory is partitioned over the shards at this many entries (journal/062-directory-partitioning.md),
   uint64_t partition_entry_count = 65536;
   // or at this many if several sessions are adding to it.

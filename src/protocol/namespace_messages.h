@@ -52,6 +52,9 @@ struct InodeReply {
   std::optional<LeaseGrant> lease;
   InodeId first_reserved_id{};  // After CreateRequest::should_reserve_ids, if a file was created.
   bool has_no_xattrs = false;   // Set only with a lease.
+  // For a user key that opens the file for writing. With it, later changes of permissions do not refuse its
+  // saves.
+  uint64_t open_capability = 0;
 };
 
 // A read.
@@ -249,7 +252,7 @@ struct SetLockReply {
   Generation data_generation = 0;  // Of the file, if the request took a lock.
 };
 
-// A mutation that takes, converts or releases a lock. It never waits: a conflict is kWouldBlock.
+// A mutation that takes, converts or releases a lock. A conflict is kWouldBlock.
 struct SetLockRequest {
   static constexpr MethodId kMethod = 425;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -258,6 +261,19 @@ struct SetLockRequest {
   RequestHeader header;
   InodeId inode_id{};
   FileLock lock;
+};
+
+// A read. The session may be about to release locks on the file, so a SetLockRequest that has a conflict
+// waits for a request with `is_finished`, for at most kMaxDuration.
+struct AnnounceCloseRequest {
+  static constexpr MethodId kMethod = 427;
+  static constexpr Role kMinimumRole = Role::kUser;
+  static constexpr Duration kMaxDuration = 2s;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  bool is_finished = false;
 };
 
 struct TestLockReply {

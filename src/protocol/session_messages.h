@@ -22,6 +22,14 @@ inline constexpr size_t kMaxOpenFileCount = 1 << 20;
 // Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
 inline constexpr Route kSessionRoute{UINT32_MAX - 2};
 
+// The incarnation of a client's session on one shard in which a process took an exclusive lock.
+struct SessionFence {
+  ShardId shard_id{};
+  uint64_t incarnation = 0;
+
+  auto operator<=>(const SessionFence&) const = default;
+};
+
 // The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
 struct Credentials {
   uint32_t user_id = 0;
@@ -29,8 +37,14 @@ struct Credentials {
   std::vector<uint32_t> supplementary_group_ids;
   // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
   bool is_prechecked = false;
+  // Of the calling process. ShardCaller refuses a mutation once one of these sessions has expired.
+  std::vector<SessionFence> lock_fences;
 
-  bool operator==(const Credentials&) const = default;
+  // Compares what decides permissions.
+  bool operator==(const Credentials& other) const {
+    return user_id == other.user_id && group_id == other.group_id &&
+           supplementary_group_ids == other.supplementary_group_ids && is_prechecked == other.is_prechecked;
+  }
   bool is_group_member(uint32_t id) const {
     return group_id == id || std::ranges::count(supplementary_group_ids, id) > 0;
   }
@@ -71,6 +85,8 @@ struct RequestHeader {
   // shard does not recall them. That ends once the shard has granted a lease to a read with a higher value.
   uint64_t change_epoch = 0;
   std::vector<ReleasedLease> released_leases;
+  // InodeReply::open_capability of the file that the request names, or zero.
+  uint64_t open_capability = 0;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.
@@ -80,8 +96,8 @@ inline uint64_t get_wall_time_s() {
 
 inline Error make_lost_lock_error() {
   return {ErrorCode::kIo,
-          "the client's session expired while it held a lock on the file; close all of the file's "
-          "descriptors on this client, and open it again"};
+          "the client's session expired while it held a lock; close all descriptors of the locked file "
+          "on this client, and open it again"};
 }
 
 // True for errors that changed nothing, and after which the same request may still be executed.
@@ -124,6 +140,19 @@ struct CloseSessionRequest {
   static constexpr MethodId kMethod = 401;
   static constexpr Role kMinimumRole = Role::kUser;
   using Reply = EmptyReply;
+
+  RequestHeader header;
+};
+
+struct GetIncarnationReply {
+  uint64_t incarnation = 0;
+};
+
+// Opens, renews or resumes the session, and returns its incarnation. Safe to retry.
+struct GetIncarnationRequest {
+  static constexpr MethodId kMethod = 403;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetIncarnationReply;
 
   RequestHeader header;
 };

@@ -12,7 +12,7 @@
 
 namespace ridge {
 
-// Issues and verifies capabilities. Each is a 64-bit MAC of a key id and a blob or grant id, under the
+// Issues and verifies capabilities. Each is a 64-bit MAC of a key id and a blob, grant or inode id, under the
 // cluster secret from which that key was derived, so it is valid for exactly as long as the key is.
 // Other roles need none: they are issued zero, and always pass.
 class CapabilityAuthority {
@@ -22,6 +22,8 @@ class CapabilityAuthority {
   uint64_t issue_read_capability(const Identity& holder, BlobId blob_id) const;
   // It covers every blob of the grant.
   uint64_t issue_write_capability(const Identity& holder, GrantId grant_id) const;
+  // It proves to a shard that the holder has opened the file for writing.
+  uint64_t issue_open_capability(const Identity& holder, InodeId inode_id) const;
 
   // These return kPermissionDenied.
   Status verify_read_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
@@ -34,6 +36,7 @@ class CapabilityAuthority {
     uint32_t secret_generation = 0;
     Cipher read_cipher;
     Cipher write_cipher;
+    Cipher open_cipher;
   };
 
   void add_ciphers(uint32_t secret_generation, const Secret& secret);

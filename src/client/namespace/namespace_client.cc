@@ -36,6 +36,8 @@ ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const Ope
 void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOptions& open) {
   if (open.should_keep_open && reply && !reply->is_remote && reply->attributes.type == FileType::kRegular) {
     caller_.add_open_reference(reply->attributes.inode_id);
+    if (reply->open_capability != 0)
+      caller_.set_open_capability(reply->attributes.inode_id, reply->open_capability);
   }
 }
 
@@ -344,6 +346,12 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
     RIDGE_CO_TRY(co_await wait_for_lock(request.header.credentials, inode_id, lock));
   }
+}
+
+Task<> NamespaceClient::announce_close(InodeId inode_id, bool is_finished) {
+  const AnnounceCloseRequest request{.inode_id = inode_id, .is_finished = is_finished};
+  co_await with_timeout(AnnounceCloseRequest::kMaxDuration,
+                        caller_.call_read(get_shard_id(inode_id), request));
 }
 
 Task<Status> NamespaceClient::wait_for_lock(Credentials credentials, InodeId inode_id, FileLock lock) {

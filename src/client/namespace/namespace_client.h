@@ -83,6 +83,12 @@ class NamespaceClient {
   // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
   // close. After the session expired with a lock on the file, it returns kIo (lock_fences.h).
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
+  // Call it after set_lock() has taken a lock on the file.
+  SessionFence get_lock_fence(InodeId inode_id) const {
+    return {get_shard_id(inode_id), caller_.get_lock_fences().get_incarnation(inode_id)};
+  }
+  // Sends an AnnounceCloseRequest. A failure only lets others see a conflict sooner.
+  Task<> announce_close(InodeId inode_id, bool is_finished);
   // Returns once no other owner's lock conflicts with `lock`. It takes no lock.
   Task<Status> wait_for_lock(Credentials credentials, InodeId inode_id, FileLock lock);
   // Returns a lock of another owner that conflicts with `lock`.

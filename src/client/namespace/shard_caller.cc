@@ -9,6 +9,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kCloseTimeout = 3s;
+// Far below the session timeout, which the request for the incarnation restarts.
+constexpr Duration kIncarnationCacheTime = 1s;
 constexpr Duration kMinKeepAliveInterval = 50ms;
 // With more free space on an average target, writers cannot use it up between two keep-alives.
 constexpr uint64_t kLowSpaceBytes = 512 * kMiB;
@@ -54,6 +56,38 @@ void ShardCaller::fill_header(const ShardSession& session, uint64_t sequence, Re
   header.issue_time_s = std::max(get_wall_time_s(), session.minimum_issue_time_s);
 }
 
+uint64_t ShardCaller::get_open_capability(InodeId inode_id) const {
+  const auto entry = open_capabilities_.find(inode_id);
+  return entry == open_capabilities_.end() ? 0 : entry->second;
+}
+
+Task<Result<uint64_t>> ShardCaller::fetch_incarnation(ShardId shard_id) {
+  ShardSession& session = get_shard_session(shard_id);
+  const TimePoint start_time = get_time();
+  if (start_time < session.incarnation_expiry_time) co_return session.incarnation;
+  RIDGE_CO_ASSIGN(const GetIncarnationReply reply, co_await call_read(shard_id, GetIncarnationRequest{}));
+  session.incarnation = std::max(session.incarnation, reply.incarnation);
+  session.incarnation_expiry_time = start_time + kIncarnationCacheTime;
+  co_return session.incarnation;
+}
+
+Task<Status> ShardCaller::check_fences(std::vector<SessionFence> fences) {
+  for (const SessionFence& fence : fences) {
+    RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await fetch_incarnation(fence.shard_id));
+    if (incarnation != fence.incarnation) co_return make_lost_lock_error();
+  }
+  co_return {};
+}
+
+Task<Result<uint64_t>> ShardCaller::prepare_fenced_mutation(ShardId shard_id,
+                                                            std::vector<SessionFence> fences) {
+  if (fences.size() == 1 && fences.front().shard_id == shard_id) co_return fences.front().incarnation;
+  // A shard knows only its own sessions. A pause or a cut-off after the check ends this one too.
+  RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await fetch_incarnation(shard_id));
+  RIDGE_CO_TRY(co_await check_fences(std::move(fences)));
+  co_return incarnation;
+}
+
 Task<> ShardCaller::update_minimum_issue_time(ShardId shard_id) {
   const Result<GetMinimumIssueTimeReply> reply =
       co_await connection_.call_shard(shard_id, GetMinimumIssueTimeRequest{});
@@ -70,6 +104,7 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   RIDGE_ASSERT(count != open_reference_counts_.end(), "inode {} is not open", inode_id);
   if (--count->second > 0) return;
   open_reference_counts_.erase(count);
+  open_capabilities_.erase(inode_id);
   lock_fences_.remove_fence(inode_id);
 }
 

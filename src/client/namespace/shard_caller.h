@@ -38,18 +38,28 @@ class ShardCaller {
   }
 
   // The same for a request that the caller keeps. If `is_fenced`, a request that names an inode of the shard
-  // fails once this client has lost a lock on that inode.
+  // fails once this client has lost a lock on that inode, and any request fails once a lock of
+  // Credentials::lock_fences is lost.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
                                                       bool is_fenced = true) {
+    uint64_t process_incarnation = 0;
+    if (is_fenced && !request.header.credentials.lock_fences.empty()) {
+      RIDGE_CO_ASSIGN(process_incarnation,
+                      co_await prepare_fenced_mutation(shard_id, request.header.credentials.lock_fences));
+    }
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     session.mutation_started.notify_all();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
+    request.header.required_incarnation = process_incarnation;
     if constexpr (requires { request.inode_id; }) {
       const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
-      request.header.required_incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
+      const uint64_t incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
+      if (incarnation != 0 && (process_incarnation == 0 || incarnation < process_incarnation))
+        request.header.required_incarnation = incarnation;
+      request.header.open_capability = get_open_capability(request.inode_id);
     }
     auto reply = co_await connection_.call_shard(shard_id, request);
     if constexpr (requires { reply->is_pending; }) {
@@ -66,8 +76,14 @@ class ShardCaller {
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request request) {
     request.header.session_id = session_id_;
+    if constexpr (requires { request.inode_id; })
+      request.header.open_capability = get_open_capability(request.inode_id);
     return connection_.call_shard(shard_id, request);
   }
+
+  // Returns kIo if one of the sessions has expired. It asks the shards that have not answered in the last
+  // second.
+  Task<Status> check_fences(std::vector<SessionFence> fences);
 
   // Each mutation notifies it. A request that a waiter then sends shares that mutation's log write.
   Condition& get_mutation_condition(ShardId shard_id) { return get_shard_session(shard_id).mutation_started; }
@@ -79,6 +95,10 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
+  // The requests for the file carry `capability` until its last reference is removed.
+  void set_open_capability(InodeId inode_id, uint64_t capability) {
+    open_capabilities_[inode_id] = capability;
+  }
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
@@ -95,6 +115,8 @@ class ShardCaller {
     uint64_t acknowledged_sequence = 0;
     std::deque<bool> is_finished;  // For each later sequence number that was issued.
     uint64_t minimum_issue_time_s = 0;
+    uint64_t incarnation = 0;
+    TimePoint incarnation_expiry_time = TimePoint::min();
     Condition window_advanced;
     Condition mutation_started;
     // The last thread that answered a keep-alive as the shard's leader, and the keep-alives sent since.
@@ -123,6 +145,10 @@ class ShardCaller {
 
   ShardSession& get_shard_session(ShardId shard_id);
   void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
+  uint64_t get_open_capability(InodeId inode_id) const;
+  Task<Result<uint64_t>> fetch_incarnation(ShardId shard_id);
+  // Returns the RequestHeader::required_incarnation for a mutation on `shard_id`.
+  Task<Result<uint64_t>> prepare_fenced_mutation(ShardId shard_id, std::vector<SessionFence> fences);
   Task<> update_minimum_issue_time(ShardId shard_id);
   Task<> close_shard_session(ShardId shard_id);
   SessionReport make_report(ShardId shard_id, ShardSession& session);
@@ -134,6 +160,7 @@ class ShardCaller {
   SessionId session_id_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
+  absl::btree_map<InodeId, uint64_t> open_capabilities_;
   LockFences lock_fences_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;

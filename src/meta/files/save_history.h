@@ -9,7 +9,7 @@ namespace ridge {
 // The ranges of a file that its latest changes wrote or zeroed. The mark of a failed save needs them, because
 // a merged layer gives old and new bytes one generation.
 struct SaveHistory {
-  // Consecutive changes by one session.
+  // Consecutive changes. If `first_generation` is zero, `ranges` also has bytes that they did not change.
   struct Entry {
     SessionId session_id{};
     Generation first_generation = 0;
@@ -17,11 +17,11 @@ struct SaveHistory {
     RangeList ranges;
   };
 
-  std::vector<Entry> entries;  // Oldest first.
-  Generation last_dropped_generation = 0;
+  std::vector<Entry> entries;              // Oldest first.
+  Generation last_dropped_generation = 0;  // Of an entry that format version 3 or earlier has dropped.
 };
 
-// Adds a change. The history drops its oldest entries to stay within its bounds.
+// Adds a change. The history merges its oldest entries to stay within its bounds.
 void record_save(SaveHistory& history, SessionId session_id, Generation generation, const RangeList& ranges);
 
 // Marks the bytes of `write` that no later change has superseded. If the history cannot tell, and nothing

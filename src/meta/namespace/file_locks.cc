@@ -55,6 +55,9 @@ void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
   if (new_locks == old_locks) return;
   for (const HeldLock& held : old_locks) holders_.erase({held.session_id, inode_id});
   for (const HeldLock& held : new_locks) holders_.emplace(held.session_id, inode_id);
+  for (const HeldLock& held : old_locks) {
+    if (!holders_.contains({held.session_id, inode_id})) close_deadlines_.erase({inode_id, held.session_id});
+  }
   std::shared_ptr<Condition>& condition = change_conditions_[inode_id];
   if (condition == nullptr) condition = std::make_shared<Condition>();
   condition->notify_all();
@@ -99,7 +102,40 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
                     request.inode_id, conflict->process_id);
 }
 
+Task<Result<EmptyReply>> FileLocks::handle_announce_close(const Identity& identity,
+                                                          AnnounceCloseRequest request) {
+  const auto announce_close = [&](RequestContext& context) -> Result<EmptyReply> {
+    if (!holders_.contains({context.session_id, request.inode_id})) return EmptyReply{};
+    RIDGE_TRY(shard_.activate_session(context));
+    close_deadlines_[{request.inode_id, context.session_id}] =
+        request.is_finished ? TimePoint::min() : get_time() + AnnounceCloseRequest::kMaxDuration;
+    change_conditions_.at(request.inode_id)->notify_all();
+    return EmptyReply{};
+  };
+  co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, announce_close);
+}
+
+Task<> FileLocks::wait_for_announced_closes(const SetLockRequest& request) {
+  const TimePoint deadline = get_time() + AnnounceCloseRequest::kMaxDuration;
+  const auto has_conflict = [&] {
+    const BackgroundTransaction transaction(shard_.get_leadership());
+    return find_lock_conflict(load_locks(*transaction, request.inode_id),
+                              {request.header.session_id, request.lock})
+        .has_value();
+  };
+  while (true) {
+    TimePoint end_time = TimePoint::min();
+    for (auto entry = close_deadlines_.lower_bound({request.inode_id, SessionId{}});
+         entry != close_deadlines_.end() && entry->first.first == request.inode_id; ++entry)
+      end_time = std::max(end_time, std::min(entry->second, deadline));
+    if (end_time <= get_time() || !has_conflict()) co_return;
+    const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
+    co_await condition->wait_until(end_time);
+  }
+}
+
 Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
+  co_await wait_for_announced_closes(request);
   // Releasing a lock needs no permission.
   const InodeId subject_id = request.lock.mode == LockMode::kUnlocked ? InodeId{} : request.inode_id;
   co_return co_await shard_.run_mutation<SetLockReply>(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -22,6 +23,7 @@ class FileLocks {
 
   Task<Result<SetLockReply>> handle_set_lock(const Identity& identity, SetLockRequest request);
   Task<Result<TestLockReply>> handle_test_lock(const Identity& identity, TestLockRequest request);
+  Task<Result<EmptyReply>> handle_announce_close(const Identity& identity, AnnounceCloseRequest request);
 
   // The inode is being erased.
   void erase_locks(Transaction& transaction, InodeId inode_id);
@@ -30,10 +32,13 @@ class FileLocks {
   Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
+  Task<> wait_for_announced_closes(const SetLockRequest& request);
   void end_session(Transaction& transaction, SessionId session_id);
 
   Shard& shard_;
   absl::btree_set<std::pair<SessionId, InodeId>> holders_;
+  // When each announced close ends. Only for `holders_`.
+  absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;
   // For each inode that has locks. Waiters share the condition, which outlives the entry.
   absl::flat_hash_map<InodeId, std::shared_ptr<Condition>> change_conditions_;
 };

@@ -10,6 +10,17 @@ namespace ridge {
 namespace {
 
 constexpr size_t kReclaimBatchSize = 256;
+// Of one session. It bounds the transaction that expires the session.
+constexpr size_t kMaxRetainedOrphanCount = 16384;
+
+struct OrphanHolder {
+  SessionId session_id{};
+  uint64_t retention_end_time_s = 0;  // Zero unless the session had expired.
+};
+
+struct OrphanRecord {
+  std::vector<OrphanHolder> holders;
+};
 
 std::string make_orphan_key(InodeId inode_id) { return make_key(KeyPrefix::kOrphan, inode_id); }
 
@@ -19,22 +30,33 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
     : shard_(shard), files_(files), file_locks_(file_locks) {
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
-    scan_prefix(*transaction, make_key(KeyPrefix::kOrphan), [&](std::string_view key, std::string_view) {
-      orphan_ids_.insert(take_key_component<InodeId>(key));
-    });
+    scan_prefix(
+        *transaction, make_key(KeyPrefix::kOrphan), [&](std::string_view key, std::string_view value) {
+          const auto inode_id = take_key_component<InodeId>(key);
+          orphan_ids_.insert(inode_id);
+          for (const auto& [session_id, end_time_s] : decode_record<OrphanRecord>(value).holders) {
+            if (const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
+                session == nullptr || !session->keeps_files_open) {
+              if (end_time_s == 0) continue;
+              retention_end_times_s_[session_id] = std::max(retention_end_times_s_[session_id], end_time_s);
+            }
+            record_open(session_id, inode_id, TimePoint::min());
+            orphan_holders_.insert_open(inode_id, session_id);
+          }
+        });
   }
   candidate_ids_ = orphan_ids_;
   for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
     unreported_session_ids_.insert(session_id);
   }
-  shard_.add_session_end_hook(
-      [this](Transaction&, SessionId session_id) { release_opens_before(session_id, TimePoint::max()); });
+  shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
       [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
         const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
         if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id, last_use_time);
       });
   tasks_.spawn(reclaim_orphans());
+  tasks_.spawn(end_retentions());
 }
 
 Status InodeLifetime::register_session(RequestContext& context) {
@@ -42,6 +64,7 @@ Status InodeLifetime::register_session(RequestContext& context) {
   RIDGE_ASSIGN(SessionTable::Session * session,
                sessions.activate(context.transaction, context.caller, context.session_id));
   sessions.mark_as_keeping_files_open(context.transaction, *session);
+  retention_end_times_s_.erase(context.session_id);
   const size_t open_count = open_times_[context.session_id].size();
   if (open_count < kMaxOpenFileCount) return {};
   return make_error(ErrorCode::kBusy, "the session has {} open files on shard {}; the limit is {}",
@@ -58,7 +81,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
                                              const SessionReport& report) {
   Leadership& leadership = shard_.get_leadership();
   const LeaderTimestamp now{leadership.get_term(), get_time().time_since_epoch()};
-  if (!report.open_inode_ids.empty()) {
+  if (!report.open_inode_ids.empty() || retention_end_times_s_.contains(session_id)) {
     const BackgroundTransaction transaction(leadership);
     RequestContext context{*transaction, caller, session_id, WallTime{}};
     // The key is checked below, and a session at its limit must be able to release files.
@@ -77,7 +100,12 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
       is_of_this_term ? TimePoint(std::min(complete_until.time, now.time)) : TimePoint::min();
   for (const InodeId inode_id : report.open_inode_ids) {
     // Opens under leases are not refused, so a correct client can be somewhat above the limit.
-    if (open_times_[session_id].size() < 2 * kMaxOpenFileCount) record_open(session_id, inode_id, end_time);
+    if (open_times_[session_id].size() >= 2 * kMaxOpenFileCount) continue;
+    record_open(session_id, inode_id, end_time);
+    if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {
+      orphan_holders_.insert_open(inode_id, session_id);
+      store_orphan(*BackgroundTransaction(leadership), inode_id);
+    }
   }
   if (is_of_this_term) release_opens_before(session_id, end_time);
   return now;
@@ -90,12 +118,54 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
+    orphan_holders_.erase_open(inode_id, session_id);
     if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
     return true;
   });
   if (open_times.empty()) open_times_.erase(session_id);
   unreported_session_ids_.erase(session_id);
   if (!candidate_ids_.empty()) candidates_changed_.notify_all();
+}
+
+void InodeLifetime::store_orphan(Transaction& transaction, InodeId inode_id) {
+  OrphanRecord record;
+  for (const SessionId session_id : orphan_holders_.list_sessions(inode_id)) {
+    const auto retention = retention_end_times_s_.find(session_id);
+    record.holders.push_back({session_id, retention == retention_end_times_s_.end() ? 0 : retention->second});
+  }
+  transaction.put(make_orphan_key(inode_id), encode(record));
+}
+
+void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_id) {
+  absl::btree_set<InodeId> inode_ids;
+  for (const auto& [inode_id, open_time] : open_times_[session_id]) {
+    if (orphan_holders_.has_open(inode_id, session_id) && orphan_ids_.contains(inode_id))
+      inode_ids.insert(inode_id);
+  }
+  release_opens(session_id);
+  for (const InodeId inode_id : inode_ids | std::views::take(kMaxRetainedOrphanCount)) {
+    // A file that never had a name is an unfinished upload.
+    const Result<Inode> inode = shard_.get_inodes().load(transaction, inode_id);
+    if (!inode || inode->is_linkable) continue;
+    retention_end_times_s_[session_id] =
+        get_wall_time_s() + static_cast<uint64_t>(to_seconds(shard_.get_options().orphan_retention));
+    record_open(session_id, inode_id, get_time());
+    orphan_holders_.insert_open(inode_id, session_id);
+    store_orphan(transaction, inode_id);
+    retention_added_.notify_all();
+  }
+}
+
+Task<> InodeLifetime::end_retentions() {
+  while (true) {
+    while (retention_end_times_s_.empty()) co_await retention_added_.wait();
+    co_await sleep_for(shard_.get_options().session_timeout);
+    const uint64_t now_s = get_wall_time_s();
+    for (const auto& [session_id, end_time_s] : retention_end_times_s_) {
+      if (end_time_s <= now_s) release_opens(session_id);
+    }
+    absl::erase_if(retention_end_times_s_, [now_s](const auto& entry) { return entry.second <= now_s; });
+  }
 }
 
 bool InodeLifetime::may_be_open(InodeId inode_id) const {
@@ -109,7 +179,9 @@ void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
     return;
   }
   shard_.get_inodes().store(transaction, inode);
-  transaction.put(make_orphan_key(inode.id), {});
+  const SessionId session_id = shard_.get_leases().get_request_session_id();
+  if (shard_.get_opens().has_open(inode.id, session_id)) orphan_holders_.insert_open(inode.id, session_id);
+  store_orphan(transaction, inode.id);
   orphan_ids_.insert(inode.id);
   if (!shard_.get_opens().is_open(inode.id)) candidate_ids_.insert(inode.id);
 }

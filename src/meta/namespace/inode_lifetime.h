@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -18,6 +19,9 @@ class FileStore;
 // leader deletes no regular file until each session that ever opened one has sent a report that is complete
 // until a time of the new term, or has ended. A client opens a leased file without a request, so the end of a
 // lease counts as an open.
+//
+// A session that expires may only be paused, so for ShardOptions::orphan_retention it keeps the orphans that
+// it has unlinked itself or has reported as open.
 class InodeLifetime {
  public:
   InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
@@ -28,6 +32,8 @@ class InodeLifetime {
   void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
   // Call it outside any transaction.
   LeaderTimestamp handle_report(const Caller& caller, SessionId session_id, const SessionReport& report);
+  // Call it before the session is closed.
+  void release_opens(SessionId session_id) { release_opens_before(session_id, TimePoint::max()); }
 
   // Erases an inode that has no name, or stores it as an orphan.
   void release_unlinked(Transaction& transaction, Inode& inode);
@@ -38,6 +44,9 @@ class InodeLifetime {
  private:
   bool may_be_open(InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
+  void store_orphan(Transaction& transaction, InodeId inode_id);
+  void retain_orphans(Transaction& transaction, SessionId session_id);
+  Task<> end_retentions();
   void erase_inode(Transaction& transaction, Inode& inode);
   Task<> reclaim_orphans();
   // Returns false if it must be tried again later.
@@ -48,6 +57,10 @@ class InodeLifetime {
   FileLocks& file_locks_;
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;
   absl::btree_set<SessionId> unreported_session_ids_;  // They may have opened files in earlier terms.
+  // The wall time until which each expired session keeps its orphans.
+  absl::btree_map<SessionId, uint64_t> retention_end_times_s_;
+  Condition retention_added_;
+  OpenTable orphan_holders_;  // The opens that outlast the expiry of their session.
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;

@@ -59,6 +59,12 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
+  if (open.should_keep_open && (open.access & kWriteAccess) != 0 && context.caller.is_user_key) {
+    Identity holder{.role = Role::kUser};
+    holder.key_id = context.caller.key_id;
+    holder.secret_generation = context.caller.secret_generation;
+    reply.open_capability = services.shard.get_capabilities().issue_open_capability(holder, inode.id);
+  }
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
     reply.chunks = services.files.list_chunks(context.transaction, inode, open.chunk_limit);

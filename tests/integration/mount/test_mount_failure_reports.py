@@ -138,3 +138,49 @@ def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., 
         file.truncate(2 * len(OLD_CONTENTS))
         os.fsync(file)
         assert os.pread(file.fileno(), 6, len(OLD_CONTENTS)) == b"record"
+
+
+def test_file_name_stays_on_one_line_of_the_log(cluster: Cluster, tmp_path: Path) -> None:
+    log_path = tmp_path / "log"
+    mount_point = cluster.mount("--log-file", log_path)
+    run_writer(mount_point, "os._exit(0)")
+    wait_for_mark(cluster)
+    path = (mount_point / "limited/file").rename(mount_point / "limited/a\nforged\x1b[31m")
+
+    def is_read_logged() -> bool:
+        with expect_error(errno.EIO):
+            path.read_bytes()
+        return "[31m" in log_path.read_text()
+
+    wait_until(is_read_logged, "the log names the file")
+    assert r"a\nforged\x1b[31m" in log_path.read_text()
+
+
+def test_user_key_saves_an_open_file_after_it_loses_permission(cluster: Cluster, tmp_path: Path) -> None:
+    key_path = tmp_path / "key.toml"
+    cluster.run("key", "create", "--config", cluster.directory / "node.toml", "--role", "user",
+                "--uid", 54321, "--gid", 54321, key_path)
+    owner_path = cluster.mount() / "limited/file"
+    user_path = cluster.mount("--config", key_path) / "limited/file"
+    owner_path.chmod(0o666)
+    with open(user_path, "ab", buffering=0) as file:
+        owner_path.chmod(0o644)
+        file.write(b"new")
+        with expect_error(errno.EACCES):
+            open(user_path, "ab")
+    assert owner_path.read_bytes() == OLD_CONTENTS + b"new"
+
+
+@pytest.mark.xfail(reason="Known issue: after many scattered saves, a late mark appends a lost byte",
+                   strict=False)
+def test_late_mark_keeps_the_size(cluster: Cluster) -> None:
+    first, second = (cluster.mount() / "limited/file" for _ in range(2))
+    with start_python(SCRIPT_PREFIX + "wait_for_failure(); print('failed'); input()", first) as writer:
+        assert writer.stdout.readline() == "failed\n"
+        os.truncate(second, 100)
+        with open(second, "r+b", buffering=0) as file:
+            for offset in [*range(0, 100, 2), *range(1, 100, 2)]:
+                os.pwrite(file.fileno(), b"s", offset)
+                os.fsync(file)
+        writer.communicate("\n")
+    assert second.stat().st_size == 100

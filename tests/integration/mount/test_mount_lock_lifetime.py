@@ -6,13 +6,14 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
 from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, take_lock, try_lock
-from mount_support import (PYTHON, open_descriptor, pause_processes, requires_root, run_program, start_python,
-                           wait_for_blocked_request)
+from mount_support import (PYTHON, Directories, open_descriptor, pause_processes, requires_root, run_program,
+                           start_python, wait_for_blocked_request)
 
 StartCluster = Callable[..., Cluster]
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
@@ -178,3 +179,31 @@ def test_lock_ends_with_a_process_that_exits_during_an_outage(start_cluster: Sta
         cluster.run_local("start", "meta-0")
     wait_until(lambda: not any(is_locked(second / kind, kind) for kind in LOCK_KINDS), "all are unlocked",
                timeout_s=45)
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_lock_is_free_on_another_mount_when_close_returns(directories: Directories, kind: str) -> None:
+    for _ in range(100):
+        with open_descriptor(directories[1] / "file", OPEN_FLAGS) as second:
+            with open_descriptor(directories[0] / "file", OPEN_FLAGS) as first:
+                take_lock(first, kind)
+            assert try_lock(second, kind)
+
+
+def rename_repeatedly(path: Path) -> None:
+    for _ in range(30):
+        path.touch()
+        path.rename(path.with_suffix(".final"))
+
+
+def test_parallel_renames_keep_the_flock_of_a_directory(start_cluster: StartCluster) -> None:
+    directory = start_cluster(storage_count=1).mount("-o", "parallel_renames") / "run"
+    directory.mkdir()
+    with ThreadPoolExecutor(4) as pool:
+        renames = [pool.submit(rename_repeatedly, directory / str(index)) for index in range(4)]
+        while not all(rename.done() for rename in renames):
+            with open_descriptor(directory, os.O_RDONLY) as first:
+                take_lock(first, "flock")
+                with open_descriptor(directory, os.O_RDONLY) as second:
+                    assert not try_lock(second, "flock")
+        assert [rename.exception() for rename in renames] == [None] * 4

@@ -16,6 +16,7 @@ MetaNodeOptions draw_meta_options() {
   meta.replica.fragment_bytes = draw_value({kKiB / 2, 256 * kKiB});
   meta.replica.min_digest_interval = meta.replica.max_digest_interval = draw_value<Duration>({3s, 60s});
   meta.shard.session_timeout = draw_value<Duration>({3s, 8s});
+  meta.shard.orphan_retention = 4 * meta.shard.session_timeout;
   meta.shard.partition_entry_count = meta.shard.shared_partition_entry_count = draw_value({3, 6, 2048});
   meta.shard.lease_validity_period = draw_value<Duration>({20ms, 80ms});
   // The clock faults set rates from 0.2 to 5.

@@ -34,6 +34,23 @@ class FailedSave : public ClientFixture {
     co_return co_await end_session(file);
   }
 
+  // The file has 100 bytes. The next lock owner saves every second one from offset 10 on.
+  Task<Status> fail_after_scattered_saves(uint64_t offset) {
+    RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+    RIDGE_CO_TRY(co_await client->put_file(root_user, "/a", to_chain(std::string(100, 'o'))));
+    RIDGE_CO_TRY(co_await take_and_lose_lock(*file));
+    RIDGE_CO_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
+    for (uint64_t saved_offset = 10; saved_offset < 100; saved_offset += 2) {
+      RIDGE_CO_TRY(co_await successor.write(saved_offset, to_chain("n")));
+      RIDGE_CO_TRY(co_await successor.sync());
+    }
+    RIDGE_CO_TRY(co_await wait_until_protected());
+    RIDGE_CO_TRY(co_await file->write(offset, to_chain("x")));
+    file.reset();
+    co_await sleep_for(1s);
+    co_return {};
+  }
+
   Task<std::vector<std::string>> list_lost_ranges() {
     std::vector<std::string> lines;
     EXPECT_OK(co_await list_lost_files(other_client->get_namespace(), cluster.get_connection(),
@@ -170,7 +187,7 @@ SIMULATION_TEST_F(FailedSave, DoesNotExtendAFileThatTheNextLockOwnerTruncated) {
   EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
 }
 
-SIMULATION_TEST_F(FailedSave, AppendsALostByteIfTheHistoryOfSavesIsTooShort) {
+SIMULATION_TEST_F(FailedSave, MarksItsOwnBytesAfterManyTruncations) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await take_and_lose_lock(*file));
   for (uint64_t size = 9; size >= 4; --size)
@@ -179,8 +196,19 @@ SIMULATION_TEST_F(FailedSave, AppendsALostByteIfTheHistoryOfSavesIsTooShort) {
   CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   file.reset();
   co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [4, 5)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({0, 4}), "0123"));
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
+  EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
+}
+
+SIMULATION_TEST_F(FailedSave, MarksItsOwnBytesAfterManySavesElsewhere) {
+  CO_ASSERT_OK(co_await fail_after_scattered_saves(/*offset=*/2));
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 3)"));
+}
+
+SIMULATION_TEST_F(FailedSave, AppendsALostByteIfTheHistoryOfSavesIsTooShort) {
+  CO_ASSERT_OK(co_await fail_after_scattered_saves(/*offset=*/52));
+  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [100, 101)"));
+  EXPECT_OK(co_await read_range({0, 100}));
   EXPECT_OK(co_await check_consistency());
 }
 

@@ -64,6 +64,18 @@ SIMULATION_TEST_F(LockFencing, IdleClientKeepsItsLockThroughARelay) {
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "newtial"));
 }
 
+SIMULATION_TEST_F(LockFencing, RefusesTheBufferedWritesOfTheHolderToAnotherFile) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(OpenFile journal, co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
+  journal.set_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
+  CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
+  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, in_root("b"), to_chain("next")));
+  journal.stop_reporting();
+  EXPECT_ERROR(co_await journal.close(), ErrorCode::kIo);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("b")), "next"));
+}
+
 SIMULATION_TEST_F(LockFencing, EndsWithTheLastLock) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kFirstByteRelease));

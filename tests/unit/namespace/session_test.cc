@@ -112,6 +112,29 @@ SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {
   EXPECT_FALSE(co_await has_inode(open_id));
 }
 
+SIMULATION_TEST_F(Sessions, UnlinkedFileOfASilentClientLivesForTheRetentionTime) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  const InodeId late_id = co_await create_file(kRootInode, "late");
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, late_id, kKeepOpen));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  co_await sleep_for(2 * kKeepAliveInterval);
+  silent_client.reset();
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "late"));
+  // One failover precedes the expiry, and one follows it.
+  for (int count = 0; count < 2; ++count) {
+    co_await fail_over(kShard);
+    co_await sleep_for(2 * kSessionTimeout);
+    EXPECT_TRUE(co_await has_inode(inode_id));
+    EXPECT_FALSE(co_await has_inode(late_id));
+  }
+  co_await sleep_for(10min);
+  EXPECT_FALSE(co_await has_inode(inode_id));
+  co_await expect_consistent_namespace();
+}
+
 SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {
   CO_ASSERT_OK(co_await start());
   const CreateRequest request{

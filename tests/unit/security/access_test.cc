@@ -203,6 +203,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                SetXattrRequest::kMethod,
                                                SetLockRequest::kMethod,
                                                TestLockRequest::kMethod,
+                                               AnnounceCloseRequest::kMethod,
+                                               GetIncarnationRequest::kMethod,
                                                AcquireGrantRequest::kMethod,
                                                RenewGrantsRequest::kMethod,
                                                CommitWriteRequest::kMethod,

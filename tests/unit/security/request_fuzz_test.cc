@@ -78,6 +78,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<SetLockRequest>,
                                 &RequestFuzzer::send_to_shard<SetXattrRequest>,
                                 &RequestFuzzer::send_to_shard<TestLockRequest>,
+                                &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
+                                &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,

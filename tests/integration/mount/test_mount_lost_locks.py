@@ -1,0 +1,120 @@
+"""What a mount that was paused past its session timeout may still do."""
+
+import contextlib
+import os
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from lock_support import SCRIPT_PREFIX, take_lock
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+
+# Arguments: the database, its journal mode and the kind of transaction.
+SQLITE_SCRIPT = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+connection.execute("PRAGMA journal_mode = " + sys.argv[2])
+connection.execute("BEGIN " + sys.argv[3])
+connection.execute("SELECT * FROM counter").fetchall()
+print("ready")
+input()
+try:
+    connection.execute("UPDATE counter SET value = value + 1")
+    connection.execute("COMMIT")
+except sqlite3.Error:
+    print("refused")
+connection.close()
+"""
+# Arguments: the lock file, and the directories that it guards.
+GUARD_SCRIPT = SCRIPT_PREFIX + """
+import errno, subprocess
+def expect_refusal(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        assert error.errno == errno.EIO, error
+    else:
+        raise AssertionError(f"{function} succeeded for {arguments}")
+lock_descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+take_lock(lock_descriptor, "posix")
+descriptors = {path: os.open(f"{path}/data", os.O_WRONLY | os.O_CREAT | os.O_SYNC) for path in sys.argv[2:]}
+print("ready")
+input()
+for path, descriptor in descriptors.items():
+    expect_refusal(os.write, descriptor, b"late")
+    expect_refusal(os.truncate, f"{path}/data", 0)
+    expect_refusal(os.rename, f"{path}/data", f"{path}/moved")
+    expect_refusal(os.unlink, f"{path}/data")
+    assert subprocess.run(["rm", f"{path}/data"]).returncode != 0
+expect_refusal(os.close, lock_descriptor)
+os.mkdir(f"{path}/recovered")
+print("refused")
+"""
+ROW_COUNT = 200
+
+
+def insert_rows(path: Path) -> None:
+    with contextlib.closing(sqlite3.connect(path, timeout=100)) as connection, connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS records (value BLOB UNIQUE)")
+        connection.execute("CREATE TABLE IF NOT EXISTS counter AS SELECT 0 AS value")
+        connection.executemany("INSERT INTO records VALUES (randomblob(200))", [()] * ROW_COUNT)
+
+
+@pytest.mark.slow
+def test_paused_sqlite_writer_leaves_no_journal(start_cluster: Callable[..., Cluster],
+                                                mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    modes = [("DELETE", "EXCLUSIVE"), ("DELETE", "IMMEDIATE"), ("DELETE", "DEFERRED"),
+             ("TRUNCATE", "IMMEDIATE"), ("PERSIST", "EXCLUSIVE")]
+    with contextlib.ExitStack() as stack:
+        writers = {}
+        for mode in modes:
+            name = "-".join(mode)
+            insert_rows(directory / name)
+            writers[name] = stack.enter_context(start_python(SQLITE_SCRIPT, mount_point / name, *mode))
+            assert writers[name].stdout.readline() == "ready\n"
+        with pause_processes(mount_process.pid):
+            for name in writers:
+                insert_rows(directory / name)
+        for name, writer in writers.items():
+            assert writer.communicate("\n")[0] == "refused\n"
+            with contextlib.closing(sqlite3.connect(directory / name)) as connection:
+                assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+                assert connection.execute("SELECT count(*) FROM records").fetchall() == [(2 * ROW_COUNT,)]
+
+
+@pytest.mark.slow
+def test_process_that_lost_a_lock_changes_no_file(start_cluster: Callable[..., Cluster],
+                                                  mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    names = list(map(str, range(8)))
+    for name in names:
+        cluster.run("mkdir", f"ridge:/{name}")
+    with start_python(GUARD_SCRIPT, mount_point / "0/lock", *(mount_point / name for name in names)) as owner:
+        assert owner.stdout.readline() == "ready\n"
+        with pause_processes(mount_process.pid), open(directory / "0/lock", "w") as lock_file:
+            take_lock(lock_file.fileno(), "posix")
+            for name in names:
+                (directory / name / "data").write_bytes(b"next")
+        (mount_point / "other-process").write_bytes(b"saved")
+        assert owner.communicate("\n")[0] == "refused\n"
+    assert all((directory / name / "data").read_bytes() == b"next" for name in names)
+
+
+@pytest.mark.slow
+def test_unlinked_file_outlasts_the_session(start_cluster: Callable[..., Cluster], mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with (open_descriptor(mount_point / "scratch", os.O_RDWR | os.O_CREAT | os.O_SYNC) as descriptor,
+          open(mount_point / "lock", "w") as lock_file, open(directory / "lock", "w") as other_lock_file):
+        os.write(descriptor, b"saved")
+        (mount_point / "scratch").unlink()
+        take_lock(lock_file.fileno(), "flock")
+        with pause_processes(mount_process.pid):
+            take_lock(other_lock_file.fileno(), "flock")
+            (directory / "later-change").touch()
+        assert os.pread(descriptor, 10, 0) == b"saved"
