@@ -1,1 +1,7 @@
 ridge_add_test(client ridge_client ridge_admin ridge_test_cluster)
+
+# Expected to fail: see the known issues in README.md.
+add_test(NAME known_issue_frozen_lease_holder
+         COMMAND client_test --gtest_also_run_disabled_tests --gtest_filter=Leases.DISABLED_EndWhenTheHostWasFrozen)
+set_tests_properties(known_issue_frozen_lease_holder PROPERTIES
+                     PASS_REGULAR_EXPRESSION "an expired lease answered a lookup")

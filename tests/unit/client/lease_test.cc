@@ -106,6 +106,18 @@ SIMULATION_TEST_F(Leases, EndWhenTheWallClockShowsASuspension) {
   EXPECT_FALSE(co_await is_lookup_cached(in_root("a")));
 }
 
+// A known issue. CMakeLists.txt runs it, and expects its failure.
+SIMULATION_TEST_F(Leases, DISABLED_EndWhenTheHostWasFrozen) {
+  CO_ASSERT_OK(co_await start_with_file());
+  CO_ASSERT_OK(co_await lease_name(in_root("a")));
+  // The shard's clock passes ten lease periods, while both clocks of the client nearly stop.
+  SimulatedClock& clock = get_simulator().get_host("test").get_clock();
+  clock.set_drift(-999'000);
+  co_await sleep_for(kWaitPeriod / 100);
+  clock.set_drift(0);
+  EXPECT_FALSE(co_await is_lookup_cached(in_root("a"))) << "an expired lease answered a lookup";
+}
+
 SIMULATION_TEST_F(Leases, AreRecalledByAWriteWithoutWaitingForTheirExpiry) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDONLY));

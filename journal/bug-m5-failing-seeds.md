@@ -1,0 +1,11 @@
+# M5: "reserved name taken" in one of 1,000 seeds
+
+Found by long runs of the simulation.
+
+- **Symptom.** Without any fault, another client created a name that a lookup had reserved. On a mount that is ESTALE from `open(O_CREAT)`.
+- **Cause.** Both seeds that were read show "directory partitioned" just before the failure. The names moved to other shards, but their reservations stayed in the old leader's memory.
+- **Fix.** The transaction that creates the partitions carries the reservations, and their time starts again.
+- **Rejected.** Waiting for the reservations to end: their creates wait for the directory's lock, so they would expire instead.
+- **Test.** The simulation's create workload. Seeds 203 and 381 failed just before the fix, and passed with it.
+- **Cost.** A new field in prepared transactions (format 4).
+- **Open.** "Silent lease holder waited out" (seed 2002004 on 6b000c6) and the exclusive lease of seed 1203132 on ff6ab01 are not diagnosed.
