@@ -369,6 +369,7 @@ Object create_module() {
                                        make_method<truncate_file>("truncate"),
                                        make_method<get_file_attributes>("get_attributes"),
                                        make_method<call_file_method<&File::sync>>("sync"),
+                                       make_method<call_file_method<&File::stop_reporting>>("stop_reporting"),
                                        make_method<call_file_method<&File::publish>>("publish"),
                                        make_method<close_file>("close"),
                                        {}};

@@ -201,6 +201,15 @@ class RawFile(io.RawIOBase):
             if self._inode is None or self._process_id == os.getpid():
                 self._file.close()
 
+    def _dealloc_warn(self, source: object) -> None:
+        """The io module's wrappers call this before their finalizer closes the file, which drops errors."""
+        if self._is_open and self.writable() and self._process_id == os.getpid():
+            self._file.stop_reporting()
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        super().__del__()
+
     def __repr__(self) -> str:
         return f"<ridgefs.RawFile {self.path!r}, mode {self.mode!r}>"
 
