@@ -24,6 +24,12 @@ Task<> replace_corrupt_targets(SimulatedDisk& disk, const StorageServerOptions& 
   }
 }
 
+// The operator repeats a command that reports a failure, and no other.
+Task<> enable_server(ClusterConnection& connection, std::string name) {
+  while (!co_await send_operator_command(connection, ChangeServerRequest{name, ServerAction::kEnable}))
+    co_await sleep_for(1s);
+}
+
 // A new node that has yet to join will make replicas move.
 Task<bool> have_meta_nodes_joined(SimulatedCluster& cluster) {
   ClusterConnection& connection = cluster.get_connection();
@@ -245,12 +251,44 @@ Task<> FaultInjector::corrupt_meta_disk(std::string host_name, Duration duration
 }
 
 Task<> FaultInjector::change_server(std::string host_name, Duration duration, ServerAction action) {
+  if (removed_server_names_.contains(host_name)) co_return;
+  const auto entry = changed_server_names_.insert(host_name);
   ClusterConnection& connection = cluster_.get_connection();
   std::ignore = co_await send_operator_command(connection, ChangeServerRequest{host_name, action});
   co_await sleep_for(duration);
-  // The operator repeats a command that reports a failure, and no other.
-  while (!co_await send_operator_command(connection, ChangeServerRequest{host_name, ServerAction::kEnable}))
-    co_await sleep_for(1s);
+  co_await enable_server(connection, host_name);
+  changed_server_names_.erase(entry);
+}
+
+Task<Status> FaultInjector::drain_and_remove(std::string host_name) {
+  ClusterConnection& connection = cluster_.get_connection();
+  ChangeServerRequest request{std::move(host_name), ServerAction::kDrain};
+  RIDGE_CO_ASSIGN(const MapEpochReply drain, co_await send_operator_command(connection, request));
+  RIDGE_CO_ASSIGN(const WaitResult wait, co_await wait_for_repair(connection, {.deadline = get_time() + 3s}));
+  if (wait.outcome != WaitOutcome::kProtected)
+    co_return Error{ErrorCode::kTimeout, "the drain has not ended"};
+  request.action = ServerAction::kRemove;
+  request.evacuated_epoch = drain.epoch;
+  RIDGE_CO_TRY(co_await send_operator_command(connection, request));
+  co_return {};
+}
+
+// The disks of a removed server are wiped, which does not count as damage. The clients may be paused
+// meanwhile, so that their uploads outlast the removal.
+Task<> FaultInjector::remove_server(std::string host_name, Duration duration) {
+  if (changed_server_names_.contains(host_name) || !removed_server_names_.insert(host_name).second) co_return;
+  TaskGroup pauses;
+  if (draw_boolean(0.5)) {
+    for (const std::string& name : clients_.get_client_names()) pauses.spawn(pause_process(name, duration));
+  }
+  if (co_await drain_and_remove(host_name)) {
+    increment_counter("fault: remove-server");
+    cluster_.wipe_node(host_name);
+    restart_host(host_name);
+  }
+  co_await pauses.join();
+  co_await enable_server(cluster_.get_connection(), host_name);
+  removed_server_names_.erase(host_name);
 }
 
 Task<> FaultInjector::drain_server(std::string host_name, Duration duration) {

@@ -46,6 +46,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"meta-write-errors", kMeta, &FaultInjector::inject_meta_write_errors},
                                       {"drain-server", kStorage, &FaultInjector::drain_server},
                                       {"fail-server", kStorage, &FaultInjector::fail_server},
+                                      {"remove-server", kStorage, &FaultInjector::remove_server},
                                       {"add-server", kStorage, &FaultInjector::add_server},
                                       {"replace-meta-node", kMeta, &FaultInjector::replace_meta_node},
                                       {"pause-resync", kAny, &FaultInjector::pause_resync},

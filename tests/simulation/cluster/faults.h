@@ -80,6 +80,8 @@ class FaultInjector {
   Task<> change_server(std::string host_name, Duration duration, ServerAction action);
   Task<> drain_server(std::string host_name, Duration duration);
   Task<> fail_server(std::string host_name, Duration duration);
+  Task<Status> drain_and_remove(std::string host_name);
+  Task<> remove_server(std::string host_name, Duration duration);
   Task<> add_server(std::string host_name, Duration duration);
   void add_meta_node();
   Task<> replace_meta_node(std::string host_name, Duration duration);
@@ -97,6 +99,9 @@ class FaultInjector {
   // The nodes that may refuse to start, because their disk has bit rot or returns errors.
   std::set<std::string> corrupted_host_names_;
   std::set<std::string> faulty_disk_host_names_;
+  // The servers of the running operator commands. No other command overlaps a removal.
+  std::multiset<std::string> changed_server_names_;
+  std::set<std::string> removed_server_names_;
   std::string damaged_meta_name_;  // Until its groups are healthy again.
   bool is_replacing_meta_node_ = false;
   bool needs_scrub_ = false;

@@ -1,7 +1,9 @@
 #include <spdlog/spdlog.h>
 
+#include "simulation/cluster/conversion_workload.h"
 #include "simulation/cluster/file_workload.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/mirror_checks.h"
 
 namespace ridge {
 namespace {
@@ -43,10 +45,11 @@ class MirrorWorkload final : public Workload {
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(split_directory_id_, co_await create_directory(client, "split"));
-    co_return {};
+    co_return co_await conversions_->create_files(client);
   }
 
   Task<> run_operation(Client& client) override {
+    if (draw_boolean(0.1)) co_return co_await conversions_->run_operation(client);
     const Operation& operation = kOperations[mix_.draw_index()];
     SharedFile& file = files_.draw_file();
     if (!operation.keeps_mirrors && file.is_frozen()) co_return;
@@ -54,6 +57,7 @@ class MirrorWorkload final : public Workload {
   }
 
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override {
+    co_await conversions_->check_files(client, lost_inode_ids);
     for (const SplitFile& split : split_files_) {
       CO_ASSERT_ASSIGN(const InodeId inode_id, co_await look_up_inode(client, split.link));
       if (lost_inode_ids.contains(inode_id)) continue;
@@ -143,13 +147,8 @@ class MirrorWorkload final : public Workload {
     co_return {};
   }
 
-  // During faults it may find unreadable blobs, but never two readable blobs that disagree.
   Task<Status> verify_mirrors(MirrorCommand& command) {
-    RIDGE_CO_ASSIGN(const VerifyReport report, co_await command.admin.verify_mirrors(command.inode_id));
-    for (const VerifyFinding& finding : report.findings)
-      EXPECT_THAT(finding.reason, testing::Not(testing::ContainsRegex("differ from|is not the parity")))
-          << "two versions";
-    co_return {};
+    return compare_mirrors(command.client, command.inode_id);
   }
   // NOLINTEND(readability-convert-member-functions-to-static)
 
@@ -201,6 +200,8 @@ class MirrorWorkload final : public Workload {
 
   const Scenario& scenario_;
   FileWorkload& files_;
+  // The other commands may leave a file without redundancy, so it has a file of its own.
+  std::unique_ptr<Workload> conversions_ = make_conversion_workload(scenario_);
   RandomMix mix_{std::size(kOperations)};
   InodeId split_directory_id_{};
   std::vector<SplitFile> split_files_;
