@@ -1,6 +1,8 @@
 """Creates the test's directories, and examines every file once clients and faults have stopped."""
 
+import contextlib
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from administrator import list_lost_files, require_recovery, run_on_files
@@ -14,6 +16,8 @@ from workload import BURST, LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, 
 _READER_COUNT = 32
 # An unlinked file exists for 9 s after its last close, and a killed client's files close after 30 s.
 _UNLINKED_FILE_TIMEOUT_S = 120
+# A request of the rebalancer that precedes a pause starts moves for up to 5 s.
+_REBALANCE_REQUEST_S = 7
 _STATUS_COUNTS = ("stale", "degraded", "unavailable", "lost", "queued", "unplaceable")
 
 
@@ -72,6 +76,20 @@ class Audit:
             status = self._deployment.run_checked("status")[0]
             if any(status[f"{count}_file_count"] for count in _STATUS_COUNTS):
                 raise OSError(str(status))
+        self._record_layouts()
+
+    @contextlib.contextmanager
+    def freeze_layouts(self) -> Iterator[None]:
+        """Stops background rebalancing, and records layouts whose servers stay the same in the block."""
+        self._deployment.run_checked("resync", "pause")
+        try:
+            time.sleep(_REBALANCE_REQUEST_S)
+            self._record_layouts()
+            yield
+        finally:
+            self._deployment.run_checked("resync", "resume")
+
+    def _record_layouts(self) -> None:
         with self._recorder.record("requirement", name="layouts are listed"):
             start = time.time()
             for layout in self._deployment.run_checked("find", f"ridge:{ROOT}"):

@@ -117,7 +117,8 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         audit = Audit(deployment)
         audit.run()
         # This is within the stated fault tolerance of some files, and beyond that of others.
-        injector.destroy_servers(max(2, arguments.storage // 20))
+        with audit.freeze_layouts():
+            injector.destroy_servers(max(2, arguments.storage // 20))
         audit.run()
         if arguments.restore:
             files = read_files(deployment)
