@@ -102,5 +102,44 @@ TEST_F(OmittedBytes, DoNotIncludeThePaddingOfAFold) {
   EXPECT_EQ(file.get_fault_tolerance(), 1);
 }
 
+TEST_F(OmittedBytes, AreNeverMarkedInRandomStridedFiles) {
+  const auto draw_index = [&](uint64_t bound) { return disks.random() % bound; };
+  for (int run = 0; run < 3000; ++run) {
+    file.layout = make_file_layout({.data_mirror_count = 3});
+    file.store.chunks.clear();
+    std::vector<std::pair<ResyncScope, ResyncResult>> results;
+    for (int step = 0; step < 80; ++step) {
+      const MirrorId mirror_id{static_cast<uint32_t>(1 + draw_index(3))};
+      const uint64_t offset = 1500 * draw_index(8);
+      file.is_resync_running = draw_index(2) == 0;
+      if (const uint64_t choice = draw_index(20); choice < 5) {
+        RangeList ranges{{offset, offset + 1500}};
+        for (uint64_t begin = offset; begin < 12'000; begin += 1500 * (1 + draw_index(4)))
+          append_range(ranges, {begin, begin + 1500});
+        write_ranges(ranges, draw_index(2) == 0);
+      } else if (choice < 7) {
+        ASSERT_TRUE(file.edit().punch_hole({offset, offset + 1500}));
+      } else if (choice == 7) {
+        std::ignore = file.edit().set_mirror_flags(mirror_id, {draw_index(3) == 0, draw_index(2) == 0});
+      } else if (choice == 8) {
+        std::ignore = file.edit().restore_retained_snapshot();
+      } else if (choice < 15 && !file.store.chunks.empty()) {
+        const ResyncScope scope{.only_mirror_ids = std::vector(draw_index(2), mirror_id),
+                                .should_fold = draw_index(4) == 0};
+        const Chunk chunk = file.get_normalized_chunks().front();
+        ResyncResult result = disks.run_plan(chunk, plan_resync(file.layout, chunk, disks.map, scope));
+        std::erase_if(result.copies, [&](const CopyResult& /*copy*/) { return draw_index(5) == 0; });
+        results.emplace_back(scope, std::move(result));
+      } else if (!results.empty()) {
+        std::swap(results[draw_index(results.size())], results.back());
+        ASSERT_TRUE(file.edit().apply_resync({}, results.back().first, results.back().second));
+        results.pop_back();
+      }
+      ASSERT_TRUE(std::ranges::none_of(file.get_normalized_chunks(), has_unsaved_layer))
+          << "run " << run << ", step " << step;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridge
