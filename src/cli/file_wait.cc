@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/cluster_view.h"
+#include "admin/moved_files.h"
 #include "cli/mounted_files.h"
 
 namespace ridge {
@@ -15,26 +16,51 @@ class FileWait {
   Task<Status> run() {
     if (!batch_.has_session()) co_return co_await run_without_key();
     ClusterMap map = *session_->get_connection().get_map();
-    RIDGE_CO_TRY(co_await batch_.visit_entries({.is_recursive = true},
-                                               std::bind_front(&FileWait::wait_for_entry, this)));
+    RIDGE_CO_TRY(co_await batch_.visit_operands(std::bind_front(&FileWait::wait_for_operand, this)));
+    if (!batch_.is_stopping() && !batch_.get_report().has_failures())
+      RIDGE_CO_TRY(co_await wait_for_moved_files());
     // A server that stopped during the wait may hold files that had already passed.
     while (!batch_.is_stopping() && !batch_.get_report().has_failures()) {
       RIDGE_CO_ASSIGN(ClusterView view,
                       co_await fetch_cluster_view(session_->get_connection(), ProbeMode::kSkipStraggler));
       if (has_same_readable_blobs(map, view.map)) break;
       map = std::move(view.map);
-      FileAdmin admin(session_->get_client().get_shard_caller(), session_->get_credentials());
-      TaskGroup tasks;
-      for (const InodeId inode_id : protected_inode_ids_) {
-        co_await tasks.join(FileBatch::kMaxConcurrentFileCount - 1);
-        tasks.spawn(repeat_wait(admin, inode_id));
-      }
-      co_await tasks.join();
+      co_await wait_for_inodes(protected_inode_ids_);
     }
     co_return {};
   }
 
  private:
+  Task<> wait_for_operand(Operand operand) {
+    const std::optional<StoreEntry> entry = co_await batch_.resolve_operand(operand, SymlinkMode::kFollow);
+    if (!entry) co_return;
+    if (entry->attributes.type == FileType::kDirectory) root_ids_.push_back(entry->attributes.inode_id);
+    co_await batch_.visit_tree(*entry, {.is_recursive = true},
+                               std::bind_front(&FileWait::wait_for_entry, this));
+  }
+
+  Task<Status> wait_for_moved_files() {
+    RIDGE_CO_ASSIGN(std::vector<InodeId> inode_ids,
+                    co_await list_moved_files(session_->get_namespace(), session_->get_connection(),
+                                              session_->get_credentials(), root_ids_, start_time_));
+    std::ranges::sort(protected_inode_ids_);
+    std::erase_if(inode_ids,
+                  [&](InodeId id) { return std::ranges::binary_search(protected_inode_ids_, id); });
+    co_await wait_for_inodes(inode_ids);
+    std::ranges::copy(inode_ids, std::back_inserter(protected_inode_ids_));
+    co_return {};
+  }
+
+  Task<> wait_for_inodes(std::span<const InodeId> inode_ids) {
+    FileAdmin admin(session_->get_client().get_shard_caller(), session_->get_credentials());
+    TaskGroup tasks;
+    for (const InodeId inode_id : inode_ids) {
+      co_await tasks.join(FileBatch::kMaxConcurrentFileCount - 1);
+      tasks.spawn(repeat_wait(admin, inode_id));
+    }
+    co_await tasks.join();
+  }
+
   std::string describe_wait_causes() const {
     if (session_ == nullptr) return {};
     const ClusterConnection& connection = session_->get_connection();
@@ -48,16 +74,32 @@ class FileWait {
     for (bool is_first_pass = true;; is_first_pass = false) {
       RIDGE_CO_TRY(co_await files.visit_entries(
           {.is_recursive = true}, std::bind_front(&FileWait::wait_for_mounted_file, this, is_first_pass)));
+      for (const Operand& root : files.get_visited_operands()) {
+        if (!batch_.get_report().has_failures())
+          co_await batch_.run_job(get_file_name(root), wait_for_moved_mounted_files(files, root));
+      }
       if (batch_.is_stopping() || batch_.get_report().has_failures()) co_return {};
       RIDGE_CO_ASSIGN(const bool should_repeat, co_await files.have_servers_changed());
       if (!should_repeat) co_return {};
     }
   }
 
+  int64_t get_timeout_ms() const {
+    return std::clamp<int64_t>((batch_.get_deadline() - get_time()) / 1ms, 0, UINT32_MAX);
+  }
+
+  Task<Status> wait_for_moved_mounted_files(MountedFiles& files, const Operand& root) {
+    const std::string name =
+        fmt::format("{}{}.{}", kMovedFilesQueryPrefix, (get_time() - start_time_) / 1ms, get_timeout_ms());
+    const Result<WaitOutcome> outcome = co_await files.query<WaitOutcome>(root, name);
+    const Result<bool> result = check_outcome(outcome, "a renamed file in " + root.text);
+    if (!result) co_return add_context(result.error(), "a renamed file");
+    co_return {};
+  }
+
   Task<Status> wait_for_mounted_file(bool should_report, MountedFiles& files, const Operand& file) {
-    const int64_t timeout_ms = std::clamp<int64_t>((batch_.get_deadline() - get_time()) / 1ms, 0, UINT32_MAX);
     const Result<WaitOutcome> outcome =
-        co_await files.query<WaitOutcome>(file, kWaitQueryPrefix + std::to_string(timeout_ms));
+        co_await files.query<WaitOutcome>(file, kWaitQueryPrefix + std::to_string(get_timeout_ms()));
     RIDGE_CO_ASSIGN(const bool is_protected, check_outcome(outcome, file.text));
     if (is_protected && should_report) batch_.get_report().add_success(get_file_name(file), "protected");
     co_return {};
@@ -113,7 +155,9 @@ class FileWait {
 
   FileBatch& batch_;
   Session* const session_ = batch_.has_session() ? &batch_.get_session() : nullptr;
-  std::deque<InodeId> protected_inode_ids_;
+  const TimePoint start_time_ = get_time();
+  std::vector<InodeId> root_ids_;  // The operands that are directories.
+  std::vector<InodeId> protected_inode_ids_;
 };
 
 }  // namespace

@@ -22,6 +22,7 @@ class MountedFiles {
   // Like FileBatch::visit_entries(), for regular files or for directories. A second call visits the same
   // operands.
   Task<Status> visit_entries(Selection selection, Visitor visitor);
+  const std::deque<Operand>& get_visited_operands() const { return operands_; }
   // Probes the servers again. Returns true if a blob may have become unreadable since the last probe.
   Task<Result<bool>> have_servers_changed();
 

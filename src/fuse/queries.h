@@ -20,6 +20,9 @@ inline constexpr char kQuotaQuery[] = "ridge.quota";
 inline constexpr char kProbeQuery[] = "ridge.probe";
 // WaitOutcome. The name continues with a timeout in milliseconds.
 inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
+// WaitOutcome for the files below a directory that a walk has missed because of renames. The name continues
+// with the time since the start of that walk, a dot and a timeout, both in milliseconds.
+inline constexpr char kMovedFilesQueryPrefix[] = "ridge.wait-moved.";
 // DirectoryLocation. The kernel requires no read permission for a name in the namespace "system".
 inline constexpr char kLocationQuery[] = "system.ridge.location";
 

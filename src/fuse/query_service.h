@@ -19,6 +19,8 @@ class QueryService {
   Task<Result<LayoutReport>> describe_layout(const Credentials& credentials, InodeId inode_id);
   Task<Result<WaitOutcome>> wait_for_resync(const Credentials& credentials, InodeId inode_id,
                                             Duration timeout);
+  Task<Result<WaitOutcome>> wait_for_moved_files(const Credentials& credentials, InodeId root_id,
+                                                 Duration walk_time, Duration timeout);
   Task<Result<uint64_t>> probe_servers();
   Task<Result<DirectoryLocation>> locate_directory(InodeId inode_id);
 

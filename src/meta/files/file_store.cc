@@ -7,6 +7,7 @@
 #include "meta/files/file_edit.h"
 #include "meta/files/health_scanner.h"
 #include "meta/files/mirror_service.h"
+#include "meta/files/move_log.h"
 #include "meta/files/space_reclaimer.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/wait_service.h"
@@ -36,6 +37,7 @@ class FileStore::Implementation {
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
+  MoveLog move_log{state->shard};
   TaskGroup tasks;
 
  private:
@@ -62,6 +64,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->admin_service.add_handlers(service);
   implementation_->change_logger.add_handlers(service);
   implementation_->wait_service.add_handlers(service);
+  implementation_->move_log.add_handlers(service);
 }
 
 Status FileStore::create_file(Transaction& transaction, Inode& inode, const Policy& policy,
@@ -88,6 +91,8 @@ void FileStore::count_name_change(const Inode& inode) {
   add_file_counts(change, count_file(inode.contents, !has_name), -1);
   if (change != FileCounts()) implementation_->state->totals.add_counts(inode.id, change);
 }
+
+void FileStore::record_move(InodeId inode_id) { implementation_->move_log.record_move(inode_id); }
 
 void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   if (!FileEdit(*implementation_->state, transaction, inode).erase_file()) {

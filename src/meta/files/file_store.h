@@ -36,6 +36,8 @@ class FileStore {
                        SessionId truncating_session_id);
   // Updates the counters. Call it as soon as the inode has got its first name or lost its last one.
   void count_name_change(const Inode& inode);
+  // Call it when an inode of any type is renamed or linked, so that a wait for its tree finds it.
+  void record_move(InodeId inode_id);
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
 

@@ -79,6 +79,7 @@ void apply_change(Namespace& services, RequestContext& context, const LinkChange
   auto* position = std::ranges::find_if(links, [&](const Link& link) { return link == change.removed_link; });
   if (position != links.end()) position = links.erase(position);
   if (change.added_link) links.insert(position, *change.added_link);
+  if (change.added_link && !was_unnamed) services.files.record_move(inode->id);
   if (inode->type == FileType::kRegular && was_unnamed != links.empty())
     services.files.count_name_change(*inode);
   inode->change_time = context.now;

@@ -2,6 +2,7 @@
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/resync_messages.h"
@@ -218,6 +219,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                LeaseNameSetRequest::kMethod,
                                                RestoreFileRequest::kMethod,
                                                WaitForFileRequest::kMethod,
+                                               ListMovedInodesRequest::kMethod,
                                                GetShardStatusRequest::kMethod,
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,

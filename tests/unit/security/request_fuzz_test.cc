@@ -10,6 +10,7 @@
 #include "protocol/collection_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/mirror_messages.h"
+#include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/root_messages.h"
 #include "protocol/shard_admin_messages.h"
@@ -81,6 +82,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
                                 &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
+                                &RequestFuzzer::send_to_shard<ListMovedInodesRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,
                                 &RequestFuzzer::send_to_root<ChangeServerRequest>,
