@@ -58,8 +58,9 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
-  // With `default_permissions`, this is the only request of chdir(2).
-  if (attributes.type == FileType::kDirectory && context.has_default_permissions && inode_id != kRootInode) {
+  // With `default_permissions`, this is the only request of chdir(2). A working directory must get no alias.
+  if (attributes.type == FileType::kDirectory && context.has_default_permissions &&
+      context.directory_nodes.uses_aliases()) {
     const int64_t number = (co_await read_system_call(thread_id)).number;
     if (number == SYS_chdir || number == SYS_fchdir)
       context.directory_nodes.mark_as_working_directory(request.get_node_id());

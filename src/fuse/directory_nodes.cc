@@ -82,7 +82,9 @@ std::optional<NodeId> DirectoryNodes::find_movable_node(NodeId parent_id, InodeI
   for (auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});
        entry != ids_by_inode_and_parent_.end() && entry->first.first == inode_id; ++entry) {
     const Node& node = nodes_.at(entry->second);
-    if (!node.contains_working_directory || may_be_ancestor(entry->second, parent_id)) continue;
+    if ((!node.contains_working_directory && !are_all_nodes_movable_) ||
+        may_be_ancestor(entry->second, parent_id))
+      continue;
     const auto old_parent = nodes_.find(node.link.parent_id);
     if (old_parent != nodes_.end() && old_parent->second.inode_id != nodes_.at(parent_id).inode_id) {
       return entry->second;

@@ -53,6 +53,7 @@ class DirectoryNodes {
   // From now on add_reference() replaces a node that has requests, unless it has subdirectories, is open or
   // is a working directory.
   void enable_aliases() { uses_aliases_ = true; }
+  bool uses_aliases() const { return uses_aliases_; }
   // The kernel keeps the flocks of a directory in its node, so all opens must share one node.
   void add_opens(NodeId node_id, int count);
   // Returns true if another node has replaced `node_id`. That one is then never replaced.
@@ -67,6 +68,8 @@ class DirectoryNodes {
 
   // Marks the node and its ancestors as parts of a working directory's path.
   void mark_as_working_directory(NodeId node_id);
+  // For a mount that gets no request from chdir(2): find_movable_node() then needs no mark.
+  void make_all_nodes_movable() { are_all_nodes_movable_ = true; }
   // Returns the directory of a marked node that has this name.
   std::optional<InodeId> find_working_directory(const NodeLink& link) const;
   // Returns a marked node that the kernel has below another directory and may move below `parent_id`.
@@ -100,6 +103,7 @@ class DirectoryNodes {
   absl::btree_set<std::pair<NodeLink, NodeId>> ids_by_link_;
   NodeId last_node_id_ = kRootNodeId;
   bool uses_aliases_ = false;
+  bool are_all_nodes_movable_ = false;
 };
 
 }  // namespace ridge

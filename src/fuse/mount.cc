@@ -63,6 +63,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
                        .notification_threads = notification_threads};
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
+  if (context.has_default_permissions) context.directory_nodes.make_all_nodes_movable();
   context.defers_creates = options.client.defers_creates;
   Event stopped;
   std::optional<Status> status;

@@ -11,7 +11,9 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor, pause_processes
+from mount_support import (PYTHON, Directories, expect_error, mount_in_foreground, open_descriptor,
+                           pause_processes, requires_root, run_program)
+from test_mount_parallel_creates import create_concurrently
 
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
 
@@ -103,3 +105,31 @@ def test_fsync_of_the_directory_sends_the_create(shared_cluster: Cluster, shared
         process.kill()
         process.wait()
     assert other_path.exists()
+
+
+@requires_root
+def test_deferred_create_after_a_metadata_restart(start_cluster: Callable[..., Cluster]) -> None:
+    source = """
+import os, time
+for index in range(20):  # Failed lookups acquire the exclusive lease.
+    os.path.exists(f"absent-{index}")
+    time.sleep(0.01)
+descriptor = os.open("result", os.O_WRONLY | os.O_CREAT, 0o444)
+os.write(descriptor, b"data")
+assert os.lseek(descriptor, 0, os.SEEK_HOLE) == 4
+"""
+    cluster = start_cluster(storage_count=2)
+    for splits_creates in (False, True):
+        mount_point = cluster.mount("-o", "deferred_creates")
+        for _ in range(8 if splits_creates else 0):
+            create_concurrently(mount_point, os.O_RDWR | os.O_CREAT)
+        directory = mount_point / str(splits_creates)
+        directory.mkdir()
+        directory.chmod(0o777)
+        for index in range(40):
+            (directory / str(index)).write_bytes(b"")
+        cluster.run_local("kill", "meta-0")
+        cluster.run_local("start", "meta-0")
+        cluster.run("metadata", "wait")
+        cluster.write_file("/barrier", b"x")  # It waits until the earlier leases have ended.
+        run_program(PYTHON, "-Ic", source, cwd=directory, user=1001, group=1001, extra_groups=[])

@@ -6,13 +6,12 @@ import mmap
 import os
 import random
 import struct
-import threading
 
 import pytest
 from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uring_available,
                           read_with_sendfile, run_io_uring_request, run_libaio_request)
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           expect_error, open_descriptor, start_python)
+                           expect_error, open_descriptor, pause_processes, start_python)
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -137,19 +136,21 @@ def test_failed_save_removes_its_bytes_from_the_pages(shared_cluster, directorie
 
 
 def test_save_waits_for_a_mount_that_writes_dirty_pages_back(start_cluster):
+    resume_source = ("import os, signal, sys, time\ninput()\ntime.sleep(6)\n"
+                     "for pid in sys.argv[1:]: os.kill(int(pid), signal.SIGCONT)")
     cluster = start_cluster(storage_count=2)
+    pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("storage")]
     path, other_path = cluster.mount("--write-buffer", "16M") / "file", cluster.mount() / "file"
-    with map_new_file(path, 40 * MIB) as mapping, open_descriptor(other_path, os.O_WRONLY) as writer:
-        os.pwrite(writer, b"x", len(mapping) - 1)
+    # A process that is started later would close the inherited descriptors, which writes the page back.
+    with (start_python(resume_source, *pids) as resumer, map_new_file(path, MIB) as mapping,
+          open_descriptor(other_path, os.O_WRONLY) as writer,
+          open_descriptor(path.with_name("filler"), os.O_WRONLY | os.O_CREAT) as filler):
+        os.pwrite(writer, b"x", MIB - 1)
         os.fsync(writer)
-        assert mapping[:].count(b"x") == 1
-        mapping[:32 * MIB] = b"d" * 32 * MIB
+        mapping[0] = mapping[-1]
         # The write-back waits for buffer space for longer than a content lease lasts.
-        cluster.run_local("pause", "storage-0", "storage-1")
-        resumption = threading.Timer(5, cluster.run_local, ("resume", "storage-0", "storage-1"))
-        resumption.start()
-        try:
-            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 32 * MIB, 8 * MIB)
+        with pause_processes(*pids):
+            print(file=resumer.stdin, flush=True)
+            os.write(filler, mmap.mmap(-1, 16 * MIB))
+            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, MIB - 1, 1)
             assert mapping[-1] == 0
-        finally:
-            resumption.join()

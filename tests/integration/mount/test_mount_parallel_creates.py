@@ -24,13 +24,13 @@ AT_FDCWD = -100
 SHARD_SHIFT = 54
 
 
-def create_concurrently(directory: Path) -> None:
+def create_concurrently(directory: Path, flags: int = CREATE_FLAGS) -> None:
     """Afterwards the mount splits creates, and has reserved inode ids for `directory`."""
     paths = [directory / uuid.uuid4().hex for _ in range(8)]
     with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
         for first_path, second_path in zip(paths[::2], paths[1::2]):
-            stack.callback(os.close, os.open(first_path, CREATE_FLAGS))
-            stack.callback(os.close, pool.submit(os.open, second_path, CREATE_FLAGS).result())
+            stack.callback(os.close, os.open(first_path, flags))
+            stack.callback(os.close, pool.submit(os.open, second_path, flags).result())
     for path in paths:
         path.unlink()
 

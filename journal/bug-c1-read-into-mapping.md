@@ -1,0 +1,18 @@
+# A read into a shared mapping was lost
+
+Found by a model that did not write the code. 4 to 24% of the pages stayed zeros after `msync` and `fsync`.
+
+**Cause.** Direct I/O pins the buffer's pages. `invalidate_inode_pages2` detaches pinned pages, and every `mmap` of a
+direct I/O file calls it, so the mount cannot prevent that.
+
+**Fix.** If the buffer is in a shared mapping of this mount, a helper thread stores the bytes with `process_vm_writev`
+and reads them back before the reply. FUSE_ASYNC_DIO is off, so the caller of `io_submit` waits and can be inspected.
+With that flag, the libaio test also left the event loop of 0.3.0 waiting for a page lock.
+
+Open: io_uring, other callers that the mount may not inspect, and direct reads from another file system. Rejected by
+reasoning: FUSE refuses ERESTARTSYS as a reply, and an error after any write-back would fail reads into ordinary memory.
+
+**Test.** `test_read_into_a_mapping_is_saved`; its io_uring case is expected to fail.
+
+**Cost.** While a file has pages and an `O_RDWR` handle, a cached 4 KiB read took 315 to 385 us instead of 14 us, at a
+load of 70. libaio has a queue depth of 1 for each thread.
