@@ -5,6 +5,7 @@
 
 #include "backup/change_log_reader.h"
 #include "meta/inode.h"
+#include "meta/namespace/coordinator.h"
 #include "meta/records.h"
 #include "replica/write_list.h"
 
@@ -19,36 +20,76 @@ struct InodeSummary {
   uint64_t link_sequence = 0;  // The batch of the change log that `link` is from.
 };
 
+// The value of KeyPrefix::kPreparedTransaction.
+struct PreparedRecord {
+  TransactionId transaction_id;
+  uint64_t token = 0;
+  ShardChanges changes;
+};
+
 struct BackupInodes {
   absl::btree_map<InodeId, InodeSummary> summaries;  // Of the inodes that have a name.
+  absl::btree_map<InodeId, Link> second_links;
   absl::btree_map<ShardId, ChangeLogState> change_logs;
+  std::vector<std::pair<ShardId, PreparedRecord>> prepared_records;
+  absl::btree_set<std::pair<TransactionId, uint64_t>> committed_tokens;
   Status status;
 };
 
+void add_inode(BackupInodes& inodes, ShardId shard_id, const Inode& inode) {
+  if (get_shard_id(inode.id) != shard_id) return;
+  InodeSummary& summary = inodes.summaries[inode.id] = {
+      {}, inode.contents.layout.data_generation, inode.contents.content_sequence};
+  if (!inode.links.empty()) summary.link = inode.links.front();
+  if (inode.links.size() > 1) inodes.second_links[inode.id] = inode.links[1];
+}
+
+Status add_record(BackupInodes& inodes, ShardId shard_id, std::string_view key, std::string_view value) {
+  if (key == make_key(KeyPrefix::kChangeLogState)) {
+    RIDGE_ASSIGN(inodes.change_logs[shard_id], decode<ChangeLogState>(value));
+  } else if (key.starts_with(make_key(KeyPrefix::kInode))) {
+    RIDGE_ASSIGN(const auto inode, decode<Inode>(value));
+    add_inode(inodes, shard_id, inode);
+  } else if (key.starts_with(make_key(KeyPrefix::kPreparedTransaction))) {
+    RIDGE_ASSIGN(auto record, decode<PreparedRecord>(value));
+    inodes.prepared_records.emplace_back(shard_id, std::move(record));
+  } else if (key.starts_with(make_key(KeyPrefix::kCommitDecision))) {
+    RIDGE_ASSIGN(const auto decision, decode<Coordinator::Attempt>(value));
+    for (const auto& participant : decision.participants)
+      inodes.committed_tokens.emplace(decision.id, participant.token);
+  }
+  return {};
+}
+
 Task<> add_inodes(BackupInodes& inodes, ShardId shard_id, Bytes write_list) {
   if (shard_id == kRootShard) co_return;
-  const std::string prefix = make_key(KeyPrefix::kInode);
   const Status status =
       visit_writes(write_list.view(), [&](std::string_view key, std::optional<std::string_view> value) {
-        if (value && key == make_key(KeyPrefix::kChangeLogState)) {
-          if (const auto state = decode<ChangeLogState>(*value)) inodes.change_logs[shard_id] = *state;
-        }
-        if (!value || !key.starts_with(prefix)) return;
-        const Result<Inode> inode = decode<Inode>(*value);
-        if (!inode) {
-          inodes.status = inode.error();
-        } else if (!inode->links.empty() && get_shard_id(inode->id) == shard_id) {
-          inodes.summaries[inode->id] = {inode->links.front(), inode->contents.layout.data_generation,
-                                         inode->contents.content_sequence};
-        }
+        if (value && inodes.status) inodes.status = add_record(inodes, shard_id, key, *value);
       });
   if (!status) inodes.status = status;
+}
+
+// A restore completes the cross-shard transactions whose decision is in the backup.
+void apply_committed_transactions(BackupInodes& inodes) {
+  for (const auto& [shard_id, record] : inodes.prepared_records) {
+    if (!inodes.committed_tokens.contains({record.transaction_id, record.token})) continue;
+    for (const DirectoryCreation& creation : record.changes.directory_creations)
+      add_inode(inodes, shard_id, creation.inode);
+    for (const LinkChange& change : record.changes.link_changes) {
+      const auto entry = inodes.summaries.find(change.inode_id);
+      if (entry != inodes.summaries.end() && entry->second.link == change.removed_link.value_or(Link()))
+        entry->second.link = change.added_link.value_or(inodes.second_links[change.inode_id]);
+    }
+  }
 }
 
 Task<Result<BackupHeader>> load_inodes(std::string path, BackupInodes& inodes) {
   RIDGE_CO_ASSIGN(const BackupSummary summary,
                   co_await read_backup(std::move(path), std::bind_front(add_inodes, std::ref(inodes))));
   RIDGE_CO_TRY(inodes.status);
+  apply_committed_transactions(inodes);
+  absl::erase_if(inodes.summaries, [](const auto& entry) { return entry.second.link == Link(); });
   co_return summary.header;
 }
 

@@ -7,6 +7,7 @@
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
 #include "layout/accounting.h"
+#include "layout/copy_plan.h"
 #include "layout/omitted_bytes.h"
 #include "layout/record_size.h"
 
@@ -117,6 +118,32 @@ bool LayoutEditor::run_sweeps(size_t chunk_limit) {
   }
   finish_edit();
   return layout_.sweeps.empty();
+}
+
+void LayoutEditor::adopt_copies(const Chunk& source) {
+  Chunk chunk;
+  const std::optional<Chunk> old_chunk = load_chunk(source.index, chunk);
+  if (!old_chunk || chunk.generation != source.generation) return;
+  Chunk new_chunk = chunk;
+  new_chunk.padded_generation = std::max(chunk.padded_generation, source.padded_generation);
+  for (const ChunkCopy& copy : source.copies) {
+    const Mirror* mirror = find_mirror(layout_, copy.mirror_id);
+    if (mirror == nullptr || mirror->kind != MirrorKind::kData) continue;
+    const ChunkCopy* old_copy = find_copy(chunk, copy.mirror_id);
+    const bool has_same_contents = old_copy != nullptr && old_copy->generation == copy.generation;
+    if (has_same_contents || (copy.generation == chunk.generation && !mirror->is_nosync))
+      get_or_add_copy(new_chunk, copy.mirror_id) = copy;
+  }
+  normalize_chunk(layout_, new_chunk);
+  const auto becomes_stale = [&](const Mirror& mirror) {
+    return is_current_in_chunk(chunk, mirror) && !is_current_in_chunk(new_chunk, mirror);
+  };
+  if (std::ranges::any_of(layout_.mirrors, becomes_stale)) return;
+  for (const ChunkCopy& copy : new_chunk.copies) {
+    Generation& generation = get_mirror(copy.mirror_id).newest_chunk_generation;
+    generation = std::max(generation, copy.generation);
+  }
+  store_chunk(&*old_chunk, std::move(new_chunk));
 }
 
 Mirror& LayoutEditor::get_mirror(MirrorId mirror_id) {

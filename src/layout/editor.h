@@ -118,6 +118,9 @@ class LayoutEditor {
   // chunk has those very blobs, and copies while they are its last change. Returns true if it changed the
   // layout.
   bool add_redundancy(ChunkWrite write);
+  // Takes the copies of `source`, a chunk with the same contents from another layout of the file. It does
+  // nothing if a current mirror would become stale.
+  void adopt_copies(const Chunk& source);
   // Visits up to `chunk_limit` chunks of the pending sweeps. Returns true if none remain.
   bool run_sweeps(size_t chunk_limit);
   // Marks the mirrors in `scope` whose chunks are all current as holding the present generation. It is the

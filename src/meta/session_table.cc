@@ -176,7 +176,9 @@ Result<SessionTable::Session*> SessionTable::activate(Transaction& transaction, 
 }
 
 void SessionTable::mark_as_keeping_files_open(Transaction& transaction, Session& session) {
-  if (!std::exchange(session.keeps_files_open, true)) write_record(transaction, session);
+  if (!std::exchange(session.keeps_files_open, true)) return write_record(transaction, session);
+  // The read makes the reply wait until the record that another request has written is committed.
+  transaction.get(make_session_key(session.id));
 }
 
 std::vector<SessionId> SessionTable::list_sessions_keeping_files_open() const {

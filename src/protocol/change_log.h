@@ -98,6 +98,8 @@ struct ChangeLogState {
   // The union of `evacuated_target_ids` of the last stored page and of the later attempts. Sorted.
   std::vector<TargetId> unannounced_target_ids;
   std::vector<TargetId> unread_target_ids;  // For the next page.
+  // The sum of the targets' reconcile sequences when the copies of all pages were last counted and completed.
+  uint64_t checked_reconcile_sum = 0;
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.

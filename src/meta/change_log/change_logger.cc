@@ -36,11 +36,39 @@ std::vector<TargetId> merge_target_ids(std::span<const TargetId> first_ids,
   return target_ids;
 }
 
+// It changes whenever a target may have lost blobs.
+uint64_t sum_reconcile_sequences(const ClusterMap& map) {
+  uint64_t sum = 0;
+  for (const TargetInfo& target : map.targets) sum += target.reconcile_sequence;
+  return sum;
+}
+
+// One page that cannot be repaired does not stop the repair of the others.
+Task<Status> complete_pages(ClusterConnection& connection, PageLister& lister) {
+  Status result;
+  for (auto pages = co_await lister.list_next_pages(); !pages.empty();
+       pages = co_await lister.list_next_pages()) {
+    for (StoredPage& page : pages) {
+      if (count_missing_copies(*connection.get_map(), page) == 0) continue;
+      RIDGE_RECORD_BRANCH("change log page repaired");
+      Result<ByteChain> data = co_await read_page_bytes(connection, page);
+      if (!data) {
+        result = data.error();
+        continue;
+      }
+      const Status status = co_await store_page_copies(connection, page, std::move(*data));
+      if (!status) result = status;
+    }
+  }
+  co_return result;
+}
+
 }  // namespace
 
-bool has_pages_to_evacuate(const ChangeQueue& queue, const ClusterMap& map) {
+bool has_pages_to_repair(const ChangeQueue& queue, const ClusterMap& map) {
   return queue.is_enabled() &&
-         !std::ranges::includes(queue.get_state().evacuated_target_ids, list_targets_to_evacuate(map));
+         (queue.get_state().checked_reconcile_sum != sum_reconcile_sequences(map) ||
+          !std::ranges::includes(queue.get_state().evacuated_target_ids, list_targets_to_evacuate(map)));
 }
 
 ChangeLogger::ChangeLogger(FileState& state) : state_(state), queue_(state.changes) {
@@ -296,8 +324,7 @@ Task<> ChangeLogger::follow_map() {
 Task<> ChangeLogger::repair_pages() {
   co_await yield_now();
   while (true) {
-    while (!std::exchange(is_page_check_due_, false) &&
-           !has_pages_to_evacuate(queue_, state_.shard.get_map()))
+    while (!std::exchange(is_page_check_due_, false) && !has_pages_to_repair(queue_, state_.shard.get_map()))
       co_await repair_needed_.wait();
     for (Backoff backoff(1s, 10s);; co_await backoff.wait()) {
       const Status status = co_await restore_missing_copies(list_targets_to_evacuate(state_.shard.get_map()));
@@ -311,17 +338,15 @@ Task<> ChangeLogger::repair_pages() {
 Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuated_target_ids) {
   // The page that is being written may still go to those targets.
   (void)co_await page_mutex_.acquire();
-  ClusterConnection& connection = state_.connection;
-  PageLister lister(connection, get_page_blob_id(state_.shard.get_id(), log_.first_page_number));
-  for (auto pages = co_await lister.list_next_pages(); !pages.empty();
-       pages = co_await lister.list_next_pages()) {
-    for (StoredPage& page : pages) {
-      if (count_missing_copies(state_.shard.get_map(), page) == 0) continue;
-      RIDGE_RECORD_BRANCH("change log page repaired");
-      RIDGE_CO_ASSIGN(ByteChain data, co_await read_page_bytes(connection, page));
-      RIDGE_CO_TRY(co_await store_page_copies(connection, page, std::move(data)));
-    }
+  const uint64_t reconcile_sum = sum_reconcile_sequences(state_.shard.get_map());
+  PageLister lister(state_.connection, get_page_blob_id(state_.shard.get_id(), log_.first_page_number));
+  const Status status = co_await complete_pages(state_.connection, lister);
+  // On full targets the attempts continue, but no wait depends on them.
+  if ((status || status.has_error_code(ErrorCode::kNoSpace)) && log_.checked_reconcile_sum != reconcile_sum) {
+    const BackgroundTransaction transaction(state_.leadership);
+    queue_.modify_state(state_.leadership).checked_reconcile_sum = reconcile_sum;
   }
+  RIDGE_CO_TRY(status);
   std::erase_if(evacuated_target_ids, [&](TargetId target_id) {
     return is_target_usable(*state_.shard.get_map().find_target(target_id));
   });

@@ -64,13 +64,14 @@ class ChangeLogger final : private AcknowledgementGate {
   Condition retry_needed_;  // Ends the backoff after a failed write of a page.
   Semaphore page_mutex_{1};
 
-  bool is_page_check_due_ = false;
+  bool is_page_check_due_ = true;  // The previous leader may have left pages with one copy.
   Condition repair_needed_;
   TaskGroup copy_tasks_;
   TaskGroup tasks_;
 };
 
-// True while a failed or draining target may hold a copy of a page that has not been replaced.
-bool has_pages_to_evacuate(const ChangeQueue& queue, const ClusterMap& map);
+// True while a failed or draining target may hold a copy of a page that has not been replaced, or a target
+// may have lost one.
+bool has_pages_to_repair(const ChangeQueue& queue, const ClusterMap& map);
 
 }  // namespace ridge

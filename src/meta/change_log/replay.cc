@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "meta/change_log/layout_replay.h"
 #include "meta/change_log/page_store.h"
-#include "meta/files/file_edit.h"
 #include "meta/namespace/inode_allocator.h"
 
 namespace ridge {
@@ -15,69 +15,6 @@ constexpr Duration kWarningInterval = 30s;
 // More than a shard can use after its last page.
 constexpr uint64_t kSequenceMargin = uint64_t{1} << 38;
 constexpr uint64_t kGrantMargin = uint64_t{1} << 27;
-
-std::vector<BlobRef> list_added_blobs(const std::optional<Chunk>& old_chunk, const Chunk& new_chunk) {
-  const auto get_id = [](const SizedBlob& sized) { return sized.blob.blob_id; };
-  const std::vector<SizedBlob> old_blobs = old_chunk ? list_blobs(*old_chunk) : std::vector<SizedBlob>();
-  std::vector<BlobRef> blobs;
-  for (const SizedBlob& sized : list_blobs(new_chunk)) {
-    if (!std::ranges::binary_search(old_blobs, get_id(sized), {}, get_id)) blobs.push_back(sized.blob);
-  }
-  return blobs;
-}
-
-// A change applies to the layout that it was made from. One that has all chunks applies to any older layout.
-bool is_applicable(const LayoutChange& change, const InodeContents& contents) {
-  const FileLayout& layout = contents.layout;
-  if (change.content_sequence != contents.content_sequence ||
-      change.layout.data_generation != layout.data_generation ||
-      change.layout.layout_version <= layout.layout_version)
-    return false;
-  return change.chunks.size() == change.layout.chunk_counts.total ||
-         (change.previous_id == contents.layout_change_id &&
-          change.previous_layout_version == layout.layout_version);
-}
-
-void apply_change(FileState& state, LayoutChange change) {
-  const BackgroundTransaction transaction(state.leadership);
-  std::optional<Inode> inode = state.find_file(*transaction, change.inode_id);
-  if (!inode || !is_applicable(change, inode->contents)) return;
-  FileEdit edit(state, *transaction, *inode);
-  std::vector<BlobRef> added_blobs;
-  for (const Chunk& chunk : change.chunks)
-    std::ranges::copy(list_added_blobs(edit.load_chunk(chunk.index), chunk), std::back_inserter(added_blobs));
-  // The change may be from after another restore, and name a blob that this backup has in a split-off file.
-  for (const BlobRef& blob : added_blobs) {
-    if (state.grants.is_blob_live(*transaction, blob.blob_id)) return;
-  }
-
-  RIDGE_RECORD_BRANCH("layout change replayed");
-  for (const BlobRef& blob : added_blobs) {
-    state.grants.mark_live_in_closed_grant(*transaction, blob.blob_id);
-    state.chunks.add_unattached_blob(blob);
-  }
-  if (change.chunks.size() == change.layout.chunk_counts.total) {
-    for (const Chunk& chunk : edit.scan_chunks(0, kEndChunkIndex, SIZE_MAX)) {
-      if (!std::ranges::binary_search(change.chunks, chunk.index, {}, &Chunk::index))
-        change.erased_chunk_indexes.push_back(chunk.index);
-    }
-  }
-  for (const ChunkIndex index : change.erased_chunk_indexes) {
-    if (const std::optional<Chunk> old_chunk = edit.load_chunk(index))
-      edit.replace_chunk(&*old_chunk, nullptr);
-  }
-  for (const Chunk& chunk : change.chunks) {
-    const std::optional<Chunk> old_chunk = edit.load_chunk(chunk.index);
-    edit.replace_chunk(old_chunk ? &*old_chunk : nullptr, &chunk);
-  }
-  inode->contents.layout = std::move(change.layout);
-  inode->contents.layout_change_id = change.id;
-  // They are left to garbage collection, because a newer backup may have them in a split-off file.
-  std::vector<BlobId> dropped_ids;
-  for (const DroppedBlob& blob : state.chunks.take_dropped_blobs()) dropped_ids.push_back(blob.blob_id);
-  state.grants.mark_deleted(*transaction, dropped_ids);
-  edit.finish_and_store();
-}
 
 // The batches that the shard had not stored before its restore or override may be on no target, and the
 // restore of an older backup needs their layouts.
@@ -193,7 +130,7 @@ class Replay {
       auto list = decode_record<LayoutChangeList>(*fragments_);
       for (LayoutChange& change : list.changes) {
         co_await state_.leadership.wait_for_capacity();
-        apply_change(state_, std::move(change));
+        co_await replay_layout_change(state_, std::move(change));
       }
     }
     co_await yield_now();

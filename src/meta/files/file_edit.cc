@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kInlineErasedChunkCount = RIDGE_STEP_SIZE(32);
 constexpr size_t kMaxWholeFileChunkCount = RIDGE_STEP_SIZE(64) - 1;
+constexpr size_t kMaxWholeOldFileChunkCount = RIDGE_STEP_SIZE(4096) - 1;
+constexpr size_t kMaxWholeFileBytes = 4 * kStepRecordBytes;
 
 void record_duration(DurationHistogram& histogram, Duration duration) {
   const double duration_ms = std::max(1.0, 1000 * to_seconds(duration));
@@ -83,9 +85,16 @@ uint64_t FileEdit::log_change() {
   if (!has_changed_layout() || !state_.changes.should_log_layout(contents) ||
       RIDGE_IS_BUG_PLANTED("layout-change-not-logged"))
     return 0;
-  // The first change of a small file has all chunks, so it also applies to a backup of format version 1.
-  if (contents.layout_change_id == 0 && contents.layout.chunk_counts.total <= kMaxWholeFileChunkCount) {
-    for (const Chunk& chunk : scan_chunks(0, kEndChunkIndex, kMaxWholeFileChunkCount))
+  // The first change of a small file has all chunks, so it also applies to another layout of the same
+  // contents. Contents without a sequence number may be in a backup of format version 1, whose later layouts
+  // were not logged.
+  const size_t max_chunk_count =
+      contents.content_sequence == 0 ? kMaxWholeOldFileChunkCount : kMaxWholeFileChunkCount;
+  if (contents.layout_change_id == 0 && contents.layout.chunk_counts.total <= max_chunk_count) {
+    for (const Chunk& chunk :
+         state_.chunks
+             .scan_chunks(transaction_, inode_, 0, kEndChunkIndex, max_chunk_count, kMaxWholeFileBytes)
+             .chunks)
       logged_chunk_indexes_.insert(chunk.index);
   }
   LayoutChange change{.inode_id = inode_.id,
@@ -137,7 +146,8 @@ bool FileEdit::finish(const QueueUpdate& update) {
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_exposure(state_.queue.get_age(old_entry->pending_since));
   }
-  state_.chunks.queue_dropped_blobs(log_change());
+  state_.drop_blobs(transaction_, log_change(),
+                    contents.layout.data_generation < state_.totals.get().minimum_version);
   update_derived_state(counts, contents.layout.truncating_session_id);
   return has_changed_layout() || contents.queue_entry != old_entry;
 }
@@ -157,9 +167,11 @@ bool FileEdit::erase_file() {
           .chunks;
   for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
-  state_.chunks.queue_dropped_blobs();
+  state_.drop_blobs(transaction_, 0, inode_.is_linkable);
   update_derived_state({}, SessionId{});
-  return chunks.size() == inode_.contents.layout.chunk_counts.total;
+  if (chunks.size() == inode_.contents.layout.chunk_counts.total) return true;
+  if (inode_.is_linkable) transaction_.put(make_key(FileKey::kDeletedFile, inode_.id), kNeverNamedValue);
+  return false;
 }
 
 }  // namespace ridge

@@ -7,6 +7,9 @@
 
 namespace ridge {
 
+// The value of FileKey::kDeletedFile for an abandoned upload.
+inline constexpr char kNeverNamedValue[] = "never named";
+
 // How FileEdit::finish() places a file that still needs work. By default it becomes runnable, and keeps its
 // position if it was.
 struct QueueUpdate {

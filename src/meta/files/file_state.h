@@ -44,6 +44,10 @@ struct FileState {
   // Makes blobs that passed GrantTable::check_claim() live. Those that the transaction does not attach are
   // deleted. Their targets are in the connection's map.
   void claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs);
+  // Queues the blobs that the transaction dropped for deletion. `is_automatic` says that no user deleted or
+  // overwrote their bytes, so another backup may need them: during the retention after a restore they are
+  // left to garbage collection.
+  void drop_blobs(Transaction& transaction, uint64_t change_sequence, bool is_automatic);
   void flush(Transaction& transaction);
 
   Shard& shard;

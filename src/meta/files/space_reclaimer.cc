@@ -33,7 +33,9 @@ Task<> SpaceReclaimer::close_expired_grants() {
 }
 
 void SpaceReclaimer::add_deleted_file(Transaction& transaction, InodeId inode_id) {
-  transaction.put(make_key(FileKey::kDeletedFile, inode_id), {});
+  // FileEdit::erase_file() has written the key of an abandoned upload.
+  std::string key = make_key(FileKey::kDeletedFile, inode_id);
+  if (!transaction.get(key)) transaction.put(std::move(key), {});
   state_.totals.add_counts(inode_id, {.reclaiming_file_count = 1});
   file_deleted_.notify_all();
 }
@@ -43,7 +45,8 @@ bool SpaceReclaimer::reclaim_chunks(InodeId inode_id, ChunkIndex& next_index) {
   const ChunkTable::Page page = state_.chunks.scan_later_chunks(
       *transaction, inode_id, next_index, kEndChunkIndex, kReclaimStepChunkCount, kStepRecordBytes);
   for (const Chunk& chunk : page.chunks) state_.chunks.replace_chunk(*transaction, inode_id, &chunk, nullptr);
-  state_.chunks.queue_dropped_blobs();
+  state_.drop_blobs(*transaction, 0,
+                    transaction->get(make_key(FileKey::kDeletedFile, inode_id)) == kNeverNamedValue);
   next_index = page.end_index;
   if (next_index != kEndChunkIndex) return true;
   transaction->erase(make_key(FileKey::kDeletedFile, inode_id));

@@ -61,7 +61,7 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   reply.is_finished =
       reply.pending_file_count == 0 && (!has_parked_files || scheduler_.is_retry_finished()) &&
       (!request.is_repair_only || (state_.map_tracker.count_unchecked_targets() == 0 &&
-                                   !has_pages_to_evacuate(state_.changes, state_.shard.get_map())));
+                                   !has_pages_to_repair(state_.changes, state_.shard.get_map())));
   return reply;
 }
 

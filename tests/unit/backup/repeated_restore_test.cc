@@ -1,0 +1,99 @@
+// Unchanged files survive further restores, and damage of the change log.
+
+#include <fcntl.h>
+
+#include "meta/change_log/page_store.h"
+#include "unit/backup/restore_fixture.h"
+
+namespace ridge {
+namespace {
+
+struct RepeatedRestore : RestoreTest {
+  RepeatedRestore() : RestoreTest({.shard_count = 1}) {}
+
+  Task<std::vector<StoredPage>> list_pages() {
+    EXPECT_OK(co_await cluster.get_connection().refresh_map());
+    PageLister lister(cluster.get_connection(), get_page_blob_id(ShardId{1}, 0));
+    co_return co_await lister.list_next_pages();
+  }
+
+  Task<> change_server(std::string name, ServerAction action) {
+    CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
+                                                ChangeServerRequest{std::move(name), action}));
+  }
+};
+
+SIMULATION_TEST_F(RepeatedRestore, NewerBackupKeepsTheBlobsThatTheOlderOneReplaced) {
+  co_await back_up_new_files();
+  co_await back_up("/backups/protected");
+  for (const InodeId inode_id : inode_ids) {
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, inode_id, O_WRONLY));
+    CO_ASSERT_OK(co_await file.append(Bytes::copy_from("end")));
+    CO_ASSERT_OK(co_await file.close());
+  }
+  co_await back_up("/backups/2");
+  co_await restore({"/backups/protected"});
+  for (const std::string& name : cluster.get_storage_names()) {
+    co_await change_server(name, ServerAction::kDrain);
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    co_await change_server(name, ServerAction::kEnable);
+  }
+  co_await sleep_for(30s);
+  co_await restore({"/backups/2"});
+  for (size_t index = 0; index < inode_ids.size(); ++index)
+    EXPECT_TRUE(co_await read_file(fmt::format("/{}", index)) == make_contents(index) + "end") << index;
+}
+
+SIMULATION_TEST_F(RepeatedRestore, RepairWaitCoversPagesThatAnOldDiskLacks) {
+  co_await start_cluster();
+  SimulatedHost& host = cluster.get_host("storage-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  co_await back_up("/backups/1");
+  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await put_file(fmt::format("/{}", index), ""));
+  co_await sleep_for(5s);
+  cluster.wipe_node("storage-0");
+  host.get_disk().restore_snapshot(old_disk);
+  cluster.start_node("storage-0");
+  co_await sleep_for(5s);
+  CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+  const std::vector<StoredPage> pages = co_await list_pages();
+  EXPECT_GE(pages.size(), 20);
+  for (const StoredPage& page : pages) EXPECT_GE(page.target_ids.size(), kChangeLogCopyCount);
+}
+
+// The missing pages stand for format version 1, which logged no layouts.
+SIMULATION_TEST_F(RepeatedRestore, LargeFileSurvivesAGapInItsLayoutChanges) {
+  constexpr ChunkIndex kChunkCount = 70;
+  co_await start_cluster();
+  co_await back_up("/backups/0");
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+  CO_ASSERT_ASSIGN(const Attributes attributes, co_await put_file("/large", ""));
+  {
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, attributes.inode_id, O_WRONLY));
+    for (ChunkIndex index = 0; index < kChunkCount; ++index)
+      CO_ASSERT_OK(co_await file.write(index * kChunkSize, Bytes::copy_from("data")));
+    CO_ASSERT_OK(co_await file.close());
+  }
+  CO_ASSERT_OK(co_await create_backup(cluster.get_connection(), "/backups/1"));
+  const size_t kept_page_count = (co_await list_pages()).size();
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await sleep_for(5s);
+  const std::vector<StoredPage> pages = co_await list_pages();
+  CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                          cluster.get_connection_options({.role = Role::kServer})));
+  for (const StoredPage& page : std::span(pages).subspan(kept_page_count)) {
+    const DeleteBlobsRequest request{std::vector(1, page.blob.blob_id)};
+    for (const TargetId target_id : page.target_ids)
+      CO_ASSERT_OK(co_await server->call_target(target_id, request));
+  }
+  co_await change_server("storage-0", ServerAction::kDrain);
+  CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+  co_await sleep_for(30s);
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_lost_paths(), testing::IsEmpty());
+  co_await expect_consistency();
+}
+
+}  // namespace
+}  // namespace ridge
