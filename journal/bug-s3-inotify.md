@@ -12,5 +12,6 @@ only `parallel_renames` inspects.
 
 **Test.** `test_private_directory_cannot_be_watched`.
 
-**Cost.** One more request for each path component. In two runs at a load of 13, a `stat` of four new components took
+**Cost.** Each directory of a path needs a request to a metadata node, because the mount does not lease the attributes of
+directories. In two runs at a load of 13, a `stat` of four new components took
 0.6 to 0.7 ms instead of 0.06 to 0.2 ms. Writing a small file took 4.6 to 7.8 ms instead of 3.0 to 3.9 ms.
