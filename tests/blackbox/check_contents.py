@@ -18,6 +18,8 @@ from workload import LOG, parse_key
 
 WRITE_KINDS = ("put", "remove", "write", "erase", "append")
 READ_KINDS = ("get", "read", "read_split", "read_log")
+# By then the bytes of a failed call are saved or discarded: a store and a commit take at most 60 s each.
+_FAILED_WRITE_BUFFER_S = 120
 
 
 @dataclass(slots=True)
@@ -59,7 +61,8 @@ class _LifetimeIndex:
 
 def _may_be_unsaved(read: _Access, write: _Access) -> bool:
     """A mount returns its own buffered writes. Only a burst writer reads while one of its writes runs."""
-    is_buffered = write.operation.fields.get("interface") == "mount" and read.start < write.end
+    buffer_end = min(write.end, write.operation.end + _FAILED_WRITE_BUFFER_S)
+    is_buffered = write.operation.fields.get("interface") == "mount" and read.start < buffer_end
     return is_buffered and read.operation.client == write.operation.client
 
 

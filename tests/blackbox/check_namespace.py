@@ -67,6 +67,15 @@ def _check_directory(operations: list[Operation], clock_skew_s: float) -> Iterat
                 yield f"rename missing: the directory had name {min_value} throughout {operation}"
 
 
+def _get_release_time(holder: Operation) -> float:
+    """A client whose call failed, or that was killed in it, may keep the lock until its session ends."""
+    if holder.succeeded:
+        return holder.end
+    # It covers a request's retries, a pause of the client and the session timeout.
+    max_delay_s = 180
+    return (holder.end if holder.error else holder.start + max_delay_s) + max_delay_s
+
+
 def _check_lock(attempts: list[Operation], clock_skew_s: float) -> Iterator[str]:
     holders = [attempt for attempt in attempts if not _is_refused(attempt)]
     # The audit removes a lock file, and the next one starts at zero.
@@ -80,9 +89,8 @@ def _check_lock(attempts: list[Operation], clock_skew_s: float) -> Iterator[str]
         for increment in increments:
             if increment.fields["value"] < bounds.get_value(increment.start):
                 yield f"lock stale: an earlier holder's write is absent from {increment}"
-    # A client whose call failed, or that was killed, may keep the lock until its session ends.
     starts = [holder.start - clock_skew_s for holder in holders]
-    ends = (holder.end + clock_skew_s if holder.succeeded else math.inf for holder in holders)
+    ends = (_get_release_time(holder) + clock_skew_s for holder in holders)
     latest_ends = list(itertools.accumulate(ends, max, initial=-math.inf))
     for refusal in filter(_is_refused, attempts):
         if latest_ends[bisect.bisect_right(starts, refusal.end)] < refusal.start:

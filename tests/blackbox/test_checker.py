@@ -82,6 +82,7 @@ FAILED_GET = make("get", 20, 21, error=EIO)
 AUDIT = make("audit", 19, 30, "")
 LOST_LIST = make("lost_list", 19, 20, "", files=[{"path": WHOLE}])
 IN_SYNC = make_layout(1, "in-sync", "in-sync")
+KILLED_INCREMENT = [make("increment", 2, math.inf, "", counter=0), KILLED_PUT_2[1]]
 FINAL_LAYOUT = make("final_layout", 6, 7, **IN_SYNC, fault_tolerance=1)
 REFUSAL = make("delete", 2, 3, SHARED, mirror_id=1, result="refused")
 
@@ -156,6 +157,11 @@ CASES = {
         "lock leaked",
         [INCREMENT, make_count("increment", 2.5, 0, result="busy")],
         [INCREMENT, make_count("increment", 4, 0, result="busy")],
+    ),
+    "lock outlives a failed holder's session": (
+        "lock leaked",
+        [*KILLED_INCREMENT, make_count("increment", 40, 0, result="busy")],
+        [*KILLED_INCREMENT, make_count("increment", 1000, 0, result="busy")],
     ),
     "overwritten version": ("P2 stale", [PUT_1, PUT_2, make_get(2.5, 1)], [PUT_1, PUT_2, make_get(4, 1)]),
     "new version, then old": (
@@ -404,6 +410,13 @@ def test_any_change_of_a_file_is_detected(size: int) -> None:
         assert decode_file_range(WHOLE, altered, 0, reached_end=True) is None
     if size > BLOCK_BYTES:
         assert decode_file_range(WHOLE, data[:BLOCK_BYTES] + other[BLOCK_BYTES:], 0, reached_end=True) is None
+
+
+def test_failed_write_of_a_mount_is_buffered_only_for_a_while() -> None:
+    failed_put = make("put", 2, 3, error=EIO, version=2, interface="mount")
+    for time, is_stale in ((5, False), (500, True)):
+        operations = [PUT_1, failed_put, make_get(time, 2), make_get(time + 2, 1)]
+        assert bool(list(check_file_contents(WHOLE, operations, 0))) == is_stale
 
 
 def test_torn_and_misplaced_blocks_are_detected() -> None:
