@@ -62,8 +62,8 @@ std::string describe_rollback(const FileLayout& layout) {
 Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
   FileAdmin& admin = batch.get_session().get_file_admin();
   RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(entry.attributes.inode_id));
-  const bool is_damaged = report.is_lost || !report.unavailable_ranges.empty();
-  if (!is_damaged && batch.get_arguments().is_recursive) co_return {};
+  const bool is_damaged = report.is_lost;
+  if (!is_damaged && report.unavailable_ranges.empty() && batch.get_arguments().is_recursive) co_return {};
   const std::optional<RetainedSnapshot>& snapshot = report.layout.retained_snapshot;
   if (is_damaged && snapshot)
     print_error(fmt::format("{}: {}", get_file_name(entry).text, describe_rollback(report.layout)));

@@ -90,10 +90,8 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
 Status check_restore_is_needed(const FileState& state, Transaction& transaction, const Inode& inode,
                                const ClusterMap& map) {
   const FileLayout& layout = inode.contents.layout;
-  const auto is_readable = [&](const Chunk& chunk) {
-    const ChunkHealth health = assess_chunk(layout, chunk, map);
-    return health.lost_ranges.empty() && health.unavailable_ranges.empty();
-  };
+  // Bytes on a server that is only down may be back in seconds.
+  const auto is_intact = [&](const Chunk& chunk) { return find_lost_ranges(chunk, map).empty(); };
   Error error =
       make_error(ErrorCode::kRefused,
                  "generation {} is not lost, and a restore would discard it; if its server is gone, run "
@@ -104,7 +102,7 @@ Status check_restore_is_needed(const FileState& state, Transaction& transaction,
        ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
     Chunk chunk = *state.chunks.load_chunk(transaction, inode, index);
     normalize_chunk(layout, chunk);
-    if (is_readable(chunk)) continue;
+    if (is_intact(chunk)) continue;
     if (const auto& snapshot = layout.retained_snapshot;
         snapshot && chunk.generation <= snapshot->generation) {
       error =
@@ -117,7 +115,7 @@ Status check_restore_is_needed(const FileState& state, Transaction& transaction,
           state.map_tracker.is_unverified(blob.target_id))
         blob.is_missing = false;
     });
-    if (!is_readable(chunk)) return {};
+    if (!is_intact(chunk)) return {};
     error = make_error(ErrorCode::kBusy,
                        "the missing blobs of chunk {} may be back; run 'ridge repair wait' first", index);
   }

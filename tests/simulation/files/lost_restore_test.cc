@@ -20,6 +20,20 @@ SIMULATION_TEST_F(LostRestore, IsRefusedBeforeTheShardHasRecheckedAReturnedServe
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(LostRestore, IsRefusedWhileAServerReboots) {
+  co_await start_cluster();
+  TestFile file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  co_await set_paused(true);
+  co_await overwrite_file(file, 1000);
+  const std::string server_name = co_await get_server(file, 1);
+  cluster->get_host(server_name).kill();
+  co_await sleep_for(20s);
+  EXPECT_ERROR(co_await admin->restore_file(file.id), ErrorCode::kRefused);
+  cluster->start_node(server_name);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(LostRestore, LeavesATruncatedFileRepairable) {
   co_await start_cluster({.storage_count = 10});
   TestFile file = co_await put_protected_file("file", 1'000'000, kParityPolicy);

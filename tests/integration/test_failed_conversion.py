@@ -1,0 +1,13 @@
+"""What a `mirror convert` that fails leaves behind."""
+
+import pytest
+
+
+@pytest.mark.xfail(reason="Known issue: a failed conversion keeps the mirrors that it added", strict=False)
+def test_failed_conversion_keeps_the_old_mirrors_only(start_cluster):
+    cluster = start_cluster(storage_count=5)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    cluster.write_file("/file", b"contents")
+    cluster.run("server", "fail", *cluster.get_layout("/file")["mirrors"][0]["servers"])
+    cluster.run("mirror", "convert", "-N", 3, "ridge:/file", exit_code=3)
+    assert len(cluster.get_layout("/file")["mirrors"]) == 1
