@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kMaxConcurrentCallCount = 256;
 
 // Returns the address of every server thread, with the name of its node.
-std::map<Address, std::string> list_server_threads(const ClusterMap& map) {
+std::map<Address, std::string> list_server_threads(const ClusterMap& map,
+                                                   const std::set<TargetId>& removed_ids) {
   std::map<Address, std::string> threads;
   for (const MetaNodeInfo& node : map.meta_nodes) {
     if (node.is_removed && !node.is_up) continue;
@@ -20,7 +21,10 @@ std::map<Address, std::string> list_server_threads(const ClusterMap& map) {
       threads[get_thread_address(node.address, index)] = node.name;
   }
   for (const TargetInfo& target : map.targets) {
-    if (target.state != TargetState::kFailed) threads[target.address] = get_server_name(map, target.id);
+    // A failed server may only be paused, and another server may have taken over its address.
+    if (target.state != TargetState::kFailed ||
+        (!removed_ids.contains(target.id) && !threads.contains(target.address)))
+      threads[target.address] = get_server_name(map, target.id);
   }
   return threads;
 }
@@ -49,9 +53,15 @@ Task<Result<std::vector<KeyInfo>>> list_keys(ClusterConnection& connection) {
 Task<Result<std::vector<std::string>>> revoke_key(ClusterConnection& connection, RevokeKeyRequest request) {
   RIDGE_CO_ASSIGN(const MapEpochReply reply, co_await connection.call_shard(kRootShard, request));
   RIDGE_CO_TRY(co_await connection.require_map_epoch(reply.epoch));
+  std::set<TargetId> removed_ids;
+  if (const auto status = co_await connection.call_shard(kRootShard, GetClusterStatusRequest{})) {
+    for (const TargetReport& target : status->targets) {
+      if (target.is_removed) removed_ids.insert(target.id);
+    }
+  }
   std::set<std::string> unconfirmed_names;
   TaskGroup calls;
-  for (const auto& [address, name] : list_server_threads(*connection.get_map())) {
+  for (const auto& [address, name] : list_server_threads(*connection.get_map(), removed_ids)) {
     calls.spawn(confirm_revocations(connection, address, name, reply.epoch, unconfirmed_names));
     co_await calls.join(kMaxConcurrentCallCount - 1);
   }

@@ -13,6 +13,7 @@
 #include "config/cluster_files.h"
 #include "config/quantities.h"
 #include "config/settings.h"
+#include "config/small_file.h"
 #include "monitoring/node_monitor.h"
 #include "node/process.h"
 #include "node/storage_thread.h"
@@ -105,9 +106,7 @@ Result<ExitCode> run_init(const GlobalOptions& global, const InitArguments& argu
   if (const auto format = complete_format(config.format); !format)
     return report_usage_error(format.error().message);
 
-  std::error_code error;
-  std::filesystem::create_directories(arguments.directory, error);
-  if (error) return make_system_error(error.value(), "cannot create " + arguments.directory);
+  RIDGE_TRY(create_config_directory(arguments.directory));
   RealRuntime runtime;
   const Runtime::Scope scope(runtime);
   RIDGE_TRY(create_cluster_files(arguments.directory, config));

@@ -76,6 +76,18 @@ bool is_accessible_to_others(const std::string& path) {
   return ::stat(path.c_str(), &attributes) == 0 && (attributes.st_mode & S_IRWXO) != 0;
 }
 
+Status create_config_directory(const std::string& path) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    prefix /= component;
+    std::error_code error;
+    const int error_number = ::mkdir(prefix.c_str(), 0755) == 0 ? 0 : errno;
+    if (!std::filesystem::is_directory(prefix, error))
+      return make_system_error(error_number, "cannot create " + path);
+  }
+  return path.empty() ? Error{ErrorCode::kInvalidArgument, "the directory's path is empty"} : Status();
+}
+
 Status create_private_file(const std::string& path, std::string_view contents) {
   return write_private_file(path, contents, /*should_replace=*/false);
 }

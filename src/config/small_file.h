@@ -17,6 +17,9 @@ Result<std::string> read_text_file(const std::string& path);
 // True if users other than the owner and its group have any permission on the file.
 bool is_accessible_to_others(const std::string& path);
 
+// `mkdir -p` for a directory of configurations. Whatever the umask, only the owner may write a new directory.
+Status create_config_directory(const std::string& path);
+
 // Creates the file with mode 0600, atomically and durably. Returns kAlreadyExists if the name exists.
 Status create_private_file(const std::string& path, std::string_view contents);
 

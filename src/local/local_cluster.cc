@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "config/cluster_files.h"
+#include "config/small_file.h"
 #include "local/cluster_directory.h"
 #include "local/readiness.h"
 
@@ -64,9 +65,7 @@ Status empty_directory(const std::string& directory) {
 }  // namespace
 
 Result<LocalCluster> LocalCluster::start(const std::string& directory, const LocalClusterOptions& options) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) return make_system_error(error.value(), "cannot create " + directory);
+  RIDGE_TRY(create_config_directory(directory));
   LocalCluster cluster;
   RIDGE_ASSIGN(cluster.directory_, get_canonical_path(directory));
   RIDGE_ASSIGN(UniqueDescriptor lock, lock_cluster_directory(cluster.directory_));

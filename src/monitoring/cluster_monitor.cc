@@ -71,7 +71,7 @@ Task<Status> ClusterMonitor::refresh_overview() {
 Task<HttpResponse> ClusterMonitor::describe_file(std::string path) {
   if (path.starts_with(kStorePrefix)) path.erase(0, kStorePrefix.size());
   // The caller is not authenticated, so it sees only what `stat` shows to every user.
-  constexpr uint32_t kNobodyId = 65534;
+  constexpr uint32_t kNobodyId = UINT32_MAX;  // chown(2) cannot give a file this owner or group.
   const Result<InodeReply> inode = co_await resolve_path(names_, {kNobodyId, kNobodyId}, path);
   if (!inode) co_return make_error_response(inode.error());
   if (inode->attributes.type != FileType::kRegular)

@@ -56,14 +56,16 @@ Task<Result<EmptyReply>> LoadRegistry::add_report(const Identity& caller, Report
   co_return EmptyReply();
 }
 
-Task<Result<GetLoadRequest::Reply>> LoadRegistry::get_load(const Identity& /*caller*/,
-                                                           GetLoadRequest request) {
+Task<Result<GetLoadRequest::Reply>> LoadRegistry::get_load(const Identity& caller, GetLoadRequest request) {
   advance_period();
   GetLoadRequest::Reply reply{std::max<Duration>(get_time() - previous_period_start_time_, 1s)};
   for (const auto& table : tables_) {
     std::vector<LoadRow>& rows = reply.tables.emplace_back().rows;
-    for (const auto& [name, row] : table)
-      rows.emplace_back(name, row.previous_period, row.total).recent += row.current_period;
+    const bool is_user_table = &table == &tables_[static_cast<size_t>(LoadDimension::kUser)];
+    for (const auto& [name, row] : table) {
+      if (caller.role != Role::kUser || (is_user_table && name == std::to_string(caller.user_id)))
+        rows.emplace_back(name, row.previous_period, row.total).recent += row.current_period;
+    }
     std::ranges::stable_sort(rows, std::greater(), [](const LoadRow& row) {
       return std::pair(get_cost_bytes(row.recent), get_cost_bytes(row.total));
     });

@@ -142,6 +142,7 @@ Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string&
 }
 
 Result<size_t> TlsSession::decrypt_records(std::string_view& input, std::span<char> plaintext) {
+  const std::shared_lock fork_lock = block_fork();  // Any record may be a key update.
   size_t total_length = 0;
   while (total_length < plaintext.size() && (has_plaintext_ || !input.empty())) {
     const std::unique_lock lock = begin_call(&input, nullptr);
@@ -157,6 +158,7 @@ Result<size_t> TlsSession::decrypt_records(std::string_view& input, std::span<ch
 }
 
 Status TlsSession::encrypt_record(std::string_view plaintext, std::string& output) {
+  const std::shared_lock fork_lock = block_fork();
   const std::unique_lock lock = begin_call(nullptr, &output);
   if (++sent_record_count_ % records_per_key_ == 0 &&
       SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1)

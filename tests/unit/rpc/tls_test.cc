@@ -48,14 +48,16 @@ TEST(TlsSession, RefusesAnotherKey) {
 
 // The allocators of the sanitizers deadlock in the child of a process with several threads.
 #if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
-TEST(TlsSession, WorksInAChildForkedDuringHandshakes) {
+bool run_handshake() {
+  compute_hmac({1}, "purpose", "data");
+  return SessionPair().run_handshake().has_value();
+}
+
+// Forks while another thread repeats `use_openssl`.
+void expect_handshakes_in_children(const std::function<void()>& use_openssl) {
   constexpr unsigned kChildTimeoutSeconds = 30;
-  const auto run_handshake = [] {
-    compute_hmac({1}, "purpose", "data");
-    return SessionPair().run_handshake().has_value();
-  };
   const std::jthread thread([&](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) run_handshake();
+    while (!stop_token.stop_requested()) use_openssl();
   });
   for (int fork_count = 0; fork_count < 300; ++fork_count) {
     const pid_t child_id = ::fork();
@@ -67,6 +69,15 @@ TEST(TlsSession, WorksInAChildForkedDuringHandshakes) {
     ASSERT_EQ(::waitpid(child_id, &status, 0), child_id);
     ASSERT_EQ(status, 0) << "after " << fork_count << " forks";
   }
+}
+
+TEST(TlsSession, WorksInAChildForkedDuringHandshakes) { expect_handshakes_in_children(run_handshake); }
+
+TEST(TlsSession, WorksInAChildForkedDuringKeyUpdates) {
+  SessionPair sessions(1);
+  ASSERT_TRUE(sessions.run_handshake().has_value());
+  expect_handshakes_in_children(
+      [&] { EXPECT_EQ(*sessions.decrypt_text(sessions.encrypt_text("text")), "text"); });
 }
 #endif
 
