@@ -9,6 +9,9 @@ Found by a model that did not write the code.
 **Fix.** An open node is not replaced. An open that reaches a node which was just replaced gets ESTALE, and the kernel repeats it on the
 replacement, which then stays. A process that is inside a replaced node, and opens `.`, still gets that node.
 
+The first version pinned the replacement node, and the test failed now and then: the kernel forgets that node at once and looks up a third.
+The second missed that the parent can be replaced too.
+
 **Test.** `test_parallel_renames_keep_the_flock_of_a_directory`.
 
-**Cost.** Renames in an open directory run in series. Not measured.
+**Cost.** Renames in an open directory run in series, and keep doing so once an open has raced with a replacement. Not measured.

@@ -117,17 +117,22 @@ void DirectoryNodes::add_opens(NodeId node_id, int count) {
 }
 
 bool DirectoryNodes::pin_replacement(NodeId node_id) {
-  const auto node = nodes_.find(node_id);
-  if (node == nodes_.end() || !node->second.is_replaced) return false;
-  const auto entry = ids_by_inode_and_parent_.find({node->second.inode_id, node->second.link.parent_id});
-  if (entry == ids_by_inode_and_parent_.end()) return false;
-  nodes_.at(entry->second).is_pinned = true;
+  std::vector<InodeId> inode_ids;
+  bool is_replaced = false;
+  for (auto entry = nodes_.find(node_id); entry != nodes_.end() && inode_ids.size() < nodes_.size();
+       entry = nodes_.find(entry->second.link.parent_id)) {
+    inode_ids.push_back(entry->second.inode_id);
+    is_replaced |= entry->second.is_replaced;
+  }
+  if (!is_replaced) return false;
+  for (const InodeId inode_id : inode_ids) pinned_directories_.insert(inode_id, true);
   return true;
 }
 
 bool DirectoryNodes::should_replace_node(NodeId node_id) const {
   const Node& node = nodes_.at(node_id);
-  if (node.request_count == 0 || node.open_count > 0 || node.is_pinned || node.contains_working_directory)
+  if (node.request_count == 0 || node.open_count > 0 || pinned_directories_.find(node.inode_id) != nullptr ||
+      node.contains_working_directory)
     return false;
   NodeLink first_link;
   first_link.parent_id = node_id;

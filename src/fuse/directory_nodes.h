@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "fuse/bounded_cache.h"
 
 namespace ridge {
 
@@ -56,7 +57,7 @@ class DirectoryNodes {
   bool uses_aliases() const { return uses_aliases_; }
   // The kernel keeps the flocks of a directory in its node, so all opens must share one node.
   void add_opens(NodeId node_id, int count);
-  // Returns true if another node has replaced `node_id`. That one is then never replaced.
+  // Returns true if the node or an ancestor was replaced. The directories of its path then keep their nodes.
   bool pin_replacement(NodeId node_id);
   // Counts a request that may hold the kernel's lock of the node, until the result is destroyed.
   [[nodiscard]] auto track_request(NodeId node_id) {
@@ -86,7 +87,6 @@ class DirectoryNodes {
     int request_count = 0;
     int open_count = 0;
     bool is_replaced = false;
-    bool is_pinned = false;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;
@@ -101,6 +101,8 @@ class DirectoryNodes {
   absl::flat_hash_map<NodeId, Node> nodes_;
   absl::btree_map<std::pair<InodeId, NodeId>, NodeId> ids_by_inode_and_parent_;
   absl::btree_set<std::pair<NodeLink, NodeId>> ids_by_link_;
+  // By inode, because the kernel forgets the first replacement of a node at once and looks up another.
+  BoundedCache<InodeId, bool> pinned_directories_;
   NodeId last_node_id_ = kRootNodeId;
   bool uses_aliases_ = false;
   bool are_all_nodes_movable_ = false;

@@ -197,8 +197,8 @@ def rename_repeatedly(path: Path) -> None:
 
 
 def test_parallel_renames_keep_the_flock_of_a_directory(start_cluster: StartCluster) -> None:
-    directory = start_cluster(storage_count=1).mount("-o", "parallel_renames") / "run"
-    directory.mkdir()
+    directory = start_cluster(storage_count=1).mount("-o", "parallel_renames") / "project/run"
+    directory.mkdir(parents=True)
     with ThreadPoolExecutor(4) as pool:
         renames = [pool.submit(rename_repeatedly, directory / str(index)) for index in range(4)]
         while not all(rename.done() for rename in renames):
