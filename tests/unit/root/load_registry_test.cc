@@ -8,10 +8,11 @@ namespace {
 SIMULATION_TEST(LoadRegistry, BoundsItsRowsAndForgetsIdleOnes) {
   LoadRegistry registry;
   const Identity caller{.role = Role::kUser, .user_id = 7};
+  const Identity admin{.role = Role::kAdmin};
   for (size_t index = 0; index < LoadRegistry::kMaxRowCount + 9; ++index)
     CO_ASSERT_OK(
         co_await registry.add_report(caller, {"host", {{{0, std::to_string(index)}, {.request_count = 1}}}}));
-  CO_ASSERT_ASSIGN(GetLoadRequest::Reply reply, co_await registry.get_load(caller, {UINT32_MAX}));
+  CO_ASSERT_ASSIGN(GetLoadRequest::Reply reply, co_await registry.get_load(admin, {UINT32_MAX}));
   const auto get_rows = [&](LoadDimension dimension) { return reply.tables.at(to_integer(dimension)).rows; };
   EXPECT_EQ(get_rows(LoadDimension::kUser).at(0).name, "7");
   EXPECT_EQ(get_rows(LoadDimension::kJob).size(), LoadRegistry::kMaxRowCount);
@@ -19,11 +20,11 @@ SIMULATION_TEST(LoadRegistry, BoundsItsRowsAndForgetsIdleOnes) {
   EXPECT_EQ(get_rows(LoadDimension::kJob).at(0).recent.request_count, 10);
 
   co_await sleep_for(30s);
-  CO_ASSERT_ASSIGN(reply, co_await registry.get_load(caller, {1}));
+  CO_ASSERT_ASSIGN(reply, co_await registry.get_load(admin, {1}));
   EXPECT_EQ(get_rows(LoadDimension::kJob).at(0).recent.request_count, 0);
   EXPECT_EQ(get_rows(LoadDimension::kJob).at(0).total.request_count, 10);
   co_await sleep_for(11min);
-  CO_ASSERT_ASSIGN(reply, co_await registry.get_load(caller, {1}));
+  CO_ASSERT_ASSIGN(reply, co_await registry.get_load(admin, {1}));
   EXPECT_TRUE(get_rows(LoadDimension::kJob).empty());
 }
 
