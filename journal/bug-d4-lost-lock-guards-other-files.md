@@ -18,3 +18,7 @@ delayed until the lock's session has expired but that shard's has not.
 
 **Cost.** A lock holder that changes other files asks each shard involved once a second, and so waits while a lock's shard is down. Each exclusive
 lock reads /proc. Not measured.
+
+**A test that expected the old behaviour.** `test_paused_mount_cannot_write_after_it_lost_its_lock` expected a write to another file, made under
+the lock, to be saved after the pause. That is the write which this fix refuses. The test now makes it before the lock, and
+unlinks its open file during the pause, because an expired session [retains the files unlinked earlier](bug-m3-pause-deletes-unlinked-files.md).

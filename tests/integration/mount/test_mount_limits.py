@@ -5,14 +5,13 @@ import fcntl
 import os
 import random
 import re
-import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from file_trees import MIB
 from harness import IS_SANITIZED, Cluster
-from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor
+from mount_support import Directories, expect_error, mount_in_foreground, open_descriptor, pause_processes
 
 
 def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluster, directories: Directories,
@@ -23,18 +22,16 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
         (directory / name).write_bytes(b"initial")
     locked, unlinked, unlocked = (
         os.open(paused_directory / name, os.O_RDWR) for name in ("locked", "unlinked", "unlocked"))
+    os.pwrite(unlocked, b"current", 0)  # Precedes the lock, which fences all later changes of this process.
     fcntl.flock(locked, fcntl.LOCK_EX)
-    (directory / "unlinked").unlink()
     assert os.pread(unlinked, 100, 0) == b"initial"
-    os.pwrite(unlocked, b"current", 0)
 
-    process.send_signal(signal.SIGSTOP)
-    try:
+    with pause_processes(process.pid):
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        (directory / "unlinked").unlink()  # An expired session retains only the files unlinked earlier.
         with open_descriptor(directory / "locked", os.O_RDWR) as successor:
             fcntl.flock(successor, fcntl.LOCK_EX)  # Returns when the session has expired.
             os.pwrite(successor, b"successor", 0)
-    finally:
-        process.send_signal(signal.SIGCONT)
 
     with expect_error(errno.EIO):
         os.pwrite(locked, b"stale", 0)

@@ -110,11 +110,13 @@ SIMULATION_TEST_F(Leases, EndWhenTheWallClockShowsASuspension) {
 SIMULATION_TEST_F(Leases, DISABLED_EndWhenTheHostWasFrozen) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_OK(co_await lease_name(in_root("a")));
-  // The shard's clock passes ten lease periods, while both clocks of the client nearly stop.
+  // The shard's clock passes ten wait periods, while both clocks of the client nearly stop.
   SimulatedClock& clock = get_simulator().get_host("test").get_clock();
+  const WallTime start_wall_time = clock.get_wall_time();
   clock.set_drift(-999'000);
   co_await sleep_for(kWaitPeriod / 100);
   clock.set_drift(0);
+  clock.jump_wall_time(start_wall_time - clock.get_wall_time());  // set_drift() does not affect it.
   EXPECT_FALSE(co_await is_lookup_cached(in_root("a"))) << "an expired lease answered a lookup";
 }
 
