@@ -69,7 +69,8 @@ typedef enum ridge_operation {
   RIDGE_REMOVE,
   // Removes an empty directory.
   RIDGE_REMOVE_DIRECTORY,
-  // Atomically renames `path` to `new_path`. Flags: RIDGE_EXCLUSIVE, RIDGE_CREATE_PARENTS.
+  // Atomically renames `path` to `new_path`. Flags: RIDGE_EXCLUSIVE, RIDGE_CREATE_PARENTS,
+  // RIDGE_KEEP_REFERENT.
   RIDGE_RENAME,
   // RIDGE_PUT of the local regular file `path` as `new_path`, in bounded memory and with the same flags.
   RIDGE_UPLOAD,
@@ -82,6 +83,8 @@ enum {
   RIDGE_CREATE_PARENTS = 2,  // Creates missing directories.
   RIDGE_NO_FOLLOW = 4,       // Does not follow a symbolic link at the last name.
   RIDGE_RECURSIVE = 8,
+  RIDGE_KEEP_REFERENT =
+      16,  // Fails with EPERM if a symbolic link would replace the file that it resolves to.
 };
 
 // Set the fields that the operation uses, and leave the others zero.

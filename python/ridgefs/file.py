@@ -144,6 +144,8 @@ class RawFile(io.RawIOBase):
         return self.read_range(start, sys.maxsize)
 
     def read(self, size: int | None = -1, /) -> bytes:
+        if not self.readable():
+            raise io.UnsupportedOperation(f"mode {self.mode!r} does not allow reading")
         start = self._position
         data = self._read_to_end(start) if size is None or size < 0 else self.read_range(start, start + size)
         self._position += len(data)
@@ -166,8 +168,11 @@ class RawFile(io.RawIOBase):
             read_size *= 4
 
     def write(self, data: ReadableBuffer, /) -> int:
-        size = self._file.write(data, self._position)
-        self._position += size
+        # An append leaves the position at its end. The size is read first, so that no error follows a write.
+        offset = self.size if self._flags & os.O_APPEND else self._position
+        size = self._file.write(data, offset)
+        if size > 0:
+            self._position = offset + size
         return size
 
     def truncate(self, size: int | None = None, /) -> int:

@@ -12,7 +12,6 @@ import stat
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
-import fsspec
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
 from fsspec.utils import stringify_path
@@ -31,10 +30,9 @@ Info = dict[str, Any]
 Path = str | os.PathLike[str]
 AnyPath = TypeVar("AnyPath", bound=Path)
 
-_FSSPEC_VERSION = tuple(int(part) for part in fsspec.__version__.split(".")[:2])
 # The inherited glob and expand_path rely on the find of their own version.
-_DOES_FIND_INCLUDE_ROOT = _FSSPEC_VERSION >= (2023, 9)
-_DEFAULT_RANGE_ERROR_MODE = "return" if _FSSPEC_VERSION >= (2023, 1) else "raise"
+_DOES_FIND_INCLUDE_ROOT = patterns.FSSPEC_VERSION >= (2023, 9)
+_DEFAULT_RANGE_ERROR_MODE = "return" if patterns.FSSPEC_VERSION >= (2023, 1) else "raise"
 
 
 def _make_info(path: str, attributes: _binding.Attributes, is_link: bool = False) -> Info:
@@ -266,9 +264,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                             else destination for source in sources]
         if len(set(destinations)) != len(sources):
             raise ValueError(f"{len(sources)} sources need as many distinct destinations, not {destinations}")
-        requests = [
-            Request(_binding.RENAME, encode_path(source), self._create_flags, new_path=encode_path(new_path))
-            for source, new_path in zip(sources, destinations)]
+        flags = self._create_flags | _binding.KEEP_REFERENT
+        requests = [Request(_binding.RENAME, encode_path(source), flags, new_path=encode_path(new_path))
+                    for source, new_path in zip(sources, destinations)]
         # Renames that involve one path or tree twice run in the order of the lists.
         are_independent = len(_drop_descendants([*{*sources, *destinations}])) == 2 * len(sources)
         for batch in [requests] if are_independent else [[request] for request in requests]:

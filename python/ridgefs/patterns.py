@@ -6,23 +6,53 @@ import glob
 import os
 import re
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
+
+import fsspec
 
 if TYPE_CHECKING:
     from ridgefs.file_system import Path, RidgeFileSystem
 
 _WILDCARD = re.compile(r"[*?]")
+FSSPEC_VERSION = tuple(int(part) for part in fsspec.__version__.split(".")[:2])
+# An older glob takes the "!" of "[!a]" for a member of the set.
+_SUPPORTS_NEGATED_SETS = FSSPEC_VERSION >= (2023, 12)
 
 
-def _find_pattern(fs: RidgeFileSystem, path: str, requires_wildcard: bool) -> str | None:
-    """Returns None if `path` is a name. Existing directories at its start are escaped."""
+class _Subtree:
+    """Acts as `fs` in AbstractFileSystem.glob, with `root` as "/". Not every version can escape a name."""
+
+    def __init__(self, fs: RidgeFileSystem, root: str) -> None:
+        self._fs = fs
+        self._root = root
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._fs, name)
+
+    def find(self, path: str, **options: Any) -> dict[str, Any]:
+        infos = self._fs.find(self._root + self._fs._strip_protocol(path), **options)
+        assert isinstance(infos, dict)
+        return {name.removeprefix(self._root): info for name, info in infos.items()}
+
+
+def _find_matches(fs: RidgeFileSystem, path: str, requires_wildcard: bool,
+                  max_depth: int | None) -> list[str] | None:
+    """Returns None if `path` is a name. Existing directories at its start are literal."""
     directory, _, name = path.rpartition("/")
     may_be_pattern = _WILDCARD.search(path) or ("[" in name and not requires_wildcard)
     if not may_be_pattern or fs.lexists(path):
         return None
     while glob.has_magic(directory) and not fs.lexists(directory):
         directory = directory.rpartition("/")[0]
-    return glob.escape(directory) + path[len(directory):]
+    pattern = path[len(directory):]
+    if not (_WILDCARD.search(pattern) or ("[" in name and not requires_wildcard)):
+        return None
+    if "[!" in pattern and not _SUPPORTS_NEGATED_SETS:
+        raise NotImplementedError(f"the negated set in {path!r} requires fsspec 2023.12 or later")
+    # Only "**" has a depth to limit.
+    options = {"maxdepth": max_depth} if max_depth and "**" in pattern else {}
+    matches = fsspec.AbstractFileSystem.glob(_Subtree(fs, directory), pattern, **options)
+    return [directory + match or "/" for match in matches]
 
 
 def expand_paths(fs: RidgeFileSystem, paths: Path | Iterable[Path], recursive: bool = False,
@@ -32,12 +62,11 @@ def expand_paths(fs: RidgeFileSystem, paths: Path | Iterable[Path], recursive: b
         raise ValueError(f"maxdepth is {max_depth}, but must be at least 1")
     expanded: set[str] = set()
     for path in fs._strip_protocol([paths] if isinstance(paths, (str, os.PathLike)) else [*paths]):
-        pattern = _find_pattern(fs, path, requires_wildcard)
+        matches = _find_matches(fs, path, requires_wildcard, max_depth)
         roots, depth = [path], max_depth
-        if pattern is not None:
-            # Only "**" has a depth to limit. The matches count as the first level.
-            roots = fs.glob(pattern, **({"maxdepth": max_depth} if max_depth and "**" in pattern else {}))
-            depth = max_depth and max_depth - 1
+        if matches is not None:
+            # The matches count as the first level.
+            roots, depth = matches, max_depth and max_depth - 1
         elif recursive and not fs.exists(path):
             continue
         expanded.update(roots)

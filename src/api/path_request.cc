@@ -2,7 +2,10 @@
 
 #include <sys/stat.h>
 
+#include <variant>
+
 #include "api/boundary.h"
+#include "api/symlink_referents.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_walk.h"
 #include "runtime/real/read_at_offset.h"
@@ -12,6 +15,8 @@ namespace ridge {
 namespace {
 
 constexpr uint32_t kListPageSize = 4096;
+// For a local file that is longer than its st_size, and is therefore read into memory.
+constexpr uint64_t kMaxBufferedUploadBytes = 256 * kMiB;
 
 // Returns nullopt for an unknown operation.
 std::optional<uint32_t> get_allowed_flags(uint32_t operation) {
@@ -19,8 +24,9 @@ std::optional<uint32_t> get_allowed_flags(uint32_t operation) {
     case RIDGE_PUT:
     case RIDGE_UPLOAD:
     case RIDGE_COPY:
-    case RIDGE_RENAME:
       return RIDGE_EXCLUSIVE | RIDGE_CREATE_PARENTS;
+    case RIDGE_RENAME:
+      return RIDGE_EXCLUSIVE | RIDGE_CREATE_PARENTS | RIDGE_KEEP_REFERENT;
     case RIDGE_STAT:
       return RIDGE_NO_FOLLOW;
     case RIDGE_MAKE_DIRECTORY:
@@ -41,7 +47,22 @@ bool has_new_path(uint32_t operation) {
 }
 
 // It blocks.
-Result<FileSource> open_local_file(const std::string& path) {
+Result<ByteChain> read_to_end(int descriptor, uint64_t reported_size) {
+  ByteChain contents;
+  for (uint64_t read_size = reported_size + 1;; read_size = kMiB) {
+    RIDGE_ASSIGN(const ByteChain data, read_at_offset(descriptor, contents.size(), read_size));
+    contents.append(data);
+    if (data.size() < read_size) return contents;
+    if (contents.size() > kMaxBufferedUploadBytes) {
+      return make_error(ErrorCode::kTooLarge,
+                        "the local file reports a size of {} bytes, but has more than {}", reported_size,
+                        kMaxBufferedUploadBytes);
+    }
+  }
+}
+
+// It blocks.
+Result<std::variant<ByteChain, FileSource>> open_local_file(const std::string& path) {
   // O_NONBLOCK keeps open() from waiting for the writer of a FIFO.
   const auto descriptor =
       std::make_shared<UniqueDescriptor>(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
@@ -49,6 +70,11 @@ Result<FileSource> open_local_file(const std::string& path) {
   if (!descriptor->is_valid() || ::fstat(descriptor->get(), &status) != 0)
     return make_system_error(errno, "cannot open the local file");
   if (!S_ISREG(status.st_mode)) return Error{ErrorCode::kInvalidArgument, "not a regular file"};
+  // Files in /proc and /sys report a size of zero or one page, whatever they contain.
+  if (std::cmp_less_equal(status.st_size, kMiB)) {
+    RIDGE_ASSIGN(ByteChain contents, read_to_end(descriptor->get(), status.st_size));
+    return contents;
+  }
   const auto read_range = [descriptor](ByteRange range) -> Result<ByteChain> {
     RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range.begin, range.size()));
     if (data.size() == range.size()) return data;
@@ -164,8 +190,9 @@ Task<Status> PathRequest::put_file(ClientThread& thread, const std::string& path
 }
 
 Task<Status> PathRequest::upload_file(ClientThread& thread) {
-  RIDGE_CO_ASSIGN(FileSource source, co_await run_blocking(std::bind_front(open_local_file, path_)));
-  co_return co_await put_file(thread, new_path_, std::move(source));
+  RIDGE_CO_ASSIGN(auto source, co_await run_blocking(std::bind_front(open_local_file, path_)));
+  co_return co_await std::visit(
+      [&](auto& contents) { return put_file(thread, new_path_, std::move(contents)); }, source);
 }
 
 Task<Status> PathRequest::copy_file(ClientThread& thread) {
@@ -275,6 +302,9 @@ Task<Status> PathRequest::rename_entry(ClientThread& thread) {
     destination = co_await client.resolve_link(credentials, new_path_);
   }
   RIDGE_CO_TRY(destination);
+  if (has_flag(RIDGE_KEEP_REFERENT))
+    RIDGE_CO_TRY(
+        co_await check_rename_keeps_referent(client.get_namespace(), credentials, source, *destination));
   co_return co_await client.get_namespace().rename(
       credentials, source, *destination,
       has_flag(RIDGE_EXCLUSIVE) ? RenameMode::kNoReplace : RenameMode::kReplace);

@@ -4,6 +4,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 
 ridge_add_library(cli absl::random_random CLI11::CLI11 nlohmann_json::nlohmann_json
   ridge_admin
+  ridge_api
   ridge_bench
   ridge_client
   ridge_config

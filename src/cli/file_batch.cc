@@ -37,10 +37,6 @@ Error make_type_error(const Selection& selection, bool is_directory) {
   return {ErrorCode::kInvalidArgument, "not a regular file"};
 }
 
-Error make_same_file_error() {
-  return {ErrorCode::kRefused, "the source and the destination are the same file"};
-}
-
 bool is_outage(const Error& error) {
   return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
 }
@@ -190,21 +186,6 @@ Status FileBatch::check_store_operand(const Operand& operand) {
   return make_error(ErrorCode::kInvalidArgument,
                     "the mount belongs to another cluster; pass --config with a key of the cluster of {}",
                     operand.mount_config_path);
-}
-
-Task<Result<StoreEntry>> FileBatch::find_symlink_target(Operand operand, InodeId symlink_id) {
-  Result<StoreEntry> entry = co_await find_entry(operand, SymlinkMode::kFollow);
-  if (!entry.has_error_code(ErrorCode::kNotFound) || !operand.has_store_prefix()) co_return entry;
-  RIDGE_CO_ASSIGN(const InodeReply symlink,
-                  co_await session_->get_namespace().get_inode(session_->get_credentials(), symlink_id));
-  if (!symlink.symlink_target.starts_with('/')) co_return entry;
-  co_return co_await find_entry(co_await parse_operand(symlink.symlink_target), SymlinkMode::kFollow);
-}
-
-Task<Status> FileBatch::check_distinct_files(Operand source, InodeId source_id, InodeId destination_id) {
-  const Result<StoreEntry> target = co_await find_symlink_target(std::move(source), source_id);
-  if (!target) co_return is_outage(target.error()) ? target.error() : Status();
-  co_return target->attributes.inode_id == destination_id ? make_same_file_error() : Status();
 }
 
 Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode symlink_mode) {

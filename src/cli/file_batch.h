@@ -43,7 +43,6 @@ struct Selection {
 
 // Returns the error for an operand that `selection` does not include.
 Error make_type_error(const Selection& selection, bool is_directory);
-Error make_same_file_error();
 // True if the cluster did not answer.
 bool is_outage(const Error& error);
 
@@ -97,9 +96,6 @@ class FileBatch {
   Task<Result<StoreEntry>> find_entry(Operand operand, SymlinkMode symlink_mode);
   // The same with `text`. It reports an error itself.
   Task<std::optional<StoreEntry>> resolve_operand(const Operand& operand, SymlinkMode symlink_mode);
-  // Fails if `source`, which has the inode `source_id` and may be a symbolic link, leads to the inode
-  // `destination_id` of the store. An absolute target counts both in the store and through a mount.
-  Task<Status> check_distinct_files(Operand source, InodeId source_id, InodeId destination_id);
 
   // Also stops the command if the error came from a cluster that is no longer reachable.
   Task<> report_failure(FileName name, Error error, Json fields = Json::object());
@@ -119,7 +115,6 @@ class FileBatch {
   Task<> handle_signals();
   Task<> enforce_timeout(Duration timeout);
   Task<ExitCode> finish();
-  Task<Result<StoreEntry>> find_symlink_target(Operand operand, InodeId symlink_id);
   Task<> visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor);
   Task<> visit_entry(StoreEntry entry, const EntryVisitor& visitor);
   Task<> walk_directory(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor);

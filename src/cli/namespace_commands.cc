@@ -1,5 +1,6 @@
 // mkdir, mv, rm and policy.
 
+#include "api/symlink_referents.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 
@@ -120,28 +121,17 @@ class Mover {
     if (!directory_id_) {
       RIDGE_CO_ASSIGN(new_link, co_await resolver.resolve_link(new_path));
     }
-    RIDGE_CO_TRY(co_await check_symlink_target_survives(source, link, new_link));
+    Session& session = batch_.get_session();
+    RIDGE_CO_TRY(co_await check_rename_keeps_referent(session.get_namespace(), session.get_credentials(),
+                                                      link, new_link,
+                                                      source.has_store_prefix() ? "" : source.text));
     if (!arguments_.is_dry_run) {
-      Session& session = batch_.get_session();
       const RenameMode mode = arguments_.should_keep_existing ? RenameMode::kNoReplace : RenameMode::kReplace;
       RIDGE_CO_TRY(co_await session.get_namespace().rename(session.get_credentials(), link, new_link, mode));
     }
     batch_.get_report().add_success(get_file_name(source), "moved to ridge:" + new_path,
                                     {{"new_path", new_path}});
     co_return {};
-  }
-
-  Task<Status> check_symlink_target_survives(const Operand& source, const Link& link, const Link& new_link) {
-    NamespaceClient& names = batch_.get_session().get_namespace();
-    const Credentials& credentials = batch_.get_session().get_credentials();
-    RIDGE_CO_ASSIGN(const InodeReply entry,
-                    co_await names.lookup_entry(credentials, link.directory_id, link.name));
-    if (entry.attributes.type != FileType::kSymlink) co_return {};
-    const Result<InodeReply> replaced =
-        co_await names.lookup_entry(credentials, new_link.directory_id, new_link.name);
-    if (!replaced) co_return replaced.has_error_code(ErrorCode::kNotFound) ? Status() : replaced.error();
-    co_return co_await batch_.check_distinct_files(source, entry.attributes.inode_id,
-                                                   replaced->attributes.inode_id);
   }
 
   FileBatch& batch_;

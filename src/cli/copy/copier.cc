@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/symlink_referents.h"
 #include "cli/copy/endpoint.h"
 #include "cli/mount_table.h"
 
@@ -187,22 +188,55 @@ class Copier {
         item.target.path, is_symlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
     if (!target) co_return is_outage(target.error()) ? target.error() : Status();
     if (has_one_endpoint && target->is_same_file(source)) co_return make_same_file_error();
-    if (is_symlink && has_one_endpoint && item.endpoint == local_.get()) {
-      const Result<CopyNode> referent = co_await local_->get_node(source.location.path, SymlinkMode::kFollow);
-      if (referent && target->is_same_file(*referent)) co_return make_same_file_error();
-    }
+    if (is_symlink) co_return co_await check_symlink_keeps_referent(item, *target);
     // The inode numbers of a mount are those of its store.
     const InodeId target_id = target->attributes.inode_id;
-    if (!is_in_some_store(destination_.endpoint, *target) ||
-        (!is_symlink && target_id != source.attributes.inode_id))
-      co_return {};
-    if (destination_.endpoint == local_.get() &&
-        (co_await batch_.parse_operand(item.target.path)).mount_cluster_id !=
-            batch_.get_session().get_connection().get_map()->cluster_id)
-      co_return {};
-    co_return co_await batch_.check_distinct_files(
+    if (target_id != source.attributes.inode_id || !co_await is_in_own_store(*target)) co_return {};
+    const Result<StoreEntry> entry = co_await batch_.find_entry(
         co_await batch_.parse_operand(format_path(item.endpoint, source.location.path)),
-        source.attributes.inode_id, target_id);
+        SymlinkMode::kFollow);
+    if (!entry) co_return is_outage(entry.error()) ? entry.error() : Status();
+    co_return entry->attributes.inode_id == target_id ? make_same_file_error() : Status();
+  }
+
+  Task<bool> is_in_own_store(const CopyNode& target) {
+    if (destination_.endpoint == store_.get()) co_return true;
+    if (!is_in_some_store(destination_.endpoint, target)) co_return false;
+    co_return (co_await batch_.parse_operand(target.location.path)).mount_cluster_id ==
+        batch_.get_session().get_connection().get_map()->cluster_id;
+  }
+
+  Task<Status> check_symlink_keeps_referent(const CopyItem& item, const CopyNode& target) {
+    RIDGE_CO_ASSIGN(SymlinkReferents referents, co_await find_source_referents(item));
+    if (item.endpoint == local_.get()) referents.local_paths.push_back(item.source.location.path);
+    if (co_await is_in_own_store(target))
+      co_return co_await check_not_referent(std::move(referents), target.attributes.inode_id);
+    for (const std::string& path : referents.local_paths) {
+      const Result<CopyNode> referent = co_await local_->get_node(path, SymlinkMode::kFollow);
+      if (referent && referent->is_same_file(target)) co_return make_same_file_error();
+    }
+    co_return {};
+  }
+
+  Task<Result<SymlinkReferents>> find_source_referents(const CopyItem& item) {
+    std::string path = item.source.location.path;
+    RIDGE_CO_ASSIGN(std::string target, co_await item.endpoint->read_symlink(item.source));
+    const Operand operand = co_await batch_.parse_operand(format_path(item.endpoint, path));
+    Link link{kRootInode};
+    if (batch_.check_store_operand(operand)) {
+      RIDGE_CO_ASSIGN(link, co_await batch_.get_resolver().resolve_link(operand.store_path));
+    } else {
+      // Outside the store, only an absolute target in the chain can name a path of the store.
+      for (size_t symlink_count = 1; !target.starts_with('/'); ++symlink_count) {
+        path = get_parent_prefix(path).append(target);
+        const Result<std::string> next_target = co_await local_->read_symlink({{path}});
+        if (!next_target || symlink_count == kMaxFollowedSymlinkCount) co_return SymlinkReferents();
+        target = *next_target;
+      }
+    }
+    Session& session = batch_.get_session();
+    co_return co_await find_symlink_referents(session.get_namespace(), session.get_credentials(),
+                                              link.directory_id, std::move(target));
   }
 
   Task<> copy_file(CopyItem item, Semaphore::Permit) {

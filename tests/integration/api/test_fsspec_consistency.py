@@ -6,6 +6,8 @@ import errno
 import itertools
 import multiprocessing
 import os
+import pathlib
+import random
 
 import pytest
 
@@ -163,3 +165,59 @@ def test_chained_renames_run_in_order(fs, store_directory):
     fs.pipe({path: path.encode() for path in paths[1:]})
     fs.mv(paths[1:], paths[:-1])
     assert fs.cat(paths[:-1]) == {new_path: path.encode() for new_path, path in itertools.pairwise(paths)}
+
+
+@pytest.mark.parametrize("name", ["q?", "q*", "q[.]", "q[?"])
+@pytest.mark.parametrize("pattern", ["*", "?", "**"])
+def test_existing_directory_in_pattern_is_literal(fs, store_directory, name, pattern):
+    sibling_paths = [f"{store_directory}/{sibling}/a" for sibling in ("q.", "q[.", "qx")]
+    fs.pipe(dict.fromkeys([*sibling_paths, f"{store_directory}/{name}/a"], b""))
+    with pytest.raises(FileNotFoundError):
+        fs.rm(f"{store_directory}/{name}/missing")
+    fs.rm(f"{store_directory}/{name}/{pattern}", recursive=True)
+    assert fs.find(store_directory) == sibling_paths
+
+
+def test_negated_set_does_not_remove_its_members(fs, store_directory):
+    fs.pipe({f"{store_directory}/{name}": b"" for name in ("a1", "b1")})
+    with contextlib.suppress(NotImplementedError):
+        fs.rm(f"{store_directory}/[!a]*")
+    assert fs.exists(f"{store_directory}/a1")
+
+
+@pytest.mark.parametrize("source", ["/proc/version", "/proc/self/smaps", "/sys/devices/system/cpu/possible"])
+def test_upload_does_not_trust_reported_size(fs, path, source):
+    expected = pathlib.Path(source).read_bytes()
+    assert os.path.getsize(source) != len(expected)
+    fs.put_file(source, path)
+    if source.endswith("smaps"):  # It changes, and needs many reads.
+        assert fs.size(path) > len(expected) / 2 and fs.cat(path).splitlines()[-1].startswith(b"VmFlags")
+    else:
+        assert fs.cat(path) == expected
+
+
+def call_file_method(file, method, arguments):
+    try:
+        return getattr(file, method)(*arguments)
+    except OSError:
+        return OSError
+
+
+@pytest.mark.parametrize("block_size", [None, 0, 16])
+@pytest.mark.parametrize("mode", ["a+b", "ab", "r+b", "w+b"])
+def test_random_calls_match_local_file(fs, path, tmp_path, mode, block_size):
+    local_path = tmp_path / "file"
+    for seed in range(30):
+        generator = random.Random(seed)
+        local_path.write_bytes(generator.randbytes(40))
+        fs.pipe(path, local_path.read_bytes())
+        with (fs.open(path, mode, block_size=block_size) as file,
+              open(local_path, mode, MIB if block_size is None else block_size) as local_file):
+            for _ in range(30):
+                count = generator.randrange(50)
+                call = generator.choice([
+                    ("seek", [count]), ("seek", [count - 25, os.SEEK_CUR]), ("seek", [-count, os.SEEK_END]),
+                    ("read", [count]), ("read", []), ("readline", []), ("tell", []), ("flush", []),
+                    ("write", [generator.randbytes(count)]), ("truncate", [count]), ("truncate", [])])
+                assert call_file_method(file, *call) == call_file_method(local_file, *call), (seed, call)
+        assert fs.cat(path) == local_path.read_bytes(), seed
