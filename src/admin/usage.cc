@@ -18,6 +18,7 @@ Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnectio
       request.first_user_id = uint64_t{page.owners.back().user_id} + 1;
     }
   }
+  for (auto& [user_id, usage] : usages) usage = usage.get_saturated_counts();
   co_return usages;
 }
 

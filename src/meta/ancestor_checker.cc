@@ -17,6 +17,11 @@ constexpr size_t kMaxCachedDirectoryCount = 16384;
 
 Task<Status> AncestorChecker::check_reachability(const Caller& caller, InodeId inode_id) {
   if (!caller.is_user_key || is_privileged(caller) || inode_id == kRootInode) co_return {};
+  if (co_await check_parents(caller, inode_id, /*may_use_cache=*/true)) co_return {};
+  co_return co_await check_parents(caller, inode_id, /*may_use_cache=*/false);
+}
+
+Task<Status> AncestorChecker::check_parents(const Caller& caller, InodeId inode_id, bool may_use_cache) {
   absl::InlinedVector<InodeId, 1> parent_ids;
   if (get_shard_id(inode_id) == shard_.get_id()) {
     // A link or rename that has returned may still be only prepared on this shard.
@@ -33,7 +38,7 @@ Task<Status> AncestorChecker::check_reachability(const Caller& caller, InodeId i
   if (parent_ids.empty()) {
     // It is a partitioned directory of another shard, or a prepared mkdir is about to create it, or it is
     // gone.
-    const Result<Attributes> attributes = co_await get_directory(inode_id, true);
+    const Result<Attributes> attributes = co_await get_directory(inode_id, may_use_cache);
     RIDGE_CO_TRY(attributes);
     if (attributes->type == FileType::kDirectory) {
       parent_ids.push_back(attributes->parent_id);
@@ -50,11 +55,9 @@ Task<Status> AncestorChecker::check_reachability(const Caller& caller, InodeId i
     }
   }
   Status status;
-  for (const bool may_use_cache : {true, false}) {
-    for (const InodeId parent_id : parent_ids) {
-      status = co_await check_path(caller, parent_id, may_use_cache);
-      if (status) co_return {};
-    }
+  for (const InodeId parent_id : parent_ids) {
+    status = co_await check_path(caller, parent_id, may_use_cache);
+    if (status) co_return {};
   }
   co_return status;
 }

@@ -23,6 +23,7 @@ class AncestorChecker {
     TimePoint expiry_time;
   };
 
+  Task<Status> check_parents(const Caller& caller, InodeId inode_id, bool may_use_cache);
   // Checks search permission on the directory and on every directory above it.
   Task<Status> check_path(const Caller& caller, InodeId directory_id, bool may_use_cache);
   Task<Result<Attributes>> get_directory(InodeId directory_id, bool may_use_cache);

@@ -30,10 +30,25 @@ Status IntentLocks::check_entry(const std::string& key) {
   return {};
 }
 
-Status IntentLocks::check_entry_range(const std::string& begin_key, const std::string& end_key) {
-  const auto first = entry_keys_.lower_bound(begin_key);
-  if (first != entry_keys_.end() && *first < end_key) return request_wait(kLockedReason);
+Status IntentLocks::check_entry_range(const std::string& begin_key, const std::string& end_key,
+                                      uint64_t last_lock_sequence) {
+  for (auto lock = entry_keys_.lower_bound(begin_key); lock != entry_keys_.end() && lock->first < end_key;
+       ++lock) {
+    if (lock->second <= last_lock_sequence) return request_wait(kLockedReason);
+  }
   return {};
+}
+
+std::shared_ptr<void> IntentLocks::register_waiting_listing(InodeId directory_id) {
+  absl::erase_if(waiting_listings_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<void> registration = waiting_listings_[directory_id].lock();
+  if (!registration) waiting_listings_[directory_id] = registration = std::make_shared<InodeId>(directory_id);
+  return registration;
+}
+
+bool IntentLocks::has_waiting_listing(InodeId directory_id) const {
+  const auto listing = waiting_listings_.find(directory_id);
+  return listing != waiting_listings_.end() && !listing->second.expired();
 }
 
 void IntentLocks::set_inode_lock(InodeId inode_id, bool is_locked) {
@@ -46,7 +61,7 @@ void IntentLocks::set_inode_lock(InodeId inode_id, bool is_locked) {
 
 void IntentLocks::set_entry_lock(const std::string& key, bool is_locked) {
   if (is_locked) {
-    entry_keys_.insert(key);
+    entry_keys_.emplace(key, ++last_lock_sequence_);
   } else if (entry_keys_.erase(key) > 0) {
     released_.notify_all();
   }

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -27,8 +29,14 @@ class IntentLocks {
  public:
   Status check_inode(InodeId inode_id);
   Status check_entry(const std::string& key);
-  // Checks the entries with a key in [begin_key, end_key), also those that do not exist yet.
-  Status check_entry_range(const std::string& begin_key, const std::string& end_key);
+  // Checks the entries with a key in [begin_key, end_key), also those that do not exist yet. It ignores the
+  // locks that were set after get_last_lock_sequence() returned `last_lock_sequence`.
+  Status check_entry_range(const std::string& begin_key, const std::string& end_key,
+                           uint64_t last_lock_sequence = UINT64_MAX);
+  uint64_t get_last_lock_sequence() const { return last_lock_sequence_; }
+  // has_waiting_listing() holds while a result exists. No further entry of the directory is locked then.
+  std::shared_ptr<void> register_waiting_listing(InodeId directory_id);
+  bool has_waiting_listing(InodeId directory_id) const;
   bool is_inode_locked(InodeId inode_id) const { return inode_ids_.contains(inode_id); }
   bool has_inode_locks() const { return !inode_ids_.empty(); }
   std::vector<InodeId> list_locked_inodes() const;
@@ -47,7 +55,9 @@ class IntentLocks {
 
  private:
   absl::flat_hash_set<InodeId> inode_ids_;
-  absl::btree_set<std::string> entry_keys_;
+  absl::btree_map<std::string, uint64_t> entry_keys_;  // With the sequence number of each lock.
+  uint64_t last_lock_sequence_ = 0;
+  absl::flat_hash_map<InodeId, std::weak_ptr<void>> waiting_listings_;
   bool has_wait_request_ = false;
   Condition released_;
 };

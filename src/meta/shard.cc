@@ -88,6 +88,10 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
       caller.writable_inode_id = subject_id;
     else
       precondition = co_await check_reachability(caller, subject_id);
+    // The directory of an open file may have been removed.
+    if (precondition.has_error_code(ErrorCode::kStaleHandle) &&
+        header.open_capability == capabilities_.issue_lookup_capability(identity, subject_id))
+      precondition = {};
   }
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_TRY(precondition);

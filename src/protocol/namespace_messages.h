@@ -53,7 +53,7 @@ struct InodeReply {
   InodeId first_reserved_id{};  // After CreateRequest::should_reserve_ids, if a file was created.
   bool has_no_xattrs = false;   // Set only with a lease.
   // For a user key that opens the file for writing. With it, later changes of permissions do not refuse its
-  // saves.
+  // saves. After another open, it only keeps the file reachable once its directory is removed.
   uint64_t open_capability = 0;
 };
 

@@ -16,16 +16,25 @@ inline constexpr size_t kMaxQuotaCount = 16384;
 
 // The operators wrap around, so a Usage can also be a negative difference.
 struct Usage {
-  uint64_t byte_count = 0;  // The sum of the sizes of the regular files.
-  uint64_t file_count = 0;  // Inodes of all types.
+  uint64_t byte_count = 0;      // The sum of the sizes of the regular files.
+  uint64_t file_count = 0;      // Inodes of all types.
+  int64_t byte_count_high = 0;  // Bits 64 to 127 of `byte_count`. 16 files of the maximum size reach them.
+  int64_t orphan_count =
+      0;  // Files without a name. They keep the counter of their directory, with its trees.
 
   bool operator==(const Usage&) const = default;
   Usage operator+(Usage other) const {
-    return {byte_count + other.byte_count, file_count + other.file_count};
+    const bool has_carry = byte_count + other.byte_count < byte_count;
+    return {byte_count + other.byte_count, file_count + other.file_count,
+            byte_count_high + other.byte_count_high + int64_t{has_carry}, orphan_count + other.orphan_count};
   }
   Usage operator-(Usage other) const {
-    return {byte_count - other.byte_count, file_count - other.file_count};
+    const bool has_borrow = byte_count < other.byte_count;
+    return {byte_count - other.byte_count, file_count - other.file_count,
+            byte_count_high - other.byte_count_high - int64_t{has_borrow}, orphan_count - other.orphan_count};
   }
+  // Returns the two members that have limits. `byte_count` saturates at UINT64_MAX.
+  Usage get_saturated_counts() const { return {byte_count_high > 0 ? UINT64_MAX : byte_count, file_count}; }
   void operator+=(Usage other) { *this = *this + other; }
 };
 

@@ -37,7 +37,8 @@ CapabilityAuthority::CapabilityAuthority(const ClusterSecret& cluster_secret) {
 void CapabilityAuthority::add_ciphers(uint32_t secret_generation, const Secret& secret) {
   ciphers_.push_back({secret_generation, create_cipher(compute_hmac(secret, "ridge read capability", {})),
                       create_cipher(compute_hmac(secret, "ridge write capability", {})),
-                      create_cipher(compute_hmac(secret, "ridge open capability", {}))});
+                      create_cipher(compute_hmac(secret, "ridge open capability", {})),
+                      create_cipher(compute_hmac(secret, "ridge lookup capability", {}))});
 }
 
 // The message is always exactly one block, for which CBC-MAC is one encryption.
@@ -66,6 +67,10 @@ uint64_t CapabilityAuthority::issue_write_capability(const Identity& holder, Gra
 
 uint64_t CapabilityAuthority::issue_open_capability(const Identity& holder, InodeId inode_id) const {
   return compute_mac(holder, &Ciphers::open_cipher, to_integer(inode_id));
+}
+
+uint64_t CapabilityAuthority::issue_lookup_capability(const Identity& holder, InodeId inode_id) const {
+  return compute_mac(holder, &Ciphers::lookup_cipher, to_integer(inode_id));
 }
 
 Status CapabilityAuthority::verify_read_capability(const Identity& holder, BlobId blob_id,

@@ -24,6 +24,8 @@ class CapabilityAuthority {
   uint64_t issue_write_capability(const Identity& holder, GrantId grant_id) const;
   // It proves to a shard that the holder has opened the file for writing.
   uint64_t issue_open_capability(const Identity& holder, InodeId inode_id) const;
+  // It proves to a shard that the holder could search the directories above the file.
+  uint64_t issue_lookup_capability(const Identity& holder, InodeId inode_id) const;
 
   // These return kPermissionDenied.
   Status verify_read_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
@@ -37,6 +39,7 @@ class CapabilityAuthority {
     Cipher read_cipher;
     Cipher write_cipher;
     Cipher open_cipher;
+    Cipher lookup_cipher;
   };
 
   void add_ciphers(uint32_t secret_generation, const Secret& secret);

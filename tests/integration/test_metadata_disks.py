@@ -100,6 +100,11 @@ def test_full_disk_warns_refuses_files_and_allows_deletion(
             in cluster.run("mkdir", f"ridge:/{os.urandom(8).hex()}", exit_code=None).stderr,
             "new directories are refused",
         )
+        mount_point = cluster.mount()
+        with pytest.raises(OSError, match="No space left"):
+            os.setxattr(mount_point / "contents", "user.name", b"value")
+        with pytest.raises(OSError, match="No space left"):
+            os.link(mount_point / "contents", mount_point / "link")
         cluster.run_local("kill", "meta-0")
         cluster.run_local("start", "meta-0")
         cluster.run("rm", "-r", "ridge:/files")

@@ -95,9 +95,11 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
-  // The requests for the file carry `capability` until its last reference is removed.
-  void set_open_capability(InodeId inode_id, uint64_t capability) {
-    open_capabilities_[inode_id] = capability;
+  // The requests for the file carry `capability` until its last reference is removed. One for writing takes
+  // precedence.
+  void set_open_capability(InodeId inode_id, uint64_t capability, bool is_for_writing) {
+    if (capability != 0 && (is_for_writing || !open_capabilities_.contains(inode_id)))
+      open_capabilities_[inode_id] = capability;
   }
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();

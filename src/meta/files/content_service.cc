@@ -20,6 +20,7 @@ constexpr size_t kMaxListedGrantCount = 4096;
 // The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
 constexpr uint64_t kMaxParkedLoadPercent = 400;
 constexpr Duration kResyncRequestTime = 5s;
+constexpr Duration kMarkReservationTimeout = 5s;
 
 // Returns the blobs of `write`, sorted by id.
 Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
@@ -370,8 +371,24 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
 
 Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& identity,
                                                                MarkUnsavedRequest request) {
+  QuotaEnforcer& quotas = state_.shard.get_quotas();
+  const auto check_quota = [&](Transaction& transaction) -> Status {
+    RIDGE_ASSIGN(const Inode inode, state_.shard.get_inodes().load_file(transaction, request.inode_id));
+    const RangeList& ranges = request.write.ranges;
+    const uint64_t append_offset =
+        std::max(inode.contents.layout.size, ranges.empty() ? 0 : ranges.back().end);
+    return quotas.check_size(transaction, inode, append_offset + request.write.appended_byte_count);
+  };
+  co_await with_timeout(kMarkReservationTimeout, quotas.reserve_for_check(check_quota));
+  bool exceeds_quota = false;
   const auto change = [&](LayoutEditor& editor, const InodeContents& contents) {
-    return mark_unsaved_write(editor, contents.layout, contents.save_history, request.write);
+    UnsavedWrite write = request.write;
+    if (exceeds_quota && is_valid_range_list(write.ranges)) {
+      // One lost byte stands for the whole extension.
+      write.ranges = subtract_ranges(write.ranges, RangeList{ByteRange{contents.layout.size, UINT64_MAX}});
+      write.appended_byte_count = 1;
+    }
+    return mark_unsaved_write(editor, contents.layout, contents.save_history, std::move(write));
   };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,
@@ -380,6 +397,7 @@ Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& i
           if (load_percent >= kFullRecordLoadPercent)
             return make_error(ErrorCode::kTooLarge, "the record of chunk {} is at its size limit", index);
         }
+        exceeds_quota = !check_quota(context.transaction) && quotas.take_demand();
         return apply_change(context, request.inode_id, change);
       });
 }

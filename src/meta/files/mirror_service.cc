@@ -234,15 +234,17 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
   return mirror_ids;
 }
 
-Status MirrorService::check_split_quota(Transaction& transaction, const Inode& inode,
+Status MirrorService::check_split_quota(Transaction& transaction, const Inode& inode, MirrorId mirror_id,
                                         const Inode& new_inode) {
-  return state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode),
-                                                {inode.contents.layout.size, 1});
+  // A stale mirror has its own size. The layout editor refuses an unknown `mirror_id`.
+  const Mirror* mirror = find_mirror(inode.contents.layout, mirror_id);
+  if (mirror == nullptr) return {};
+  return state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode), {mirror->size, 1});
 }
 
 Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                                  std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode) {
-  RIDGE_TRY(check_split_quota(transaction, inode, new_inode));
+  RIDGE_TRY(check_split_quota(transaction, inode, mirror_id, new_inode));
   FileEdit edit(state_, transaction, inode);
   FileEdit new_edit(state_, transaction, new_inode);
   RIDGE_ASSIGN(new_inode.contents.layout,
@@ -314,7 +316,7 @@ Task<Status> MirrorService::check_split_destination(const Identity& identity,
   bool is_accepted = false;
   const auto check_quota = [&](RequestContext& context, Inode& new_inode) -> Result<std::string> {
     RIDGE_ASSIGN(const Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
-    RIDGE_TRY(check_split_quota(context.transaction, inode, new_inode));
+    RIDGE_TRY(check_split_quota(context.transaction, inode, request.change.mirror_id, new_inode));
     is_accepted = true;
     return Error{ErrorCode::kBusy, "a dry run creates no file"};
   };

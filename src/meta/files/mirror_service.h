@@ -35,7 +35,8 @@ class MirrorService {
   Result<ChangeMirrorsReply> decide_change(RequestContext& context, const ChangeMirrorsRequest& request,
                                            const Confirmation& confirmation, Inode* new_inode);
   Task<Status> check_split_destination(const Identity& identity, const ChangeMirrorsRequest& request);
-  Status check_split_quota(Transaction& transaction, const Inode& inode, const Inode& new_inode);
+  Status check_split_quota(Transaction& transaction, const Inode& inode, MirrorId mirror_id,
+                           const Inode& new_inode);
   Status split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                     std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode);
   Result<EmptyReply> restore_snapshot(RequestContext& context, InodeId inode_id);

@@ -46,11 +46,16 @@ Status check_new_hard_link(const Inode& inode) {
   return {};
 }
 
-Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& inode, const Link& link) {
+Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& inode,
+                        const LinkChange& change) {
+  const Link& link = *change.added_link;
   QuotaEnforcer& quotas = shard.get_quotas();
   if (inode.links.empty()) RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
   const Charge charge = get_charge(inode);
-  return quotas.check_growth(transaction, link.directory_id, charge.usage, charge.directory_id);
+  // Neither the trees that count the file nor those that already have this link grow.
+  return quotas.check_growth(
+      transaction, link.directory_id, charge.usage,
+      {charge.directory_id, change.removed_link ? change.removed_link->directory_id : InodeId{}});
 }
 
 Status check_change(Namespace& services, RequestContext& context, const LinkChange& change) {
@@ -62,7 +67,7 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
   }
   RIDGE_TRY(inode);
   if (change.added_link && !inode->directory)
-    RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, *change.added_link));
+    RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
   if (!change.removed_link) return check_new_hard_link(*inode);
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
   const bool changes_parent = inode->directory && change.added_link &&

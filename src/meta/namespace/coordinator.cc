@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMaxConflictRetryDuration = 5s;
 // Bounds how long the shards that did prepare hold their locks for one that is unavailable.
 constexpr Duration kPrepareTimeout = 10s;
+constexpr Duration kDirectoryMoveQueueTimeout = 20s;
+constexpr size_t kMinChangeFlagLimit = 64;
 
 std::string make_decision_key(const TransactionId& id) {
   return make_key(KeyPrefix::kCommitDecision, id.term, id.sequence);
@@ -25,10 +27,13 @@ bool is_unanswered(const Status& status) {
   return status.has_error_code(ErrorCode::kTimeout) || status.has_error_code(ErrorCode::kUnreachable);
 }
 
-Status check_observed_entry(Namespace& services, RequestContext& context, const EntryChange& observed) {
+Task<Semaphore::Permit> acquire_permit(Semaphore& semaphore) { co_return co_await semaphore.acquire(); }
+
+Status check_observed_entry(Namespace& services, RequestContext& context, const Plan& plan) {
+  const EntryChange& observed = *plan.observed_entry;
   const Result<NameSlot> slot = find_name(services, context, observed.link.directory_id, observed.link.name);
   if (!slot) return refuse_to_wait(services.shard, slot.error());
-  if (slot->entry.inode_id == observed.expected_id) return {};
+  if (slot->entry.inode_id == observed.expected_id && !*plan.is_observed_entry_changed) return {};
   return make_error(ErrorCode::kConflict, "{} changed while the operation was planned",
                     quote_name(observed.link.name));
 }
@@ -91,11 +96,13 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
 
 Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
                                                 const Status& preparation, RequestBody<std::string> decide) {
+  for (const InodeId inode_id : plan.read_inode_ids) services_.shard.get_leases().record_read(inode_id);
   const auto own_changes = plan.changes.find(services_.shard.get_id());
   const bool has_own_changes = own_changes != plan.changes.end();
-  // An EntryChange makes the same check.
+  // An error or an empty plan rests on reads of other shards that hold no locks. They are consistent with the
+  // request's own name only if it was constant meanwhile.
   if (plan.observed_entry && (!preparation || !has_own_changes)) {
-    RIDGE_TRY(check_observed_entry(services_, context, *plan.observed_entry));
+    RIDGE_TRY(check_observed_entry(services_, context, plan));
   }
   const Status own_status =
       has_own_changes ? check_changes(services_, context, own_changes->second) : Status{};
@@ -109,7 +116,27 @@ Result<std::string> Coordinator::decide_attempt(RequestContext& context, Attempt
   return reply;
 }
 
+void Coordinator::observe_entry(Plan& plan, const Link& link, InodeId inode_id) {
+  if (change_flags_by_entry_key_.size() >= change_flag_limit_) {
+    absl::erase_if(change_flags_by_entry_key_,
+                   [](const auto& entry) { return entry.second.use_count() == 1; });
+    change_flag_limit_ = kMinChangeFlagLimit + 2 * change_flags_by_entry_key_.size();
+  }
+  std::shared_ptr<bool>& is_changed = change_flags_by_entry_key_[make_entry_key(link)];
+  if (!is_changed) is_changed = std::make_shared<bool>(false);
+  plan.observed_entry = {link, inode_id};
+  plan.is_observed_entry_changed = is_changed;
+}
+
+void Coordinator::record_entry_change(const std::string& entry_key) {
+  if (const auto node = change_flags_by_entry_key_.extract(entry_key)) *node.mapped() = true;
+}
+
 Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
+  std::optional<Semaphore::Permit> permit =
+      co_await with_timeout(kDirectoryMoveQueueTimeout, acquire_permit(directory_move_queue_));
+  if (!permit) co_return Error{ErrorCode::kConflict, "earlier directory moves are still queued"};
+  plan.directory_move_permit = std::move(*permit);
   plan.directory_move_lock_id = start_transaction();
   uint64_t token = 0;
   Status status;
@@ -125,11 +152,24 @@ Task<Status> Coordinator::prepare(Attempt& attempt, Plan& plan, Duration timeout
   }
   if (attempt.participants.empty()) co_return {};
   attempt.id = start_transaction();
+  const Status status = co_await prepare_remaining_shards(attempt, plan, timeout);
+  if (status || status.has_error_code(ErrorCode::kConflict) || is_unanswered(status)) co_return status;
+  // A refusal may concern an inode that did not have its name at that time. It is repeated under the name's
+  // lock.
+  const bool has_locked_name = std::ranges::any_of(attempt.participants, [&](const PreparedShard& shard) {
+    return shard.token != 0 && !plan.changes.at(shard.shard_id).entry_changes.empty();
+  });
+  if (!has_locked_name) co_return status;
+  co_return co_await prepare_remaining_shards(attempt, plan, timeout);
+}
+
+Task<Status> Coordinator::prepare_remaining_shards(Attempt& attempt, const Plan& plan, Duration timeout) {
   Status status;
   TaskGroup preparations;
   for (auto& [shard_id, token] : attempt.participants) {
-    preparations.spawn(prepare_shard(shard_id, {attempt.id, plan.caller, std::move(plan.changes[shard_id])},
-                                     timeout, token, status));
+    if (token != 0) continue;
+    preparations.spawn(prepare_shard(shard_id, {attempt.id, plan.caller, plan.changes.at(shard_id)}, timeout,
+                                     token, status));
   }
   co_await preparations.join();
   co_return status;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
@@ -18,6 +19,10 @@ struct Plan {
   // The request's own name, which is on this shard, as the planner saw it. Only `link` and `expected_id`
   // count. Even an error is returned only if the name has not changed since.
   std::optional<EntryChange> observed_entry;
+  std::shared_ptr<bool> is_observed_entry_changed;  // Also true if it was changed back.
+  // The inodes that the planner read. The reply waits for this shard's recalls of their leases.
+  absl::InlinedVector<InodeId, 2> read_inode_ids;
+  Semaphore::Permit directory_move_permit;
   std::optional<TransactionId> directory_move_lock_id;
 };
 
@@ -54,6 +59,9 @@ class Coordinator {
                                 ReplyBarrier* barrier = nullptr);
   // For a planner. No other directory changes its parent until the attempt ends.
   Task<Status> lock_directory_moves(Plan& plan);
+  // For a planner. Sets `plan.observed_entry`, and tracks changes of the name until the attempt ends.
+  void observe_entry(Plan& plan, const Link& link, InodeId inode_id);
+  void record_entry_change(const std::string& entry_key);
 
   // The steps of run(). After prepare(), whatever its result, call finish(): at once to abort, or once the
   // transaction that called record_decision() is committed.
@@ -65,6 +73,7 @@ class Coordinator {
 
  private:
   TransactionId start_transaction();
+  Task<Status> prepare_remaining_shards(Attempt& attempt, const Plan& plan, Duration timeout);
   Result<std::string> decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
                                      const Status& preparation, RequestBody<std::string> decide);
   Task<> prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
@@ -77,6 +86,9 @@ class Coordinator {
   Namespace& services_;
   uint64_t last_sequence_ = 0;
   absl::btree_set<TransactionId> undecided_ids_;
+  absl::flat_hash_map<std::string, std::shared_ptr<bool>> change_flags_by_entry_key_;
+  size_t change_flag_limit_ = 0;  // The count at which the flags of ended attempts are erased.
+  Semaphore directory_move_queue_{1};
   TaskGroup tasks_;
 };
 

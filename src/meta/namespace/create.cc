@@ -31,17 +31,6 @@ Status validate_request(const Namespace& services, const CreateRequest& request)
   return validate_policy(*request.policy, count_usable_domains(services.shard.get_map()));
 }
 
-Status check_metadata_space(const Shard& shard) {
-  const ClusterMap& map = shard.get_map();
-  for (const MetaNodeId node_id : map.shards[to_integer(shard.get_id())].replicas) {
-    const MetaNodeInfo& node = map.meta_nodes[to_integer(node_id) - 1];
-    if (node.disk_state != MetaDiskState::kFull) continue;
-    return make_error(ErrorCode::kNoSpace,
-                      "the metadata disk of {} is full; delete files, or enlarge that disk", node.name);
-  }
-  return {};
-}
-
 Inode make_inode(InodeId inode_id, FileType type, WallTime now) {
   return {.id = inode_id, .type = type, .access_time = now, .modification_time = now, .change_time = now};
 }
@@ -212,7 +201,7 @@ Task<Result<InodeReply>> create_by_plan(Namespace& services, const Identity& ide
 
 Task<Status> plan_named_file(Namespace& services, Plan& plan, const Link& link, SessionId session_id,
                              InodeId& inode_id) {
-  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan.caller, link));
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan, link));
   if (inspection.entry.exists()) co_return make_exists_error(link.name);
   inode_id = allocate_planned_id(services, session_id);
   plan_entry_change(services, plan, link, inspection, {inode_id, FileType::kRegular});
@@ -220,6 +209,17 @@ Task<Status> plan_named_file(Namespace& services, Plan& plan, const Link& link, 
 }
 
 }  // namespace
+
+Status check_metadata_space(const Shard& shard) {
+  const ClusterMap& map = shard.get_map();
+  for (const MetaNodeId node_id : map.shards[to_integer(shard.get_id())].replicas) {
+    const MetaNodeInfo& node = map.meta_nodes[to_integer(node_id) - 1];
+    if (node.disk_state != MetaDiskState::kFull) continue;
+    return make_error(ErrorCode::kNoSpace,
+                      "the metadata disk of {} is full; delete files, or enlarge that disk", node.name);
+  }
+  return {};
+}
 
 Task<Result<InodeReply>> handle_create(Namespace& services, const Identity& identity, CreateRequest& request,
                                        ReplyBarrier& barrier) {

@@ -57,6 +57,7 @@ Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId
 
 void write_name(Namespace& services, RequestContext& context, NameSlot slot, EntryRecord new_entry) {
   services.shard.get_leases().recall_name_leases(slot.directory->id, slot.entry.exists());
+  services.coordinator.record_entry_change(slot.key);
   if (new_entry.exists()) {
     context.transaction.put(std::move(slot.key), encode(new_entry));
   } else {
@@ -84,6 +85,12 @@ void scan_entries(Transaction& transaction, InodeId directory_id, PositionRange 
 Status check_entries_unlocked(Shard& shard, InodeId directory_id, PositionRange range) {
   return shard.get_intent_locks().check_entry_range(make_entry_key(directory_id, range.begin),
                                                     make_entry_key(directory_id, range.end));
+}
+
+Status check_directory_attributes(Shard& shard, const Inode& inode, uint64_t last_lock_sequence) {
+  if (!inode.directory) return {};
+  return shard.get_intent_locks().check_entry_range(make_entry_key(inode.id, 0),
+                                                    make_entry_key(inode.id, kEndCursor), last_lock_sequence);
 }
 
 Error make_exists_error(std::string_view name) {

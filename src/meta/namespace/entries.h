@@ -51,6 +51,9 @@ void scan_entries(Transaction& transaction, InodeId directory_id, PositionRange 
                   const EntryVisitor& visitor);
 // Returns kBusy if a prepared transaction is going to add or remove an entry in the range.
 Status check_entries_unlocked(Shard& shard, InodeId directory_id, PositionRange range = {});
+// Returns kBusy if a prepared transaction is going to change the times and counts of `inode`. A transaction
+// that was prepared after the request arrived, at `last_lock_sequence`, is ordered after the request.
+Status check_directory_attributes(Shard& shard, const Inode& inode, uint64_t last_lock_sequence = UINT64_MAX);
 
 Error make_exists_error(std::string_view name);
 Error make_is_directory_error(std::string_view name);

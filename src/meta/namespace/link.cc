@@ -22,7 +22,7 @@ Status check_link_target(const Caller& caller, const Attributes& target) {
 Task<Status> plan_link(Namespace& services, Plan& plan, const LinkRequest& request, Attributes& target) {
   const Link link{request.directory_id, request.name};
   RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(services, plan, link));
-  const Result<Attributes> attributes = co_await inspect_inode(services, request.target_id);
+  const Result<Attributes> attributes = co_await inspect_inode(services, plan, request.target_id);
   if (attributes.has_error_code(ErrorCode::kStaleHandle)) {
     co_return Error{ErrorCode::kNotFound, attributes.error().message};
   }
@@ -32,6 +32,8 @@ Task<Status> plan_link(Namespace& services, Plan& plan, const LinkRequest& reque
   RIDGE_CO_TRY(check_link_target(plan.caller, target));
   if (inspection.entry.is_directory()) co_return make_is_directory_error(link.name);
   if (inspection.entry.inode_id == target.inode_id) co_return {};
+  // The first name of a file completes its upload, and replaces its orphan record.
+  if (target.link_count > 0) RIDGE_CO_TRY(check_metadata_space(services.shard));
 
   ++target.link_count;
   target.change_time = get_runtime().get_wall_time();

@@ -17,9 +17,12 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
 }
 
 Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
-                                 InodeId inode_id, OpenOptions open) {
+                                 InodeId inode_id, OpenOptions open, uint64_t last_lock_sequence) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
   RIDGE_TRY(check_open(services, context, inode, open));
+  // Other shards read only owners and parents, possibly for the transaction that holds the lock.
+  if (context.session_id != SessionId{})
+    RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
   std::optional<LeaseGrant> lease;
   if (open.should_lease && (!inode.directory || (open.should_lease_directory &&
                                                  can_lease_directory(services.shard, context.caller, inode))))
@@ -59,11 +62,14 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
-  if (open.should_keep_open && (open.access & kWriteAccess) != 0 && context.caller.is_user_key) {
+  if (context.caller.is_user_key && open.access != 0) {
     Identity holder{.role = Role::kUser};
     holder.key_id = context.caller.key_id;
     holder.secret_generation = context.caller.secret_generation;
-    reply.open_capability = services.shard.get_capabilities().issue_open_capability(holder, inode.id);
+    const CapabilityAuthority& capabilities = services.shard.get_capabilities();
+    reply.open_capability = open.should_keep_open && (open.access & kWriteAccess) != 0
+                                ? capabilities.issue_open_capability(holder, inode.id)
+                                : capabilities.issue_lookup_capability(holder, inode.id);
   }
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
@@ -74,6 +80,7 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
 
 Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& identity, LookupRequest& request,
                                        ReplyBarrier& barrier) {
+  const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, request.directory_id, request.name));
     if (!slot.entry.exists()) {
@@ -85,9 +92,9 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
     // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
     if (!services.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;
     const bool is_remote = get_shard_id(slot.entry.inode_id) != services.shard.get_id();
-    Result<InodeReply> reply =
-        is_remote ? make_remote_reply(slot.entry)
-                  : load_and_open(services, identity, context, slot.entry.inode_id, request.open);
+    Result<InodeReply> reply = is_remote ? make_remote_reply(slot.entry)
+                                         : load_and_open(services, identity, context, slot.entry.inode_id,
+                                                         request.open, last_lock_sequence);
     if (!reply || !request.open.should_lease) return reply;
     if (auto lease = services.shard.get_leases().grant_lease(context, names_key)) {
       lease->covers_name = true;
@@ -102,9 +109,10 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
 
 Task<Result<InodeReply>> handle_get_inode(Namespace& services, const Identity& identity,
                                           GetInodeRequest request) {
+  const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
   co_return co_await services.shard.run_read<InodeReply>(
       identity, request.header, request.inode_id, [&](RequestContext& context) {
-        return load_and_open(services, identity, context, request.inode_id, request.open);
+        return load_and_open(services, identity, context, request.inode_id, request.open, last_lock_sequence);
       });
 }
 

@@ -48,4 +48,7 @@ inline InodeReply make_remote_reply(EntryRecord entry) {
 
 void erase_xattrs(Transaction& transaction, const Inode& inode);
 
+// Returns kNoSpace if the disk of one of the shard's replicas is full.
+Status check_metadata_space(const Shard& shard);
+
 }  // namespace ridge

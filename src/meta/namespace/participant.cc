@@ -1,6 +1,7 @@
 #include "meta/namespace/participant.h"
 
 #include "base/simulation_hooks.h"
+#include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/namespace.h"
 #include "meta/records.h"
@@ -9,6 +10,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kQueryInterval = 500ms;
+constexpr Duration kDirectoryMoveLockTimeout = 5s;
 // The store takes values of just under 16 MiB. Only the entries of a directory partition come near this.
 constexpr size_t kMaxRecordBytes = 15 * kMiB;
 
@@ -44,6 +46,11 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
       return PrepareReply{found->second.record.token};
     }
     RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
+    for (const EntryChange& change : request.changes.entry_changes) {
+      if (services_.shard.get_intent_locks().has_waiting_listing(change.link.directory_id))
+        return make_error(ErrorCode::kConflict, "directory inode {} is being listed",
+                          change.link.directory_id);
+    }
     RIDGE_TRY(check_changes(services_, context, request.changes));
     const uint64_t token = get_runtime().get_random()() | 1;
     PreparedRecord record{request.transaction_id, token, std::move(request.changes)};
@@ -60,6 +67,13 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
   Shard& shard = services_.shard;
   if (const AcknowledgementGate* gate = shard.get_acknowledgement_gate())
     RIDGE_CO_TRY(gate->check_admission());
+  // The directory move lock is the first that an operation takes, so waiting for it cannot deadlock.
+  Semaphore::Permit permit;
+  if (request.changes.locks_directory_moves && !prepared_.contains(request.transaction_id)) {
+    const TimePoint deadline = get_time() + kDirectoryMoveLockTimeout;
+    permit = co_await directory_move_queue_.acquire();
+    std::ignore = co_await shard.get_intent_locks().wait_for_inode(kDirectoryMoveLockId, deadline);
+  }
   RIDGE_CO_ASSIGN(const PrepareReply reply,
                   co_await shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare));
   if (AcknowledgementGate* gate = shard.get_acknowledgement_gate()) co_await gate->wait_before_vote();

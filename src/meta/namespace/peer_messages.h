@@ -97,7 +97,7 @@ struct PrepareReply {
 };
 
 // Checks the changes, and durably locks what they touch. Fails with kConflict, without waiting, if something
-// is locked or is not as expected. A retry returns the same token.
+// is locked or is not as expected. Only the directory move lock has a queue. A retry returns the same token.
 struct PrepareRequest {
   static constexpr MethodId kMethod = 450;
   static constexpr Role kMinimumRole = Role::kServer;

@@ -37,13 +37,14 @@ Task<Result<InspectEntryReply>> inspect_routed_entry(Namespace& services, const 
 
 Result<InspectEntryReply> inspect_own_entry(Namespace& services, Plan& plan, const Link& link) {
   Result<InspectEntryReply> inspection = inspect_local_entry(services, plan.caller, link);
-  if (inspection) plan.observed_entry = {link, inspection->entry.inode_id};
+  if (inspection) services.coordinator.observe_entry(plan, link, inspection->entry.inode_id);
   return inspection;
 }
 
-Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, const Caller& caller, const Link& link) {
+Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, Plan& plan, const Link& link) {
+  plan.read_inode_ids.push_back(link.directory_id);
   while (true) {
-    Result<InspectEntryReply> inspection = co_await inspect_routed_entry(services, caller, link);
+    Result<InspectEntryReply> inspection = co_await inspect_routed_entry(services, plan.caller, link);
     if (!inspection.has_error_code(ErrorCode::kWrongShard)) co_return inspection;
     services.router.mark_partitioned(link.directory_id);
   }
@@ -58,13 +59,14 @@ Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& services, const 
       });
 }
 
-Task<Result<Attributes>> inspect_inode(Namespace& services, InodeId inode_id) {
+Task<Result<Attributes>> inspect_inode(Namespace& services, Plan& plan, InodeId inode_id) {
   if (get_shard_id(inode_id) != services.shard.get_id()) {
     RIDGE_CO_ASSIGN(const InodeReply reply,
                     co_await services.shard.get_connection().call_shard(
                         get_shard_id(inode_id), GetInodeRequest{.inode_id = inode_id}));
     co_return reply.attributes;
   }
+  plan.read_inode_ids.push_back(inode_id);
   const BackgroundTransaction transaction(services.shard.get_leadership());
   const Result<Inode> inode = load_unlocked_inode(services.shard, *transaction, inode_id);
   if (!inode) co_return refuse_to_wait(services.shard, inode.error());
@@ -93,7 +95,7 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
         {.inode_id = inode_id, .removed_link = link, .requires_ownership = inspection.is_removal_restricted});
     co_return {};
   }
-  const Result<Attributes> directory = co_await inspect_inode(services, inode_id);
+  const Result<Attributes> directory = co_await inspect_inode(services, plan, inode_id);
   if (directory.has_error_code(ErrorCode::kStaleHandle)) {
     co_return Error{ErrorCode::kConflict, directory.error().message};
   }

@@ -10,8 +10,8 @@ namespace ridge {
 // Reads the request's own name, and records it in the plan. Returns kWrongShard if it is not on this shard.
 Result<InspectEntryReply> inspect_own_entry(Namespace& services, Plan& plan, const Link& link);
 // Reads a name on any shard.
-Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, const Caller& caller, const Link& link);
-Task<Result<Attributes>> inspect_inode(Namespace& services, InodeId inode_id);
+Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, Plan& plan, const Link& link);
+Task<Result<Attributes>> inspect_inode(Namespace& services, Plan& plan, InodeId inode_id);
 Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& services, const Identity& identity,
                                                      InspectEntryRequest request);
 

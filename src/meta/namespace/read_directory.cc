@@ -10,13 +10,15 @@ void add_local_attributes(Shard& shard, Transaction& transaction, DirectoryPage&
   for (DirectoryEntry& entry : page.entries) {
     if (get_shard_id(entry.inode_id) != shard.get_id()) continue;
     const Result<Inode> inode = load_unlocked_inode(shard, transaction, entry.inode_id);
-    if (inode) entry.attributes = get_attributes(*inode);
+    if (inode && check_directory_attributes(shard, *inode)) entry.attributes = get_attributes(*inode);
   }
   shard.get_intent_locks().take_wait_request();
 }
 
 Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
-                                const ReadDirectoryRequest& request) {
+                                const ReadDirectoryRequest& request,
+                                std::shared_ptr<void>& wait_registration) {
+  wait_registration.reset();
   if (request.cursor >= kEndCursor || request.entry_limit == 0 ||
       request.entry_limit > kMaxDirectoryPageSize) {
     return make_error(ErrorCode::kInvalidArgument, "cursor {} or entry_limit {} is out of range",
@@ -39,7 +41,12 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
     return true;
   };
   scan_entries(context.transaction, directory->id, {request.cursor, range.end}, add_entry);
-  RIDGE_TRY(check_entries_unlocked(services.shard, directory->id, {request.cursor, page.next_cursor}));
+  const Status status =
+      check_entries_unlocked(services.shard, directory->id, {request.cursor, page.next_cursor});
+  if (!status) {
+    wait_registration = services.shard.get_intent_locks().register_waiting_listing(directory->id);
+    return status.error();
+  }
   if (request.should_include_attributes) add_local_attributes(services.shard, context.transaction, page);
   return page;
 }
@@ -48,9 +55,10 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
 
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request) {
+  std::shared_ptr<void> wait_registration;
   co_return co_await services.shard.run_read<DirectoryPage>(
       identity, request.header, request.directory_id,
-      [&](RequestContext& context) { return read_page(services, context, request); });
+      [&](RequestContext& context) { return read_page(services, context, request, wait_registration); });
 }
 
 }  // namespace ridge

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kQuotaPublicationTimeout = 5s;
 
 // The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
-Task<Status> check_no_cycle(Namespace& services, InodeId moved_id, InodeId new_parent_id) {
+Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id) {
   absl::flat_hash_set<InodeId> visited_ids;
   for (InodeId ancestor_id = new_parent_id; ancestor_id != kRootInode;) {
     if (ancestor_id == moved_id) {
@@ -20,7 +20,7 @@ Task<Status> check_no_cycle(Namespace& services, InodeId moved_id, InodeId new_p
       co_return make_error(ErrorCode::kCorrupt, "directory inode {} is its own ancestor; run 'ridge fsck'",
                            ancestor_id);
     }
-    const Result<Attributes> ancestor = co_await inspect_inode(services, ancestor_id);
+    const Result<Attributes> ancestor = co_await inspect_inode(services, plan, ancestor_id);
     if (ancestor.has_error_code(ErrorCode::kStaleHandle))
       co_return Error{ErrorCode::kConflict, ancestor.error().message};
     RIDGE_CO_TRY(ancestor);
@@ -39,12 +39,12 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
       source.entry.is_directory() && request.directory_id != request.new_directory_id;
   if (moves_directory) RIDGE_CO_TRY(co_await services.coordinator.lock_directory_moves(plan));
   RIDGE_CO_ASSIGN(const InspectEntryReply destination,
-                  co_await inspect_entry(services, plan.caller, destination_link));
+                  co_await inspect_entry(services, plan, destination_link));
   if (destination.entry.exists() && request.mode != RenameMode::kReplace) {
     co_return make_exists_error(destination_link.name);
   }
   if (moves_directory)
-    RIDGE_CO_TRY(co_await check_no_cycle(services, source.entry.inode_id, request.new_directory_id));
+    RIDGE_CO_TRY(co_await check_no_cycle(services, plan, source.entry.inode_id, request.new_directory_id));
   if (destination.entry.inode_id == source.entry.inode_id) co_return {};
   RIDGE_CO_TRY(check_access(plan.caller, source.directory, kWriteAccess));
   RIDGE_CO_TRY(check_access(plan.caller, destination.directory, kWriteAccess));

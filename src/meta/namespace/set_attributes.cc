@@ -1,4 +1,5 @@
 #include "meta/audit_scope.h"
+#include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -85,8 +86,10 @@ Task<Result<InodeReply>> handle_set_attributes(Namespace& services, const Identi
   request.open.chunk_limit = 0;  // The reply is stored.
   const AuditScope audit_scope(services.shard, identity, request);
   bool needs_plan = false;
+  const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
   const auto set_attributes = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(Inode inode, load_changed_inode(services, context, request));
+    RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
     needs_plan = affects_other_partitions(request.change, inode);
     if (needs_plan) return Error{ErrorCode::kBusy, {}};
     return store_changed_inode(services, context, request, inode);

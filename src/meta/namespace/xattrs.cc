@@ -82,6 +82,7 @@ Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXat
                       "the extended attributes of inode {} would exceed {} bytes of names or {} bytes in all",
                       inode.id, kMaxXattrListSize, kMaxXattrTotalSize);
   }
+  if (total_size > inode.xattr_total_size) RIDGE_TRY(check_metadata_space(shard));
   if (request.value) {
     context.transaction.put(std::move(key), *request.value);
   } else {

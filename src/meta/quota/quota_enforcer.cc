@@ -16,15 +16,19 @@ constexpr Duration kMinReservationTime = 300ms;
 constexpr Duration kMaxPreparedChangeWait = 100ms;
 
 Usage get_maximum(Usage left, Usage right) {
-  return {std::max(left.byte_count, right.byte_count), std::max(left.file_count, right.file_count)};
+  return {std::max(left.get_saturated_counts().byte_count, right.get_saturated_counts().byte_count),
+          std::max(left.file_count, right.file_count)};
 }
 
-Usage get_minimum(Usage left, Usage right) { return left + right - get_maximum(left, right); }
+Usage get_minimum(Usage left, Usage right) {
+  return left.get_saturated_counts() + right.get_saturated_counts() - get_maximum(left, right);
+}
 
 // True if each member that grows and has a limit stays within `bound`.
 bool is_within_bound(Usage limit, Usage usage, Usage growth, Usage bound) {
   return std::ranges::all_of(kMembers, [&](auto member) {
-    return limit.*member == 0 || growth.*member == 0 || usage.*member + growth.*member <= bound.*member;
+    return limit.*member == 0 || growth.*member == 0 ||
+           (usage + growth).get_saturated_counts().*member <= bound.*member;
   });
 }
 
@@ -37,7 +41,8 @@ Status check_limit(Usage limit, Usage usage, Usage growth) {
   return make_error(ErrorCode::kQuotaExceeded,
                     "disk quota exceeded: a directory above it may hold {} {}, has {} and would get {} more; "
                     "see 'ridge quota'",
-                    limit.*member, has_bytes ? "files" : "bytes", usage.*member, growth.*member);
+                    limit.*member, has_bytes ? "files" : "bytes", usage.get_saturated_counts().*member,
+                    growth.get_saturated_counts().*member);
 }
 
 Result<TreeList> QuotaEnforcer::get_trees(Transaction& transaction, InodeId directory_id) {
@@ -63,11 +68,16 @@ Usage QuotaEnforcer::get_granted(const Reservation& reservation) const {
 }
 
 Status QuotaEnforcer::check_growth(Transaction& transaction, InodeId directory_id, Usage growth,
-                                   InodeId source_directory_id) {
-  if (tracker_.get_table().quotas.empty() || growth == Usage() || directory_id == source_directory_id)
+                                   std::initializer_list<InodeId> source_directory_ids) {
+  if (tracker_.get_table().quotas.empty() || growth == Usage() ||
+      std::ranges::count(source_directory_ids, directory_id) > 0)
     return {};
   RIDGE_ASSIGN(const TreeList tree_ids, get_trees(transaction, directory_id));
-  RIDGE_ASSIGN(const TreeList source_tree_ids, get_trees(transaction, source_directory_id));
+  TreeList source_tree_ids;
+  for (const InodeId source_id : source_directory_ids) {
+    RIDGE_ASSIGN(const TreeList ids, get_trees(transaction, source_id));
+    source_tree_ids.insert(source_tree_ids.end(), ids.begin(), ids.end());
+  }
   for (const InodeId tree_id : tree_ids) {
     const Quota* quota = tracker_.find_quota(tree_id);
     if (quota == nullptr || std::ranges::count(source_tree_ids, tree_id) > 0 ||
@@ -83,6 +93,16 @@ Status QuotaEnforcer::check_growth(Transaction& transaction, InodeId directory_i
 Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, uint64_t size) {
   const uint64_t old_size = inode.contents.layout.size;
   return check_growth(transaction, get_parent_id(inode), {.byte_count = size - std::min(size, old_size)});
+}
+
+Task<> QuotaEnforcer::reserve_for_check(absl::FunctionRef<Status(Transaction&)> check) {
+  while (true) {
+    std::ignore = check(*BackgroundTransaction(shard_.get_leadership()));
+    const std::optional<Demand> demand = take_demand();
+    if (!demand) co_return;
+    if (!co_await satisfy_demand(*demand)) co_return;
+    co_await yield_now();
+  }
 }
 
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
@@ -128,7 +148,7 @@ Task<Status> QuotaEnforcer::reserve_growth(Quota quota, Usage growth, bool shoul
   const Usage required =
       get_maximum(usage + growth, get_minimum(reservation.required, get_granted(reservation)));
   // All shards together take at most half of the free space in advance.
-  const Usage used = reservation.peer_usage + required;
+  const Usage used = (reservation.peer_usage + required).get_saturated_counts();
   const Usage free_space = get_maximum(quota.limit, used) - used;
   for (const auto member : kMembers)
     reservation.announced.*member =
@@ -140,7 +160,8 @@ Task<Status> QuotaEnforcer::reserve_growth(Quota quota, Usage growth, bool shoul
                   co_await poll_peers(quota.tree_id, should_release));
   reservation.peer_usage = peers.usage;
   if (should_release) reservation.poll_time = poll_time;
-  const Usage available = get_maximum(quota.limit, peers.reservation) - peers.reservation;
+  const Usage available =
+      get_maximum(quota.limit, peers.reservation) - peers.reservation.get_saturated_counts();
   if (!is_within_bound(quota.limit, usage, growth, available))
     co_return make_error(ErrorCode::kBusy, "other shards have reserved the rest of the quota");
   reservation.granted = get_minimum(reservation.announced, available);

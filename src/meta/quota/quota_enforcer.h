@@ -23,15 +23,17 @@ class QuotaEnforcer {
 
   TreeTracker& get_tracker() { return tracker_; }
 
-  // Call it before a directory's usage grows, possibly by a move from `source_directory_id`. A failure is
+  // Call it before a directory's usage grows, possibly by a move from `source_directory_ids`. A failure is
   // kBusy and leaves a Demand. Shard awaits that, and then refuses the request or lets its sender repeat it.
   Status check_growth(Transaction& transaction, InodeId directory_id, Usage growth,
-                      InodeId source_directory_id = {});
+                      std::initializer_list<InodeId> source_directory_ids = {});
   // The same for a file that is going to have `size`.
   Status check_size(Transaction& transaction, const Inode& inode, uint64_t size);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room.
   Task<Status> satisfy_demand(Demand demand);
+  // Satisfies the demands of `check` until it has none or one fails. For a request that must not be refused.
+  Task<> reserve_for_check(absl::FunctionRef<Status(Transaction&)> check);
 
   Task<Result<GetReservationRequest::Reply>> get_reservation(const Identity& identity,
                                                              GetReservationRequest request);

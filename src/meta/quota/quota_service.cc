@@ -103,8 +103,8 @@ Task<Result<std::vector<TreeReport>>> QuotaService::describe_trees(std::vector<I
   std::vector<TreeReport> reports;
   for (size_t index = 0; index < usages.size(); ++index) {
     const Quota* quota = tracker_.find_quota(tree_ids[index]);
-    reports.push_back(
-        {tree_ids[index], usages[index], quota != nullptr ? std::optional(quota->limit) : std::nullopt});
+    reports.push_back({tree_ids[index], usages[index].get_saturated_counts(),
+                       quota != nullptr ? std::optional(quota->limit) : std::nullopt});
   }
   co_return reports;
 }

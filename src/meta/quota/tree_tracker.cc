@@ -36,7 +36,7 @@ class TreeTracker::AncestorReader {
       path.push_back(directory_id);
       const Result<InodeId> parent_id = co_await read_parent_id(directory_id);
       if (parent_id.has_error_code(ErrorCode::kStaleHandle)) {
-        if (path.size() == 1) co_return TreeList();
+        if (path.size() == 1) co_return co_await list_former_trees(directory_id);
         co_return make_moved_error(path.front());
       }
       RIDGE_CO_ASSIGN(directory_id, parent_id);
@@ -57,6 +57,20 @@ class TreeTracker::AncestorReader {
   }
 
  private:
+  // The open files of a removed directory stay in the innermost of its trees that still exists.
+  Task<Result<TreeList>> list_former_trees(InodeId directory_id) {
+    TreeList tree_ids = shard_.get_inodes()
+                            .get_ledger()
+                            .get_counter(*BackgroundTransaction(shard_.get_leadership()),
+                                         {CounterKind::kDirectory, to_integer(directory_id)})
+                            .tree_ids;
+    for (; !tree_ids.empty(); tree_ids.pop_back()) {
+      const Result<InodeId> parent_id = co_await read_parent_id(tree_ids.back());
+      if (!parent_id.has_error_code(ErrorCode::kStaleHandle)) co_return co_await list_trees(tree_ids.back());
+    }
+    co_return TreeList();
+  }
+
   // Returns zero for the root.
   Task<Result<InodeId>> read_parent_id(InodeId directory_id) {
     if (directory_id == kRootInode) co_return InodeId{};

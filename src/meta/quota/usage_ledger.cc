@@ -21,7 +21,9 @@ uint64_t compute_weighted_sum(CounterKey key, Usage usage) {
 Charge get_charge(const Inode& inode) {
   const uint64_t size = inode.contents.layout.size;
   if (!inode.links.empty()) return {inode.links.front().directory_id, inode.user_id, {size, 1}};
-  return {inode.former_directory_id, inode.user_id, {size - std::min(size, inode.size_at_unlink), 0}};
+  return {inode.former_directory_id,
+          inode.user_id,
+          {.byte_count = size - std::min(size, inode.size_at_unlink), .orphan_count = 1}};
 }
 
 void UsageLedger::Audit::add_charge(const Charge& charge) {
@@ -55,7 +57,11 @@ UsageLedger::CachedCounter& UsageLedger::load_counter(Transaction& transaction, 
 void UsageLedger::add_usage(Transaction& transaction, CounterKey key, Usage change) {
   if (change == Usage()) return;
   CachedCounter& cached = load_counter(transaction, key);
-  cached.counter.usage += change;
+  Usage& usage = cached.counter.usage;
+  usage += change;
+  // Counters from before format version 4 lack these parts of the charges that are now subtracted.
+  usage.byte_count_high = std::max<int64_t>(usage.byte_count_high, 0);
+  usage.orphan_count = std::max<int64_t>(usage.orphan_count, 0);
   if (!std::exchange(cached.is_dirty, true)) dirty_keys_.push_back(key);
   if (audit_ && key < audit_->end_key) audit_->add_counter(key, {change, cached.counter.tree_ids});
   for (const InodeId tree_id : cached.counter.tree_ids)

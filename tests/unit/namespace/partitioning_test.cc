@@ -33,6 +33,20 @@ TEST(NameHash, PartitionsCoverAllPositions) {
   }
 }
 
+SIMULATION_TEST_F(Partitioning, UserKeyReachesADirectoryThatLeftAPrivateOne) {
+  CO_ASSERT_OK(co_await start({.partition_entry_count = 20}));
+  const InodeId private_id = co_await create_directory(kRootInode, "private", 0700);
+  const InodeId directory_id = co_await create_directory(private_id, "run");
+  co_await add_files(*names, directory_id, "file", 60);
+  CO_ASSERT_NE((co_await read_attributes(directory_id)).partition_count, 0);
+  const auto user = co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 2000});
+  for (const auto& [name, inode_id] : expected_entries)
+    EXPECT_ERROR(co_await user->names.lookup(kRoot, directory_id, name), ErrorCode::kPermissionDenied);
+  CO_ASSERT_OK(co_await names->rename(kRoot, {private_id, "run"}, {kRootInode, "published"}));
+  for (const auto& [name, inode_id] : expected_entries)
+    CO_ASSERT_OK(co_await user->names.lookup(kRoot, directory_id, name));
+}
+
 SIMULATION_TEST_F(Partitioning, SharedDirectoryIsPartitionedUnderLoadAndOneWritersIsNot) {
   CO_ASSERT_OK(co_await start({.partition_entry_count = 1000, .shared_partition_entry_count = 20}));
   const InodeId private_id = co_await create_directory(kRootInode, "private");

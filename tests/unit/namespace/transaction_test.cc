@@ -23,6 +23,7 @@ struct Transactions : NamespaceFixture {
     CO_ASSERT_OK(
         co_await peer->connection->call_shard(shard_id, FinishRequest{request.transaction_id, reply.token}));
   }
+  Task<> expect_empty_root() { EXPECT_THAT(co_await list_directory(kRootInode), testing::IsEmpty()); }
 
   std::unique_ptr<TestClient> peer;
   uint64_t transaction_count = 0;
@@ -75,6 +76,82 @@ SIMULATION_TEST_F(Transactions, CrossingDirectoryMovesNeverFormACycle) {
     EXPECT_ERROR(results[results[0] ? 1 : 0], ErrorCode::kInvalidArgument);
   }
   co_await expect_consistent_namespace();
+}
+
+// Only the client that took the token returns it, so the second rename must succeed.
+Task<Status> pass_token(NamespaceClient& names, Link free_link, Link taken_link) {
+  for (int take_count = 0; take_count < 200;) {
+    co_await sleep_for(get_random_duration(0ms, 2ms));
+    if (!co_await names.rename(kRoot, free_link, taken_link)) continue;
+    ++take_count;
+    RIDGE_CO_TRY(co_await names.rename(kRoot, taken_link, free_link));
+  }
+  co_return {};
+}
+
+SIMULATION_TEST_F(Transactions, SuccessfulRenameHasMovedItsSource) {
+  CO_ASSERT_OK(co_await start());
+  const Link free_link{co_await create_directory_on(ShardId{2}), "token"};
+  const Link taken_link{co_await create_directory_on(ShardId{3}), "token"};
+  co_await create_file(free_link.directory_id, "token");
+  get_simulator().get_network().set_latency({10us, 20ms});
+  std::vector<Task<Status>> clients;
+  clients.reserve(4);
+  for (int index = 0; index < 4; ++index) clients.push_back(pass_token(*names, free_link, taken_link));
+  for (const Status& status : co_await when_all(std::move(clients))) EXPECT_OK(status);
+}
+
+SIMULATION_TEST_F(Transactions, DirectoryAttributesWaitForAPreparedEntry) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const ShardChanges removal{
+      .entry_changes = {{{kRootInode, "file"}, co_await create_file(kRootInode, "file")}}};
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, make_request(removal)));
+  const AttributeChange change{.modification_time = TimeChange{}};
+  EXPECT_FALSE(co_await with_timeout(100ms, names->set_attributes(kRoot, kRootInode, change)));
+  EXPECT_FALSE(co_await with_timeout(100ms, names->get_inode(kRoot, kRootInode)));
+  EXPECT_OK(co_await names->set_attributes(kRoot, kRootInode, change));
+}
+
+SIMULATION_TEST_F(Transactions, WaitingListingPrecedesLaterPreparations) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const auto make_insertion = [&](std::string name) {
+    return make_request(
+        {.entry_changes = {{{kRootInode, std::move(name)}, {}, {make_inode_id(ShardId{2}, 5)}}}});
+  };
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, make_insertion("first")));
+  TaskGroup listing;
+  listing.spawn(expect_empty_root());
+  co_await sleep_for(100ms);
+  EXPECT_ERROR(co_await peer->connection->call_shard(ShardId{1}, make_insertion("second")),
+               ErrorCode::kConflict);
+  co_await listing.join();
+  EXPECT_OK(co_await peer->connection->call_shard(ShardId{1}, make_insertion("third")));
+}
+
+SIMULATION_TEST_F(Transactions, DirectoryMoveLockPassesToTheWaitingTransaction) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  for (int index = 0; index < 3; ++index)
+    EXPECT_OK(
+        co_await peer->connection->call_shard(ShardId{1}, make_request({.locks_directory_moves = true})));
+}
+
+SIMULATION_TEST_F(Transactions, RefusedRenameWaitsForTheRecallOfItsDestination) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId source_id = co_await create_directory_on(ShardId{2});
+  const InodeId destination_id = co_await create_directory_on(ShardId{2});
+  co_await create_file(source_id, "file");
+  // This holder never acknowledges a recall.
+  const LeaseNameSetRequest request{.header = {.session_id = SessionId{77}, .name_set_id = 1},
+                                    .directory_id = destination_id};
+  const TimePoint request_time = get_time();
+  CO_ASSERT_ASSIGN(const LeaseNameSetReply reply,
+                   co_await cluster->get_connection().call_shard(ShardId{2}, request));
+  CO_ASSERT_TRUE(reply.lease.has_value());
+  EXPECT_FALSE(co_await with_timeout(reply.lease->validity_period / 10, create_file(destination_id, "new")));
+  EXPECT_ERROR(
+      co_await names->rename(kRoot, {source_id, "file"}, {destination_id, "new"}, RenameMode::kNoReplace),
+      ErrorCode::kAlreadyExists);
+  EXPECT_GE(get_time(), request_time + reply.lease->validity_period);
 }
 
 SIMULATION_TEST_F(Transactions, CheckerReportsHalfAppliedOperations) {

@@ -1,0 +1,13 @@
+# Listings and directory moves starved
+
+**Found by:** A model that did not write the code.
+
+**Symptom:** A listing beside cross-shard renames, and `ridge mv` of 12,000 directories, timed out.
+
+**Cause:** A listing needed an instant without any locked name. Directory moves polled for their lock.
+
+**Fix:** A waiting listing makes further preparations in its directory retry. Directory moves queue at their coordinator, and coordinators queue at the lock.
+
+**Tests:** `WaitingListingPrecedesLaterPreparations` and `DirectoryMoveLockPassesToTheWaitingTransaction` in `tests/unit/namespace/transaction_test.cc`.
+
+**Cost:** Renames into a directory pause while a listing waits. Not measured.

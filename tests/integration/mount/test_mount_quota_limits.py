@@ -1,0 +1,94 @@
+"""Operations that change a tree's usage indirectly stay within its quota."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+from harness import Cluster, wait_until
+from mount_support import PYTHON, expect_error, open_descriptor, run_program
+
+MIB = 1 << 20
+LIMIT_BYTES = 10 * MIB
+
+
+@pytest.fixture
+def tree(shared_cluster: Cluster, directories: tuple[Path, Path]) -> Path:
+    path = directories[0] / "tree"
+    path.mkdir()
+    shared_cluster.run("quota", "set", path, "--bytes", LIMIT_BYTES)
+    return path
+
+
+def create_sparse_file(path: Path, size: int) -> None:
+    path.touch()
+    os.truncate(path, size)
+
+
+def get_used_bytes(cluster: Cluster, path: Path) -> int:
+    return int(cluster.run_json("quota", "get", path)[0]["used_bytes"])
+
+
+def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None:
+    directory = tree.with_name("sparse")
+    directory.mkdir()
+    for index in range(16):
+        create_sparse_file(directory / str(index), 1 << 60)
+    with expect_error(errno.EDQUOT):
+        directory.rename(tree / "sparse")
+    assert get_used_bytes(shared_cluster, directory) == 2**64 - 1
+    shared_cluster.run("quota", "set", directory, "--bytes", LIMIT_BYTES)
+    with expect_error(errno.EDQUOT):
+        create_sparse_file(directory / "small", 1)
+    for index in reversed(range(16)):
+        (directory / str(index)).unlink()
+        assert get_used_bytes(shared_cluster, directory) == index << 60
+
+
+def test_split_is_charged_with_the_size_of_its_mirror(shared_cluster: Cluster, tree: Path) -> None:
+    path = tree / "file"
+    path.write_bytes(os.urandom(2 * MIB))
+    shared_cluster.run("resync", "wait", path)
+    shared_cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", path)
+    os.truncate(path, 1)
+    create_sparse_file(tree / "filler", 9 * MIB)
+    for options in (["--dry-run"], []):
+        refusal = shared_cluster.run("mirror", "split", *options, "--mirror-id", 2, path, exit_code=None)
+        assert b"quota exceeded" in refusal.stderr
+    (tree / "filler").unlink()
+    shared_cluster.run("mirror", "split", "--mirror-id", 2, path)
+    assert get_used_bytes(shared_cluster, tree) == 2 * MIB + 1
+
+
+def test_unlinked_file_stays_in_its_tree_without_its_directory(shared_cluster: Cluster, tree: Path) -> None:
+    (tree / "outer/inner").mkdir(parents=True)
+    with open_descriptor(tree / "outer/inner/file", os.O_RDWR | os.O_CREAT) as descriptor:
+        run_program("rm", "-r", tree / "outer")
+        shared_cluster.run("quota", "set", tree.parent, "--bytes", "1G")
+        os.ftruncate(descriptor, MIB)
+        assert get_used_bytes(shared_cluster, tree) == get_used_bytes(shared_cluster, tree.parent) == MIB
+        with expect_error(errno.EDQUOT):
+            os.ftruncate(descriptor, LIMIT_BYTES + 1)
+    wait_until(lambda: get_used_bytes(shared_cluster, tree) == 0, "the closed file is deleted")
+
+
+def test_failed_save_does_not_extend_a_file_past_the_quota(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    path = cluster.mount() / "file"
+    cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
+    source = "import os, sys; os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'x', 100 << 20)"
+    run_program(PYTHON, "-c", source, path)
+    wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is lost")
+    assert path.stat().st_size == 1
+
+
+def test_renaming_an_uncharged_link_needs_no_quota(tree: Path) -> None:
+    create_sparse_file(tree.with_name("outside"), 6 * MIB)
+    os.link(tree.with_name("outside"), tree / "link")
+    create_sparse_file(tree / "own", 6 * MIB)
+    (tree / "subdirectory").mkdir()
+    (tree / "link").rename(tree / "renamed")
+    (tree / "renamed").rename(tree / "subdirectory/link")
+    os.link(tree.with_name("outside"), tree.with_name("third"))
+    with expect_error(errno.EDQUOT):
+        tree.with_name("third").rename(tree / "third")

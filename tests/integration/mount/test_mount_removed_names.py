@@ -1,0 +1,58 @@
+"""Inodes stay usable after their names, or the directories above them, have changed."""
+
+import os
+import stat
+import time
+from pathlib import Path
+
+import pytest
+from harness import Cluster, run_ridge
+from mount_support import open_descriptor, requires_root, run_program
+
+USER_ID = 54321
+
+
+@pytest.mark.xfail(reason="Known issue: ESTALE for an unlinked FIFO or symbolic link", strict=True)
+@pytest.mark.parametrize("file_type", [stat.S_IFIFO, stat.S_IFLNK])
+def test_fstat_of_an_unlinked_special_file(directories: tuple[Path, Path], file_type: int) -> None:
+    path, other_path = (directory / "name" for directory in directories)
+    if file_type == stat.S_IFIFO:
+        os.mkfifo(other_path)
+    else:
+        other_path.symlink_to("target")
+    flags = os.O_RDWR if file_type == stat.S_IFIFO else os.O_PATH | os.O_NOFOLLOW
+    with open_descriptor(path, flags) as descriptor:
+        os.utime(path, (1000, 1000), follow_symlinks=False)
+        other_path.unlink()
+        status = os.fstat(descriptor)
+        assert (stat.S_IFMT(status.st_mode), status.st_nlink, status.st_mtime) == (file_type, 0, 1000)
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR])
+def test_user_key_reads_an_open_file_of_a_removed_directory(
+    shared_cluster: Cluster, store_directory: str, mount_point: Path, tmp_path: Path, flags: int
+) -> None:
+    key_path, source_path = tmp_path / "user.toml", tmp_path / "source"
+    shared_cluster.run("key", "create", "--config", shared_cluster.directory / "node.toml", "--role", "user",
+                       "--uid", USER_ID, "--gid", USER_ID, key_path)
+    contents = os.urandom(4 << 20)
+    source_path.write_bytes(contents)
+    source_path.chmod(0o666)
+    shared_cluster.run("mkdir", f"ridge:{store_directory}/run")
+    shared_cluster.run("cp", "-p", source_path, f"ridge:{store_directory}/run/data")
+    run_ridge("mount", mount_point, config_path=key_path)
+    with open_descriptor(mount_point / store_directory[1:] / "run/data", flags) as descriptor:
+        shared_cluster.run("rm", "-r", f"ridge:{store_directory}/run")
+        time.sleep(1.5)  # Shards cache ancestors for 1 s, and nothing shows the expiry.
+        assert os.fstat(descriptor).st_size == len(contents)
+        assert os.pread(descriptor, 100, len(contents) - 100) == contents[-100:]
+
+
+@requires_root
+def test_new_owner_may_change_a_directory(shared_cluster: Cluster, store_directory: str) -> None:
+    parent = shared_cluster.mount("-o", "default_permissions") / store_directory[1:]
+    parent.chmod(0o1777)
+    for index in range(8):
+        run_program("mkdir", parent / str(index))
+        os.chown(parent / str(index), USER_ID, USER_ID)
+        run_program("sh", "-c", f"chmod 700 {index} && rmdir {index}", cwd=parent, user=USER_ID)
