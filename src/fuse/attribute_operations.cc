@@ -14,13 +14,18 @@ constexpr Duration kMapRefreshTimeout = 2s;
 
 void reply_with_attributes(Request& request, const Attributes& attributes) {
   request.get_context().refresher.record_reported_size(attributes);
+  request.get_context().special_inodes.update_attributes(attributes);
   const struct stat status = to_stat(attributes);
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
 Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
-  RIDGE_CO_ASSIGN(InodeReply reply,
-                  co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
+  if (result.has_error_code(ErrorCode::kStaleHandle)) {
+    if (const auto attributes = request.get_context().special_inodes.find_unlinked_attributes(inode_id))
+      co_return *attributes;
+  }
+  RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
   co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
   InodeRefresher& refresher = request.get_context().refresher;
   if (!is_inode_locked && reply.attributes.type == FileType::kRegular) {

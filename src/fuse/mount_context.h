@@ -18,6 +18,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
 #include "fuse/query_service.h"
+#include "fuse/special_inode_table.h"
 #include "fuse/step_batcher.h"
 #include "fuse/stream_detector.h"
 #include "runtime/task_group.h"
@@ -128,6 +129,7 @@ struct MountContext {
   BoundedCache<pid_t, RecentLookups> recent_lookups;
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
+  SpecialInodeTable special_inodes;
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
   BoundedCache<pid_t, ThreadLineage> thread_lineages;
   // The replaced directory node whose open last gave each thread ESTALE.

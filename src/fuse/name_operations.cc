@@ -57,7 +57,8 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
   context.refresher.record_reported_size(attributes);
   const fuse_entry_param entry = to_entry(attributes);
-  request.reply(fuse_reply_entry, &entry);
+  if (request.reply(fuse_reply_entry, &entry) && attributes.type != FileType::kRegular)
+    context.special_inodes.add_reference(attributes);
   co_return {};
 }
 
@@ -285,6 +286,7 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
     MountContext& context = get_context(request);
     context.directory_nodes.remove_references(node, count);
+    context.special_inodes.remove_references(InodeId{node}, count);
     if (InodeId{node} == InodeRefresher::kDirectoryId) context.refresher.forget_directory();
     fuse_reply_none(request);
   };

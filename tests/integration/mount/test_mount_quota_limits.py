@@ -47,7 +47,7 @@ def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None
 
 def test_split_is_charged_with_the_size_of_its_mirror(shared_cluster: Cluster, tree: Path) -> None:
     path = tree / "file"
-    path.write_bytes(os.urandom(2 * MIB))
+    shared_cluster.run("cp", "-N", 2, "-", f"ridge:/{tree.parent.name}/tree/file", stdin=os.urandom(2 * MIB))
     shared_cluster.run("resync", "wait", path)
     shared_cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", path)
     os.truncate(path, 1)

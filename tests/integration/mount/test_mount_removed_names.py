@@ -12,7 +12,6 @@ from mount_support import open_descriptor, requires_root, run_program
 USER_ID = 54321
 
 
-@pytest.mark.xfail(reason="Known issue: ESTALE for an unlinked FIFO or symbolic link", strict=True)
 @pytest.mark.parametrize("file_type", [stat.S_IFIFO, stat.S_IFLNK])
 def test_fstat_of_an_unlinked_special_file(directories: tuple[Path, Path], file_type: int) -> None:
     path, other_path = (directory / "name" for directory in directories)
