@@ -87,12 +87,11 @@ class LeaseCache {
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request& request, RequestStamp& stamp) {
     stamp = stamp_request(shard_id);
     if (is_enabled_ && stamp.valid_holder_id == 0) record_confirmed_read(get_shard(shard_id));
-    request.header.session_id = caller_.get_session_id();
     request.header.valid_holder_id = stamp.valid_holder_id;
     request.header.change_epoch = own_changes_.get_epoch();
     // The request may make this client a holder, which must answer recalls even if it never gets the reply.
     absl::Cleanup learn_holder = [&] { request_renewal(get_shard(shard_id)); };
-    auto reply = co_await caller_.get_connection().call_shard(shard_id, request);
+    auto reply = co_await caller_.call_read(shard_id, request);
     if (!reply.has_error_code(ErrorCode::kTimeout)) std::move(learn_holder).Cancel();
     co_return reply;
   }

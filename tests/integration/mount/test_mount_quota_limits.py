@@ -92,3 +92,17 @@ def test_renaming_an_uncharged_link_needs_no_quota(tree: Path) -> None:
     os.link(tree.with_name("outside"), tree.with_name("third"))
     with expect_error(errno.EDQUOT):
         tree.with_name("third").rename(tree / "third")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="Known issue: each move into a quota tree scans all directories", strict=False)
+def test_many_directories_move_into_a_tree_of_a_large_store(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    for index in range(2000):
+        (tmp_path / "source" / str(index)).mkdir(parents=True)
+        (tmp_path / "source" / str(index) / "link").symlink_to("target")
+    for index in range(16):
+        cluster.run("cp", "-r", tmp_path / "source", f"ridge:/data-{index}")
+    cluster.run("mkdir", "ridge:/tree")
+    cluster.run("quota", "set", "ridge:/tree", "--files", 1000000)
+    cluster.run("mv", *(f"ridge:/data-0/{index}" for index in range(2000)), "ridge:/tree")
