@@ -45,19 +45,22 @@ def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None
         assert get_used_bytes(shared_cluster, directory) == index << 60
 
 
-def test_split_is_charged_with_the_size_of_its_mirror(shared_cluster: Cluster, tree: Path) -> None:
+def test_split_is_charged_with_the_size_of_its_mirror(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    tree = cluster.mount()
+    cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
     path = tree / "file"
-    shared_cluster.run("cp", "-N", 2, "-", f"ridge:/{tree.parent.name}/tree/file", stdin=os.urandom(2 * MIB))
-    shared_cluster.run("resync", "wait", path)
-    shared_cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", path)
+    path.write_bytes(os.urandom(2 * MIB))
+    cluster.run("resync", "wait", path)
+    cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", path)
     os.truncate(path, 1)
     create_sparse_file(tree / "filler", 9 * MIB)
     for options in (["--dry-run"], []):
-        refusal = shared_cluster.run("mirror", "split", *options, "--mirror-id", 2, path, exit_code=None)
+        refusal = cluster.run("mirror", "split", *options, "--mirror-id", 2, path, exit_code=None)
         assert b"quota exceeded" in refusal.stderr
     (tree / "filler").unlink()
-    shared_cluster.run("mirror", "split", "--mirror-id", 2, path)
-    assert get_used_bytes(shared_cluster, tree) == 2 * MIB + 1
+    cluster.run("mirror", "split", "--mirror-id", 2, path)
+    assert get_used_bytes(cluster, tree) == 2 * MIB + 1
 
 
 def test_unlinked_file_stays_in_its_tree_without_its_directory(shared_cluster: Cluster, tree: Path) -> None:
