@@ -27,6 +27,15 @@ def test_fstat_of_an_unlinked_special_file(directories: tuple[Path, Path], file_
         assert (stat.S_IFMT(status.st_mode), status.st_nlink, status.st_mtime) == (file_type, 0, 1000)
 
 
+@pytest.mark.xfail(reason="Known issue: a shard deletes an open FIFO with its last name", strict=False)
+def test_fchmod_of_an_unlinked_fifo(directories: tuple[Path, Path]) -> None:
+    path = directories[0] / "fifo"
+    os.mkfifo(path)
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        path.unlink()
+        os.fchmod(descriptor, 0o600)
+
+
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR])
 def test_user_key_reads_an_open_file_of_a_removed_directory(
     shared_cluster: Cluster, store_directory: str, mount_point: Path, tmp_path: Path, flags: int
