@@ -87,12 +87,22 @@ def wait_for_blocked_request(process: subprocess.Popen[str]) -> None:
                "the program waits for the mount")
 
 
+def is_stopped(pid: int) -> bool:
+    """Once one thread has stopped, no other thread of the process returns to user space."""
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (path / "stat").read_text().rpartition(") ")[2].startswith("T"):
+                return True
+    return False
+
+
 @contextlib.contextmanager
 def pause_processes(*pids: int) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
             stack.callback(os.kill, pid, signal.SIGCONT)
+        wait_until(lambda: all(map(is_stopped, pids)), f"processes {pids} have stopped", interval_s=0.001)
         yield
 
 

@@ -27,7 +27,6 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
     assert os.pread(unlinked, 100, 0) == b"initial"
 
     with pause_processes(process.pid):
-        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
         (directory / "unlinked").unlink()  # An expired session retains only the files unlinked earlier.
         with open_descriptor(directory / "locked", os.O_RDWR) as successor:
             fcntl.flock(successor, fcntl.LOCK_EX)  # Returns when the session has expired.

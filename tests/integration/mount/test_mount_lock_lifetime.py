@@ -110,7 +110,7 @@ def test_killed_lock_request_takes_no_lock(start_cluster: StartCluster) -> None:
                 wait_for_blocked_request(process)
                 time.sleep(0.2)  # The mount sends the request to the paused node.
                 process.kill()
-                process.wait(COMMAND_TIMEOUT_S)
+                assert process.wait(COMMAND_TIMEOUT_S) == -signal.SIGKILL
         (first / "file").chmod(0o600)  # The shard runs it after the lock request.
         wait_until(lambda: not is_locked(second / "file", "flock"), "the file is unlocked", timeout_s=30)
 

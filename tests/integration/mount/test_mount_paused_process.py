@@ -15,7 +15,6 @@ def test_paused_mount_does_not_serve_old_mapped_pages(shared_cluster, directorie
           mmap.mmap(reader, 3, prot=mmap.PROT_READ) as mapping):
         assert mapping[:] == b"old"
         with pause_processes(process.pid):
-            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
             (directories[0] / "file").write_bytes(b"new")
             # A read of a page that is no longer resident would wait for the mount.
             with open("/proc/self/smaps") as file:
