@@ -6,13 +6,13 @@ Found by a model that did not write the code. 4 to 24% of the pages stayed zeros
 direct I/O file calls it, so the mount cannot prevent that.
 
 **Fix.** If the buffer is in a shared mapping of this mount, a helper thread stores the bytes with `process_vm_writev`
-and reads them back before the reply. FUSE_ASYNC_DIO is off, so the caller of `io_submit` waits and can be inspected.
-With that flag, the libaio test also left the event loop of 0.3.0 waiting for a page lock.
+and reads them back before the reply. FUSE_ASYNC_DIO was turned off, so that the caller of `io_submit` waits and can be inspected.
+That [broke io_uring reads](bug-io-uring-read-repeats-bytes.md), and is undone. With that flag, the libaio test also left the event loop of 0.3.0 waiting for a page lock.
 
-Open: io_uring, other callers that the mount may not inspect, and direct reads from another file system. Rejected by
+Open: libaio, io_uring, other callers that the mount may not inspect, and direct reads from another file system. Rejected by
 reasoning: FUSE refuses ERESTARTSYS as a reply, and an error after any write-back would fail reads into ordinary memory.
 
-**Test.** `test_read_into_a_mapping_is_saved`; its io_uring case is expected to fail.
+**Test.** `test_read_into_a_mapping_is_saved`; its libaio and io_uring cases are expected to fail.
 
 **Cost.** While a file has pages and an `O_RDWR` handle, a cached 4 KiB read took 315 to 385 us instead of 14 us, at a
-load of 70. libaio has a queue depth of 1 for each thread.
+load of 70.

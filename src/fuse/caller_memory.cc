@@ -20,6 +20,10 @@ namespace {
 
 // An attempt fails only if an invalidation falls into the microseconds of its copy.
 constexpr int kMaxStoreAttemptCount = 1000;
+// The submitter of an asynchronous transfer runs on. Any other caller sleeps microseconds after its request.
+constexpr Duration kMaxCallerCpuTime = 20ms;
+// The kernel splits a transfer after this many pages, or parts of pages.
+constexpr uint64_t kRequestPageCount = 256;
 
 // Ranges of the caller's addresses, in the order of the bytes that they hold.
 using AddressRanges = std::vector<ByteRange>;
@@ -62,10 +66,8 @@ std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t elem
   return read_memory<Element>(thread_id, {{address, address + element_count * sizeof(Element)}});
 }
 
-// Returns those of the first IOV_MAX operations of an io_submit(2) that have one of two opcodes and are on
-// the transfer's file.
-std::vector<iocb> read_submitted_operations(const DirectTransfer& transfer, const SystemCall& call,
-                                            uint16_t opcode, uint16_t vectored_opcode) {
+// Returns those of the first IOV_MAX operations of an io_submit(2) that write to the transfer's file.
+std::vector<iocb> read_submitted_writes(const DirectTransfer& transfer, const SystemCall& call) {
   AddressRanges ranges;
   const uint64_t count = std::min<uint64_t>(call.arguments[1], IOV_MAX);
   for (const uint64_t address : read_array<uint64_t>(transfer.thread_id, call.arguments[2], count))
@@ -73,7 +75,8 @@ std::vector<iocb> read_submitted_operations(const DirectTransfer& transfer, cons
   std::vector<iocb> operations = read_memory<iocb>(transfer.thread_id, ranges);
   std::map<uint32_t, InodeId> inode_ids;  // By descriptor.
   std::erase_if(operations, [&](const iocb& operation) {
-    if (operation.aio_lio_opcode != opcode && operation.aio_lio_opcode != vectored_opcode) return true;
+    if (operation.aio_lio_opcode != IOCB_CMD_PWRITE && operation.aio_lio_opcode != IOCB_CMD_PWRITEV)
+      return true;
     const auto [entry, is_new] = inode_ids.try_emplace(operation.aio_fildes);
     if (is_new) entry->second = read_descriptor_info(transfer.thread_id, operation.aio_fildes).inode_id;
     return entry->second != transfer.inode_id;
@@ -83,21 +86,22 @@ std::vector<iocb> read_submitted_operations(const DirectTransfer& transfer, cons
 
 TransferArguments to_transfer_arguments(const iocb& operation) {
   return {static_cast<uint64_t>(operation.aio_offset), operation.aio_buf, operation.aio_nbytes,
-          operation.aio_lio_opcode == IOCB_CMD_PREADV || operation.aio_lio_opcode == IOCB_CMD_PWRITEV};
+          operation.aio_lio_opcode == IOCB_CMD_PWRITEV};
+}
+
+std::vector<iovec> read_segments(pid_t thread_id, const TransferArguments& arguments) {
+  if (!arguments.is_vectored) return {to_iovec({arguments.address, arguments.address + arguments.count})};
+  return read_array<iovec>(thread_id, arguments.address, std::min<uint64_t>(arguments.count, IOV_MAX));
 }
 
 // Returns the part of the call's buffer that belongs to `transfer`, or nothing if the call does not include
 // it.
 AddressRanges locate_transfer(const DirectTransfer& transfer, const TransferArguments& arguments) {
   if (transfer.offset < arguments.offset) return {};
-  const std::vector<iovec> segments =
-      arguments.is_vectored ? read_array<iovec>(transfer.thread_id, arguments.address,
-                                                std::min<uint64_t>(arguments.count, IOV_MAX))
-                            : std::vector{to_iovec({arguments.address, arguments.address + arguments.count})};
   AddressRanges ranges;
   uint64_t skipped_size = transfer.offset - arguments.offset;
   uint64_t remaining_size = transfer.size;
-  for (const iovec& segment : segments) {
+  for (const iovec& segment : read_segments(transfer.thread_id, arguments)) {
     const uint64_t prefix_size = std::min(skipped_size, segment.iov_len);
     const uint64_t size = std::min(remaining_size, segment.iov_len - prefix_size);
     const uint64_t address = reinterpret_cast<uint64_t>(segment.iov_base) + prefix_size;
@@ -108,18 +112,27 @@ AddressRanges locate_transfer(const DirectTransfer& transfer, const TransferArgu
   return remaining_size == 0 ? ranges : AddressRanges();
 }
 
+// False if `data` cannot be a request of the append `arguments`. It then belongs to an earlier, asynchronous
+// write of the thread. The kernel chooses the offset of an append, so only the bytes identify it.
+bool is_part_of_append(const DirectTransfer& transfer, const Bytes& data, TransferArguments arguments) {
+  const std::vector<iovec> segments = read_segments(transfer.thread_id, arguments);
+  uint64_t total_size = 0;
+  for (const iovec& segment : segments) total_size += segment.iov_len;
+  if (total_size < transfer.size) return false;
+  const uint64_t page_size = ::getpagesize();
+  const bool may_have_three_requests = total_size / page_size + 2 * segments.size() > 2 * kRequestPageCount;
+  const uint64_t min_middle_size = kRequestPageCount * (segments.size() == 1 ? page_size : 1);
+  if (may_have_three_requests && transfer.size >= min_middle_size) return true;
+  arguments.offset = 0;
+  return std::ranges::any_of(std::array{uint64_t{0}, total_size - transfer.size}, [&](uint64_t position) {
+    const AddressRanges ranges =
+        locate_transfer({transfer.thread_id, transfer.inode_id, position, transfer.size}, arguments);
+    return std::ranges::equal(read_memory<char>(transfer.thread_id, ranges),
+                              std::string_view(data.data(), data.size()));
+  });
+}
+
 AddressRanges find_read_buffer(const DirectTransfer& transfer, const SystemCall& call) {
-  if (call.number == SYS_io_submit) {
-    AddressRanges buffer;
-    for (const iocb& operation : read_submitted_operations(transfer, call, IOCB_CMD_PREAD, IOCB_CMD_PREADV)) {
-      AddressRanges ranges = locate_transfer(transfer, to_transfer_arguments(operation));
-      if (ranges.empty()) continue;
-      // Of two reads of one range, the first may have completed, so that its buffer has another use.
-      if (!buffer.empty()) return {};
-      buffer = std::move(ranges);
-    }
-    return buffer;
-  }
   const DescriptorInfo descriptor =
       read_descriptor_info(transfer.thread_id, static_cast<uint32_t>(call.arguments[0]));
   // A file system that is stacked on this one may read into its own buffer.
@@ -189,17 +202,24 @@ std::optional<std::pair<uint64_t, uint64_t>> find_rename_paths(const SystemCall&
 
 }  // namespace
 
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, ThreadPool& threads) {
-  const SystemCall call = co_await read_system_call(transfer.thread_id);
-  if (call.number == SYS_pwritev2) co_return parse_append_flag(call.arguments[5]);
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, ThreadPool& threads) {
+  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
+  if (call.number == SYS_pwritev2) {
+    if (const std::optional<bool> flag = parse_append_flag(call.arguments[5]); flag != true) co_return flag;
+    const auto inspect_call = [transfer, data, call] {
+      const auto descriptor = static_cast<uint32_t>(call.arguments[0]);
+      return read_descriptor_info(transfer.thread_id, descriptor).inode_id == transfer.inode_id &&
+             is_part_of_append(transfer, data, {0, call.arguments[1], call.arguments[2], true});
+    };
+    co_return co_await threads.run(inspect_call) ? std::optional(true) : std::nullopt;
+  }
   if (call.number != SYS_io_submit) co_return std::nullopt;
-  const auto inspect_operations = [transfer, call] {
+  const auto inspect_operations = [transfer, data, call] {
     std::optional<bool> result;
-    for (const iocb& operation :
-         read_submitted_operations(transfer, call, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV)) {
+    for (const iocb& operation : read_submitted_writes(transfer, call)) {
       const std::optional<bool> flag = parse_append_flag(operation.aio_rw_flags);
       if (flag == true) {
-        result = true;
+        if (!result && is_part_of_append(transfer, data, to_transfer_arguments(operation))) result = true;
       } else if (!locate_transfer(transfer, to_transfer_arguments(operation)).empty()) {
         return flag;
       }
@@ -212,8 +232,8 @@ Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, ThreadPool& 
 Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
                                 ThreadPool& threads) {
   constexpr auto kReadCalls =
-      std::to_array<int64_t>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_io_submit});
-  const SystemCall call = co_await read_system_call(transfer.thread_id);
+      std::to_array<int64_t>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
+  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
   if (std::ranges::count(kReadCalls, call.number) == 0) co_return {};
   auto list_mappings = std::bind_front(list_shared_mappings, transfer.thread_id, std::move(inode_ids));
   const RangeList mappings = co_await threads.run(std::move(list_mappings));

@@ -23,14 +23,15 @@ struct DirectTransfer {
 };
 
 // Returns true for a write with RWF_APPEND and false for one with RWF_NOAPPEND, which FUSE does not pass on.
-// Returns nullopt without either, and if the mount may not inspect the thread.
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, ThreadPool& threads);
+// Returns nullopt without either, and if the mount may not inspect the thread. The thread may have left the
+// call, unless the write extends the kernel's size, as each append does.
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, ThreadPool& threads);
 
 // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
 //
 // The kernel copies the reply into pages that it pinned before the request. If it has invalidated them since,
-// they are no longer part of the file, and those bytes are lost. It does nothing if the mount may not inspect
-// the thread. The request must not be answered before it returns.
+// they are no longer part of the file, and those bytes are lost. It does nothing for an asynchronous read, or
+// if the mount may not inspect the thread. The request must not be answered before it returns.
 Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
                                 ThreadPool& threads);
 

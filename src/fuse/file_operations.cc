@@ -25,14 +25,16 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   MountContext& context = request.get_context();
+  if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
   if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
       info.lock_owner != 0 && !data.empty() && !mapped_ids.empty() && request.ignore_interrupts()) {
     auto fill =
         fill_mapped_buffer({request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
                            std::vector(mapped_ids.begin(), mapped_ids.end()), context.notification_threads);
     RIDGE_CO_TRY(co_await fill);
+    co_await request.reply_on_helper_thread(std::move(data));
+    co_return {};
   }
-  if (offset == 0) request.get_context().file_read_times.insert(request.get_thread_id(), get_time());
   co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner != 0);
   co_return {};
 }
@@ -84,14 +86,11 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   co_return {};
 }
 
-Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, uint64_t offset, Bytes data) {
+Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool is_append, uint64_t offset,
+                         Bytes data) {
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
-  bool is_append = (flags & O_APPEND) != 0;
-  if (const std::optional<bool> call_flag = co_await find_append_flag(
-          {request.get_thread_id(), inode_id, offset, data.size()}, context.notification_threads))
-    is_append = *call_flag;
   // For an append the kernel's offset is only the size that this host saw last.
   auto change =
       request.run_until_abandoned(is_append ? handle.file.append(data) : handle.file.write(offset, data));
@@ -109,7 +108,17 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, uint64
 
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
-  handle->has_failed_write = true;
+  // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
+  std::optional<std::optional<bool>> append_flag;
+  TaskGroup inspection;
+  inspection.spawn(
+      store_result(find_append_flag({request.get_thread_id(), handle->leased_inode_id, offset, data.size()},
+                                    data, request.get_context().notification_threads),
+                   append_flag));
+  const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
+  const bool had_failed_write = std::exchange(handle->has_failed_write, true);
+  co_await inspection.join();
+  const bool is_append = append_flag->value_or((info.flags & O_APPEND) != 0);
   RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   const size_t size = data.size();
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
@@ -118,9 +127,9 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   handle->writer_owner_ids.insert(info.lock_owner);
   request.get_context().unflushed_handles[info.lock_owner].try_emplace(info.fh, handle);
   const Status status = co_await report_save(
-      request, *handle, write_bytes(request, *handle, info.flags, offset, std::move(data)));
+      request, *handle, write_bytes(request, *handle, info.flags, is_append, offset, std::move(data)));
   RIDGE_CO_TRY(status);
-  handle->has_failed_write = false;
+  handle->has_failed_write = had_failed_write;
   request.reply(fuse_reply_write, size);
   co_return {};
 }

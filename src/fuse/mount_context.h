@@ -54,7 +54,8 @@ struct FileHandle {
   // The descriptor tables that have written through this handle.
   absl::btree_set<uint64_t> writer_owner_ids;
   InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
-  bool has_failed_write = false;  // True if the last write failed, and no truncation has followed.
+  bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
+  Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
   StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.

@@ -151,6 +151,16 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   }
 }
 
+Task<> Request::reply_on_helper_thread(ByteChain data) {
+  const std::shared_ptr<void> token = context_.session.get_invalidation_token();
+  if (token == nullptr || request_ == nullptr) co_return co_await reply_with_data(std::move(data), false);
+  read_bytes_ += data.size();
+  auto send_reply = [token, bytes = data.flatten(), request = std::exchange(request_, nullptr)] {
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  };
+  co_await context_.notification_threads.run(std::move(send_reply));
+}
+
 void Request::finish(const Status& status) {
   const int error_number = status ? 0 : get_error_number(status.error().code);
   if (error_number == ENOENT) context_.last_not_found_reply = {caller_.pid, get_time()};

@@ -46,6 +46,9 @@ class Request {
   }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);
+  // Replies to a read whose buffer may be a mapping of this mount. The reply to an asynchronous read locks
+  // the buffer's pages, which an invalidation keeps locked until the loop has answered their write-back.
+  Task<> reply_on_helper_thread(ByteChain data);
   // From now on the caller waits for the handler's reply. Returns false if it has stopped waiting.
   bool ignore_interrupts();
   void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }

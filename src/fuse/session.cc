@@ -20,15 +20,15 @@ constexpr size_t kMaxWriteSize = kMiB;
 constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
-constexpr size_t kMaxReaderCount = 4;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 
-// Without FUSE_ASYNC_READ and FUSE_ASYNC_DIO a thread waits for its reads and writes, so the mount can
-// identify its system call, and each write holds the inode's lock until its reply.
-constexpr uint64_t kRequestedFlags =
-    FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA |
-    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES | FUSE_INIT_EXT | kDirectIoAllowMmap;
+// Without FUSE_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system call.
+// Without FUSE_ASYNC_DIO, io_uring would continue a short transfer at its start offset, and so repeat bytes.
+constexpr uint64_t kRequestedFlags = FUSE_ASYNC_DIO | FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC |
+                                     FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA |
+                                     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
+                                     FUSE_INIT_EXT | kDirectIoAllowMmap;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -115,27 +115,21 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   report_ready_ = std::move(report_ready);
   // Nothing would flush a reply that is offered after this loop has ended.
   const absl::Cleanup stop_spinning = [this] { spinner_.reset(); };
-  TaskGroup readers;
+  Buffer buffer;
   while (!exit_status_) {
-    co_await readers.join(kMaxReaderCount - 1);
     if (spinner_ && spinner_->continue_spinning()) {
       get_real_runtime().get_poller().poll_descriptors(/*should_block=*/false);
       co_await yield_now();
     } else {
       co_await watcher.wait_readable();
     }
-    readers.spawn(read_requests());
+    co_await read_requests(buffer);
   }
   co_return *exit_status_;
 }
 
-// Suspends only while a read runs on another thread, so there is usually one reader.
-Task<> FuseSession::read_requests() {
-  Buffer buffer;
-  if (!free_buffers_.empty()) {
-    buffer = std::move(free_buffers_.back());
-    free_buffers_.pop_back();
-  }
+// There is only one reader, because the requests of one asynchronous append must keep their order.
+Task<> FuseSession::read_requests(Buffer& buffer) {
   for (int count = 0; count < kMaxRequestsPerIteration && !exit_status_; ++count) {
     if (buffer.size() == 0) buffer = Buffer(kRequestBufferSize);
     ssize_t length = 0;
@@ -158,7 +152,6 @@ Task<> FuseSession::read_requests() {
     exit_status_ =
         error_number == ENODEV ? Status() : make_system_error(error_number, "cannot read /dev/fuse");
   }
-  free_buffers_.push_back(std::move(buffer));
 }
 
 Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {

@@ -39,11 +39,13 @@ class FuseSession {
   // Waits until those functions have ended. Later ones do nothing. A running one would keep the connection
   // open after the unmount, with nobody to answer the request that it waits for.
   Task<> stop_page_invalidations();
+  // stop_page_invalidations() waits until each copy is destroyed. Null once it has been called.
+  std::shared_ptr<void> get_invalidation_token() const { return invalidation_token_; }
 
  private:
   struct Callbacks;
 
-  Task<> read_requests();
+  Task<> read_requests(Buffer& buffer);
   // Returns `buffer`, or an empty one if the request has kept it.
   Buffer dispatch_request(const Buffer& buffer, size_t length);
 
@@ -53,7 +55,6 @@ class FuseSession {
   std::function<void()> report_ready_;
   std::optional<Status> exit_status_;
   Buffer request_buffer_;
-  std::vector<Buffer> free_buffers_;
   StreamDetector write_streams_;
   const std::thread::id loop_thread_id_ = std::this_thread::get_id();
   std::optional<RequestSpinner> spinner_;

@@ -24,6 +24,7 @@ namespace {
 constexpr Duration kRunningPollInterval = 100us;
 constexpr Duration kMaxPreemptionTime = 1s;
 constexpr int kImmediatePollCount = 8;
+constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
 // The last is close of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 4> kExplicitCloseCalls = {kNoSystemCall, SYS_close, SYS_io_uring_enter, 6};
@@ -107,8 +108,9 @@ AccessMask get_open_access(uint64_t flags) {
 }  // namespace
 
 // The format is that of proc_pid_syscall(5).
-Task<SystemCall> read_system_call(pid_t thread_id) {
+Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
   SystemCall call;
+  std::optional<uint64_t> start_cpu_time_ns;
   const UniqueDescriptor file(
       ::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
@@ -122,7 +124,13 @@ Task<SystemCall> read_system_call(pid_t thread_id) {
       if (std::strtoull(next_field, nullptr, 16) == 0) call = {SYS_io_uring_enter};
       break;
     }
-    if (poll_count >= kImmediatePollCount) co_await sleep_for(kRunningPollInterval);
+    if (poll_count < kImmediatePollCount) continue;
+    if (const auto cpu_time_ns =
+            poll_count % kCpuTimePollCount == 0 ? find_cpu_time_if_runnable(thread_id) : std::nullopt) {
+      if (!start_cpu_time_ns) start_cpu_time_ns = cpu_time_ns;
+      if (std::chrono::nanoseconds(*cpu_time_ns - *start_cpu_time_ns) >= max_cpu_time) break;
+    }
+    co_await sleep_for(kRunningPollInterval);
   }
   co_return call;
 }

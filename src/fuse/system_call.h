@@ -22,7 +22,8 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 // A worker of io_uring has the number of io_uring_enter(2), and no arguments.
-Task<SystemCall> read_system_call(pid_t thread_id);
+// The result is kNoSystemCall if the thread uses `max_cpu_time` without sleeping.
+Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time = Duration::max());
 
 // All members are zero if the mount may not inspect the descriptor.
 struct DescriptorInfo {

@@ -53,7 +53,8 @@ def get_address(buffer: Any) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
-def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, flags: int = 0) -> int:
+def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, flags: int = 0,
+                       after_submission: Callable[[], object] = lambda: None) -> int:
     """Returns the result of a `struct iocb` of linux/aio_abi.h, or raises its error."""
     context = ctypes.c_void_p()
     request = struct.pack("=12xIH2xIQQq16x", flags, opcode, descriptor, get_address(buffer), len(buffer),
@@ -62,6 +63,7 @@ def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, f
     assert libaio.io_setup(1, ctypes.byref(context)) == 0
     try:
         assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
+        after_submission()
         assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
     finally:
         libaio.io_destroy(context)

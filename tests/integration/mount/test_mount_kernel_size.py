@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import random
 import re
 import struct
 import subprocess
@@ -62,6 +63,43 @@ def test_unsaved_rwf_appends_of_two_mounts_both_land(directories, write_data):
         for writer, record in list(zip(writers, (b"a", b"b"))) * 5:
             write_data(writer, record, 0, os.RWF_APPEND)
     assert bytes(sorted((directories[0] / "file").read_bytes())) == b"aaaaabbbbb"
+
+
+@pytest.mark.parametrize("write_data", [write_with_pwritev2, write_with_libaio, write_with_io_uring])
+@pytest.mark.parametrize("open_flags, flags", [(os.O_APPEND, 0), (0, os.RWF_APPEND)], ids=["open", "call"])
+def test_append_of_several_requests_keeps_its_order(directories, write_data, open_flags, flags):
+    expected = random.randbytes(12 << 20)
+
+    def check_appends(name):
+        with open_descriptor(directories[0] / name, os.O_WRONLY | os.O_CREAT | open_flags) as writer:
+            for _ in range(2):
+                assert write_data(writer, expected, 0, flags) == len(expected)
+        return (directories[1] / name).read_bytes() == expected * 2
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(check_appends, ["first", "second"])) == [True, True]
+
+
+@pytest.mark.parametrize("write_data", [write_with_pwritev2, write_with_libaio])
+def test_large_rwf_append_follows_an_unsaved_append(directories, write_data):
+    record = random.randbytes((3 << 20) + 100)
+    with open_on_each_mount(directories, os.O_WRONLY) as writers:
+        write_data(writers[1], b"short", 0, os.RWF_APPEND)
+        write_data(writers[0], record, 0, os.RWF_APPEND)
+        for writer in reversed(writers):
+            os.fsync(writer)
+    assert (directories[0] / "file").stat().st_size == len(record) + len(b"short")
+
+
+@pytest.mark.parametrize("log_name", ["file", "other"])
+def test_asynchronous_write_does_not_take_the_flags_of_the_next_call(directories, log_name):
+    (directories[0] / "file").write_bytes(b"....")
+    with (open_descriptor(directories[0] / "file", os.O_WRONLY) as writer,
+          open_descriptor(directories[0] / log_name, os.O_WRONLY | os.O_CREAT) as log):
+        for _ in range(200):
+            run_libaio_request(IOCB_CMD_PWRITE, writer, bytearray(b"head"), 0,
+                               after_submission=lambda: write_with_pwritev2(log, b"tail", 0, os.RWF_APPEND))
+    assert (directories[1] / "file").read_bytes() == b"head" + b"tail" * (200 if log_name == "file" else 0)
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")

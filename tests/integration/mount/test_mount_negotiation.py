@@ -14,7 +14,7 @@ from mount_support import (KERNEL_VERSION, PYTHON, Directories, mount_in_foregro
 
 # Bit numbers of <linux/fuse.h>.
 EXPECTED_FLAGS = {"POSIX_LOCKS": 1, "ATOMIC_O_TRUNC": 3, "BIG_WRITES": 5, "FLOCK_LOCKS": 10,
-                  "AUTO_INVAL_DATA": 12, "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19,
+                  "AUTO_INVAL_DATA": 12, "ASYNC_DIO": 15, "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19,
                   "MAX_PAGES": 22, "INIT_EXT": 30}
 if KERNEL_VERSION >= (6, 6):
     EXPECTED_FLAGS["DIRECT_IO_ALLOW_MMAP"] = 36
