@@ -46,6 +46,9 @@ class StorageThread {
     for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {
       TargetOptions target = options_.targets[index];
       target.shares_server = options_.targets.size() > thread_count;
+      // The segment caches of a thread get half as many descriptors as its outgoing connections.
+      target.max_cached_segment_count = get_runtime().get_network().get_connection_limit() / 2 /
+                                        divide_rounding_up(options_.targets.size(), thread_count);
       supervisors_.emplace_back(std::move(target), options_.node.cluster_secret.cluster_id,
                                 std::bind_front(&StorageThread::start_target, this));
     }

@@ -29,7 +29,7 @@ bool BlobIndex::is_current(const IndexedBlob& blob) const {
 void BlobIndex::insert_blob(const IndexedBlob& blob) {
   const auto [entry, is_new] = blobs_.try_emplace(blob.blob_id, blob.location);
   if (!is_new) {
-    if (entry->second.is_damaged) ++damage_sequence_;
+    damage_sequence_ += damaged_blob_ids_.erase(blob.blob_id);
     release_location(std::exchange(entry->second, blob.location));
   }
   SegmentInfo& segment = segments_.at(blob.location.segment_id);
@@ -44,6 +44,7 @@ void BlobIndex::erase_blob(BlobId blob_id) {
   if (entry == blobs_.end()) return;
   release_location(entry->second);
   blobs_.erase(entry);
+  damaged_blob_ids_.erase(blob_id);
 }
 
 void BlobIndex::release_location(const BlobLocation& location) {
@@ -64,6 +65,12 @@ bool BlobIndex::set_damaged(const IndexedBlob& blob, bool is_damaged) {
   location.is_damaged = is_damaged;
   segments_.at(location.segment_id).has_damage = true;
   ++damage_sequence_;
+  if (is_damaged) {
+    damaged_blob_ids_.insert(blob.blob_id);
+    damage_found_.notify_all();
+  } else {
+    damaged_blob_ids_.erase(blob.blob_id);
+  }
   return true;
 }
 

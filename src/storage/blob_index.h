@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <optional>
@@ -80,6 +81,9 @@ class BlobIndex {
   uint64_t get_live_bytes() const { return live_bytes_; }
   // Counts the changes of `is_damaged`.
   uint64_t get_damage_sequence() const { return damage_sequence_; }
+  const absl::btree_set<BlobId>& get_damaged_blob_ids() const { return damaged_blob_ids_; }
+  // Notified when a blob becomes damaged.
+  Condition& get_damage_condition() { return damage_found_; }
   // Notified when a blob is removed or the size of a segment is set.
   Condition& get_change_condition() { return changed_; }
 
@@ -92,6 +96,8 @@ class BlobIndex {
   uint64_t needed_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t damage_sequence_ = 0;
+  absl::btree_set<BlobId> damaged_blob_ids_;
+  Condition damage_found_;
   Condition changed_;
 };
 

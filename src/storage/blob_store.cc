@@ -62,6 +62,7 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, 
   RIDGE_CO_TRY(validate_options(options));
   RIDGE_CO_ASSIGN(auto directory,
                   co_await TargetDirectory::open(options.directory, cluster_id, options.may_format));
+  directory->limit_cached_segments(options.max_cached_segment_count);
   BlobIndex index;
   RIDGE_CO_TRY(co_await recover_index(*directory, index));
   const ScrubState scrub_state = co_await Scrubber::load_state(*directory);
@@ -126,7 +127,7 @@ Task<Status> BlobStore::write_blob(Record& record, const PutBlobRequest& request
   const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
   RIDGE_CO_TRY(co_await wait_for_space(required_bytes, request));
   const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
-  // Compaction may have dropped an earlier blob with this id as corrupt.
+  // The put may replace a damaged blob with this id.
   read_cache_.remove_blob(blob_id);
   resync_cache_.remove_blob(blob_id);
   if (request.should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);

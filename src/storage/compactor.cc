@@ -166,8 +166,8 @@ Task<Status> Compactor::compact_segment(SegmentId segment_id) {
   co_return {};
 }
 
-// A blob that cannot be read for another reason than corruption keeps the segment, until it is readable or
-// its shard has replaced and deleted it.
+// A damaged blob keeps the segment until it is readable or its shard has deleted it, because its intact
+// blocks may be the only copy.
 Task<Status> Compactor::move_blobs(SegmentId segment_id) {
   const std::vector<IndexedBlob> all_blobs = co_await engine_.index.list_segment_blobs(segment_id);
   const uint64_t max_append_size = std::min(kMaxAppendSize, engine_.budget.get_segment_size_limit() / 2);
@@ -181,9 +181,10 @@ Task<Status> Compactor::move_blobs(SegmentId segment_id) {
       const IndexedBlob& blob = blobs[position];
       Result<Record>& record = records[position];
       if (!engine_.index.is_current(blob)) continue;
-      if (record.has_error_code(ErrorCode::kCorrupt)) engine_.index.erase_blob(blob.blob_id);
-      if (record.has_error() && !record.has_error_code(ErrorCode::kCorrupt)) read_status = record.error();
-      if (!record) continue;
+      if (!record) {
+        read_status = record.error();
+        continue;
+      }
 
       const uint64_t size = get_stored_size(blob.location.blob_size);
       if (pending_size + size > max_append_size || pending_records.size() == kMaxAppendRecordCount) {

@@ -14,6 +14,8 @@ constexpr size_t kMaxRequestGrantCount = 1024;
 constexpr uint64_t kMaxConcurrentQueryCount = 16;
 // An unavailable shard keeps its query slot no longer than this.
 constexpr Duration kQueryTimeout = 5s;
+// An unavailable shard keeps a full pass pending no longer than this.
+constexpr Duration kFullPassTimeout = 30s;
 constexpr Duration kMinRoundInterval = 200ms;
 // Grants that one iteration of the event loop visits.
 constexpr size_t kScanStepSize = 4096;
@@ -56,18 +58,33 @@ void GarbageCollector::request_full_pass() {
 }
 
 void GarbageCollector::request_round() {
+  if (needs_full_pass_) full_pass_expedited_.notify_all();
   if (get_time() < next_requested_round_time_) return;
   next_requested_round_time_ = get_time() + kMinRoundInterval;
   for (auto& [grant_id, due_time] : pending_grants_) due_time = std::min(due_time, get_time());
   start_shard_tasks();
 }
 
+bool GarbageCollector::is_full_pass_pending() const {
+  return needs_full_pass_ || is_listing_grants_ ||
+         (!unverified_grant_ids_.empty() && get_time() < full_pass_deadline_);
+}
+
+Task<> GarbageCollector::begin_full_pass() {
+  needs_full_pass_ = false;
+  is_listing_grants_ = true;
+  co_await add_grants({}, kLastBlobId);
+  is_listing_grants_ = false;
+  for (const auto& [grant_id, due_time] : pending_grants_) unverified_grant_ids_.insert(grant_id);
+  full_pass_deadline_ = get_time() + kFullPassTimeout;
+}
+
 Task<> GarbageCollector::run_rounds() {
   while (true) {
     if (pending_grants_.empty() && !needs_full_pass_) co_await work_added_.wait_until(next_audit_time_);
     // The jitter spreads the queries of the targets.
-    co_await sleep_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
-    if (std::exchange(needs_full_pass_, false)) co_await add_grants({}, kLastBlobId);
+    co_await full_pass_expedited_.wait_for(get_random_duration(kRoundInterval / 2, kRoundInterval * 3 / 2));
+    if (needs_full_pass_) co_await begin_full_pass();
     if (get_time() >= next_audit_time_) {
       next_audit_time_ = draw_audit_time(max_audit_interval_);
       co_await add_audited_grants();
@@ -135,6 +152,7 @@ Task<> GarbageCollector::reconcile_shard(ShardId shard_id) {
           std::ranges::binary_search(grant_ids, state.grant_id))
         apply_grant_state(state);
     }
+    for (const GrantId grant_id : grant_ids) unverified_grant_ids_.erase(grant_id);
     entry = pending_grants_.upper_bound(grant_ids.back());
   }
   active_shard_ids_.erase(shard_id);

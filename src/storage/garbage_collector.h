@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <functional>
 
@@ -29,11 +30,14 @@ class GarbageCollector {
   void record_put(BlobId blob_id);
   // Checks all grants, for a target that may have missed deletions.
   void request_full_pass();
-  // Asks about the grants of recent puts now, for a target that is full.
+  // Asks about the grants of recent puts now, and starts a pending full pass, for a target that is full.
   void request_round();
+  // True while deleted blobs may count as live because a full pass is due or awaits the reply of a shard.
+  bool is_full_pass_pending() const;
 
  private:
   Task<> run_rounds();
+  Task<> begin_full_pass();
   // Adds up to `max_count` of the grants with a blob in [first_id, last_id]. Returns where to continue, or
   // zero.
   Task<BlobId> add_grants(BlobId first_id, BlobId last_id, size_t max_count = SIZE_MAX);
@@ -48,6 +52,11 @@ class GarbageCollector {
   absl::btree_map<GrantId, TimePoint> pending_grants_;
   absl::flat_hash_set<ShardId> active_shard_ids_;
   bool needs_full_pass_ = true;
+  bool is_listing_grants_ = false;
+  // The grants of the last full pass whose state no shard has reported yet.
+  absl::btree_set<GrantId> unverified_grant_ids_;
+  TimePoint full_pass_deadline_ = TimePoint::min();
+  Condition full_pass_expedited_;
   Duration max_audit_interval_;
   TimePoint next_audit_time_;
   BlobId audit_cursor_{};

@@ -10,6 +10,8 @@ namespace ridge::storage {
 namespace {
 
 constexpr Duration kSaveInterval = 30s;
+constexpr Duration kMinRetryDelay = 5s;
+constexpr Duration kMaxRetryDelay = 10min;
 
 std::string get_state_path(const TargetDirectory& directory) { return directory.get_path() + "/scrub"; }
 
@@ -26,6 +28,31 @@ Scrubber::Scrubber(Engine& engine, const TargetOptions& options, ScrubState stat
       bytes_per_second_(options.scrub_bytes_per_second),
       state_(state) {
   tasks_.spawn(run_passes());
+  tasks_.spawn(retry_damaged_blobs());
+}
+
+Duration Scrubber::get_read_duration(uint64_t byte_count) const {
+  return Duration(Duration(1s).count() * (DiskScheduler::kReadCost + byte_count) / bytes_per_second_);
+}
+
+// Clients do not read a blob that its shard lists as missing, so they cannot detect that an error has ended.
+Task<> Scrubber::retry_damaged_blobs() {
+  const absl::btree_set<BlobId>& blob_ids = engine_.index.get_damaged_blob_ids();
+  Condition& damage_found = engine_.index.get_damage_condition();
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (co_await damage_found.wait_until(blob_ids.empty() ? TimePoint::max() : get_time() + delay)) {
+      delay = kMinRetryDelay;
+      co_await sleep_for(delay);
+    }
+    for (auto entry = blob_ids.begin(); entry != blob_ids.end();) {
+      const BlobId blob_id = *entry;
+      const TimePoint end_time = get_time() + get_read_duration(engine_.index.find_blob(blob_id)->blob_size);
+      // The reader records the result in the index.
+      std::ignore = co_await engine_.reader.read_blob(blob_id, DiskClass::kScrub);
+      co_await sleep_until(end_time);
+      entry = blob_ids.upper_bound(blob_id);
+    }
+  }
 }
 
 void Scrubber::request_pass(uint64_t sequence) {
@@ -94,13 +121,24 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
     const TimePoint start_time = get_time();
     const std::vector<Result<Record>> records = co_await engine_.reader.read_group(blobs, DiskClass::kScrub);
     if (pass_count != begun_pass_count_) co_return;
+    uint64_t damaged_count = 0;
+    bool has_unread_blob = false;
+    for (size_t index = 0; index < blobs.size(); ++index) {
+      if (records[index] || !engine_.index.is_current(blobs[index])) continue;
+      const bool is_damaged = engine_.index.get_damaged_blob_ids().contains(blobs[index].blob_id);
+      damaged_count += is_damaged;
+      has_unread_blob |= !is_damaged;
+    }
+    // An error such as a lack of descriptors says nothing about the blob, so the group is read again.
+    if (has_unread_blob) {
+      remaining_blobs = {blobs.data(), blobs.size() + remaining_blobs.size()};
+      co_await sleep_for(kMinRetryDelay);
+      continue;
+    }
     for (const IndexedBlob& blob : blobs) state_.scrubbed_bytes += blob.location.blob_size;
-    state_.damaged_blob_count += std::ranges::count_if(records, [](const Result<Record>& record) {
-      return !record && !record.has_error_code(ErrorCode::kNotFound);
-    });
-    const uint64_t cost =
-        DiskScheduler::kReadCost + blobs.back().location.get_end_offset() - blobs.front().location.offset;
-    co_await sleep_until(start_time + Duration(Duration(1s).count() * cost / bytes_per_second_));
+    state_.damaged_blob_count += damaged_count;
+    co_await sleep_until(start_time + get_read_duration(blobs.back().location.get_end_offset() -
+                                                        blobs.front().location.offset));
   }
   if (pass_count == begun_pass_count_) state_.last_segment_id = segment_id;
 }

@@ -36,8 +36,11 @@ class Scrubber {
 
  private:
   Task<> run_passes();
+  Task<> retry_damaged_blobs();
   void begin_pass();
   Task<> scrub_segment(SegmentId segment_id);
+  // Returns the time that a read of `byte_count` bytes takes at the scrub rate.
+  Duration get_read_duration(uint64_t byte_count) const;
   Task<> save_state();
 
   Engine& engine_;

@@ -88,7 +88,12 @@ class TargetService {
     const Status status = co_await store_.put_blob(std::move(request));
     check_published_space();
     // Writes that failed on a full cluster have left blobs that no file references.
-    if (status.has_error_code(ErrorCode::kNoSpace)) collector_.request_round();
+    if (status.has_error_code(ErrorCode::kNoSpace)) {
+      collector_.request_round();
+      if (collector_.is_full_pass_pending())
+        co_return make_error(ErrorCode::kBusy, "target {} is full until its garbage is collected",
+                             target_id_);
+    }
     RIDGE_CO_TRY(status);
     collector_.record_put(blob_id);
     PutBlobReply reply{.disk_time = get_time() - start_time};

@@ -31,6 +31,8 @@ struct TargetOptions {
   uint64_t first_damage_sequence = 0;
   // Other targets use the same RpcServer, so puts must not fill its request memory while the disk is slow.
   bool shares_server = false;
+  // The target's share of the file descriptors of the process, for its cache of open segments.
+  size_t max_cached_segment_count = SIZE_MAX;
 };
 
 // One disk of a storage server. Any number of targets can share a thread and an RpcServer.

@@ -11,8 +11,6 @@
 namespace ridge::storage {
 namespace {
 
-constexpr size_t kMaxCachedFileCount = 128;
-
 FileSystem& get_file_system() { return get_runtime().get_file_system(); }
 
 std::string get_segment_name(SegmentId segment_id) {
@@ -127,7 +125,7 @@ Task<Result<std::shared_ptr<DiskFile>>> TargetDirectory::get_segment(SegmentId s
   // A cached handle of a file that was removed meanwhile would keep its space allocated.
   if (close_count_ != previous_close_count) co_return file;
   cached_files_[segment_id] = {file, ++use_count_};
-  if (cached_files_.size() > kMaxCachedFileCount) {
+  if (cached_files_.size() > max_cached_count_) {
     cached_files_.erase(std::ranges::min_element(
         cached_files_, {}, [](const auto& entry) { return entry.second.use_sequence; }));
   }

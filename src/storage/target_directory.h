@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ class TargetDirectory {
   Task<Result<std::unique_ptr<DiskFile>>> open_segment(SegmentId segment_id, bool should_create = false);
   // Returns a cached handle, for reading.
   Task<Result<std::shared_ptr<DiskFile>>> get_segment(SegmentId segment_id);
+  // Lowers the number of handles that get_segment() caches to `max_count`.
+  void limit_cached_segments(size_t max_count) { max_cached_count_ = std::min(max_cached_count_, max_count); }
   // The next get_segment() opens the file by name again.
   void close_segment(SegmentId segment_id);
   Task<Status> remove_segment(SegmentId segment_id);
@@ -65,6 +68,7 @@ class TargetDirectory {
   Superblock superblock_;
   std::optional<Error> write_failure_;
   absl::btree_map<SegmentId, CachedFile> cached_files_;
+  size_t max_cached_count_ = 128;
   uint64_t use_count_ = 0;
   uint64_t close_count_ = 0;
 };

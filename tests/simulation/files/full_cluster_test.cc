@@ -150,5 +150,17 @@ SIMULATION_TEST_F(FullCluster, NewFilesGetTheSpaceOfBytesThatPatchesHide) {
   EXPECT_EQ((co_await get_status()).counts.stored_bytes, files.size() * 2 * kFileSize);
 }
 
+SIMULATION_TEST_F(FullCluster, DeletedBlobsTakeNoSpaceAfterARestart) {
+  co_await start_cluster(
+      {.meta_count = 1, .storage_count = 2, .shard_count = 2, .target = {.capacity_bytes = 32 * kMiB}});
+  files = co_await put_files(150, kFileSize, kTwoMirrors, "old");
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (index % 4 != 0) co_await remove_file(files[index]);
+  }
+  co_await sleep_for(10s);
+  co_await restart_nodes(cluster->get_storage_names());
+  EXPECT_GE(co_await fill_cluster(kTwoMirrors), 220);
+}
+
 }  // namespace
 }  // namespace ridge

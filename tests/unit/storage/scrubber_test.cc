@@ -98,5 +98,24 @@ SIMULATION_TEST_F(Scrub, RestoresADamagedSuperblock) {
   EXPECT_OK(co_await verify_blobs(blobs));
 }
 
+struct DamageRetry : StoreFixture {};
+
+SIMULATION_TEST_F(DamageRetry, BlobRecoversFromATransientErrorWithoutAScrub) {
+  CO_ASSERT_OK(co_await open_store());
+  const std::vector<TestBlob> blobs = make_test_blobs(1, 1000);
+  CO_ASSERT_OK(co_await put_blobs(blobs));
+  CheckBlobsRequest request;
+  request.blob_ids.push_back(blobs.front().get_id());
+  get_disk().set_conditions({.read_error_probability = 1});
+  EXPECT_ERROR(co_await verify_blobs(blobs), ErrorCode::kIo);
+  co_await sleep_for(1min);
+  EXPECT_EQ((co_await store->check_blobs(request))->missing_blob_ids.size(), 1);
+  const uint64_t damage_sequence = store->get_status().damage_sequence;
+  get_disk().set_conditions({});
+  co_await sleep_for(2min);
+  EXPECT_EQ((co_await store->check_blobs(request))->missing_blob_ids.size(), 0);
+  EXPECT_GT(store->get_status().damage_sequence, damage_sequence);
+}
+
 }  // namespace
 }  // namespace ridge::storage

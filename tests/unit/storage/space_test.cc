@@ -156,7 +156,7 @@ SIMULATION_TEST_F(Space, WritesResumeAfterAnotherProgramFilledTheFileSystem) {
   EXPECT_OK(co_await verify_blobs(blobs));
 }
 
-SIMULATION_TEST_F(Space, CompactionDropsACorruptBlobAndKeepsAnUnreadableOne) {
+SIMULATION_TEST_F(Space, CompactionKeepsCorruptAndUnreadableBlobsUntilTheirDeletion) {
   CO_ASSERT_OK(co_await open_store());
   std::vector<TestBlob> blobs = make_test_blobs(20, 30000);
   CO_ASSERT_OK(co_await put_blobs(blobs));
@@ -166,6 +166,14 @@ SIMULATION_TEST_F(Space, CompactionDropsACorruptBlobAndKeepsAnUnreadableOne) {
   co_await sleep_for(30s);
   EXPECT_EQ(store->get_status().blob_count, blobs.size());
   get_disk().set_conditions({});
+  co_await sleep_for(1min);
+  ReadBlobRequest intact_read = blobs.back().make_read();
+  intact_read.offset = kChecksumBlockSize;
+  intact_read.length -= kChecksumBlockSize;
+  CO_ASSERT_ASSIGN(const ReadBlobReply reply, co_await store->read_blob(intact_read));
+  EXPECT_TRUE(reply.data.flatten().view() == blobs.back().make_contents().view().substr(kChecksumBlockSize));
+  EXPECT_ERROR(co_await verify_blob(blobs.back()), ErrorCode::kCorrupt);
+  store->delete_blob(blobs.back().get_id());
   blobs.pop_back();
   co_await expect_compact_store(blobs);
 }
