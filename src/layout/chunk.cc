@@ -85,7 +85,17 @@ std::vector<Layer> make_unsaved_layers(Generation generation, const RangeList& r
 }
 
 RangeList get_folded_ranges(const ChunkCopy& copy) {
-  return fill_gaps(copy.data_ranges, kAllocationBlockSize);
+  // A smaller hole takes more space in the chunk's record than its zeros do in a blob.
+  constexpr uint64_t kMinHoleSize = 16;
+  RangeList ranges = fill_gaps(copy.data_ranges, kMinHoleSize);
+  if (ranges.size() <= kMaxLayerRangeCount) return ranges;
+  std::vector<ByteRange> holes;
+  for (size_t index = 1; index < ranges.size(); ++index)
+    holes.push_back({ranges[index - 1].end, ranges[index].begin});
+  std::ranges::stable_sort(holes, {}, &ByteRange::size);
+  holes.resize(ranges.size() - kMaxLayerRangeCount);
+  std::ranges::sort(holes, {}, &ByteRange::begin);
+  return unite_ranges(ranges, {holes.begin(), holes.end()});
 }
 
 bool is_copy_folded(const ChunkCopy& copy) {

@@ -19,8 +19,11 @@ namespace ridge {
 inline constexpr uint64_t kChunkSize = 8 * kMiB;
 // The most ranges in one layer that a client may commit.
 inline constexpr size_t kMaxLayerRangeCount = 4096;
-// Allocation is counted in aligned blocks of this size. A fold stores smaller holes as zeros.
+// Allocation is counted in aligned blocks of this size. A fold may store smaller holes as zeros.
 inline constexpr uint64_t kAllocationBlockSize = 4 * kKiB;
+// The disk space that reservations count for each blob beyond its bytes: its header, footer entry and
+// padding.
+inline constexpr uint64_t kBlobOverheadBytes = 64;
 
 using ChunkIndex = uint64_t;
 // A value of a file's data_generation.
@@ -159,8 +162,8 @@ Layer make_layer_shape(Generation generation, RangeList ranges, Geometry geometr
 // Returns layers of kUnsavedBlob that cover `ranges`.
 std::vector<Layer> make_unsaved_layers(Generation generation, const RangeList& ranges);
 
-// Returns the ranges of the one layer that replaces the layers of `copy`. Small holes are stored as zeros,
-// which bounds the range count.
+// Returns the ranges of the one layer that replaces the layers of `copy`. The smallest holes are stored as
+// zeros, as far as kMaxLayerRangeCount requires.
 RangeList get_folded_ranges(const ChunkCopy& copy);
 
 // True if the copy is one layer written at the copy's generation, or is empty.

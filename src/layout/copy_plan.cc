@@ -1,10 +1,13 @@
 #include "layout/copy_plan.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "layout/health.h"
 #include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
+#include "layout/placement.h"
 
 namespace ridge {
 namespace {
@@ -78,12 +81,64 @@ bool needs_new_layer(const Participant& participant, size_t kept_count) {
           count_encodable_layers(copy, participant.parity_mirror->geometry) == kept_count);
 }
 
+// Counts the layers of `source` up to the newest that is correctly placed and has parity or a second copy.
+size_t count_protected_layers(const Chunk& chunk, const ChunkCopy& source, const ClusterMap& map) {
+  Generation copied_generation = 0;
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (&copy != &source && has_blob(copy, [&](const BlobRef& blob) { return !is_blob_lost(blob, map); }))
+      copied_generation = std::max(copied_generation, copy.generation);
+  }
+  std::vector<BlobId> misplaced_ids = find_misplaced_blobs(chunk, {}, map);
+  std::ranges::sort(misplaced_ids);
+  absl::flat_hash_set<Generation> misplaced_generations;
+  visit_layers(chunk, [&](const Layer& layer) {
+    if (has_blob(layer, [&](const BlobRef& blob) {
+          return std::ranges::binary_search(misplaced_ids, blob.blob_id);
+        }))
+      misplaced_generations.insert(layer.generation);
+  });
+  const auto is_protected = [&](const Layer& layer) {
+    return (layer.parity || layer.generation <= copied_generation) &&
+           !misplaced_generations.contains(layer.generation);
+  };
+  return source.layers.rend() - std::find_if(source.layers.rbegin(), source.layers.rend(), is_protected);
+}
+
+// True if `scope` names only mirrors that are current, so that its plan can only merge.
+bool is_merge_only(const ResyncScope& scope, const Participants& participants) {
+  return !scope.only_mirror_ids.empty() &&
+         std::ranges::all_of(participants, [](const Participant& participant) {
+           return participant.is_current &&
+                  (participant.parity_mirror == nullptr || has_complete_parity(*participant.copy));
+         });
+}
+
+bool lacks_redundancy(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+  return is_chunk_stale(layout, chunk) || !find_misplaced_blobs(chunk, {}, map).empty();
+}
+
+// Counts the oldest layers of `source` that must stay for the ranges of the others to fit in one layer.
+size_t count_unmergeable_layers(const ChunkCopy& source) {
+  size_t layer_count = source.layers.size();
+  for (size_t range_count = 0; layer_count > 0; --layer_count) {
+    range_count += intersect_ranges(source.layers[layer_count - 1].ranges, source.data_ranges).size();
+    if (range_count > kMaxLayerRangeCount) break;
+  }
+  return layer_count;
+}
+
 }  // namespace
 
 bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror) {
   const bool is_data = mirror.kind == MirrorKind::kData;
   const ChunkCopy* copy = find_copy(chunk, is_data ? mirror.id : mirror.source_mirror_id);
   return copy != nullptr && copy->generation == chunk.generation && (is_data || has_complete_parity(*copy));
+}
+
+bool is_chunk_stale(const FileLayout& layout, const Chunk& chunk) {
+  return std::ranges::any_of(layout.mirrors, [&](const Mirror& mirror) {
+    return !is_mirror_nosync(layout, mirror) && !is_current_in_chunk(chunk, mirror);
+  });
 }
 
 bool is_merge(const Chunk& chunk, const ResyncPlan& plan) {
@@ -95,9 +150,9 @@ bool is_merge(const Chunk& chunk, const ResyncPlan& plan) {
 }
 
 ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
-                       const ResyncScope& scope, bool should_fold) {
+                       const ResyncScope& scope, bool should_rewrite) {
   ResyncPlan plan;
-  should_fold |= scope.should_fold;
+  const bool should_fold = should_rewrite || scope.should_fold;
   if (scope.is_repair_only && !should_fold) return plan;
   const Participants participants = list_participants(layout, chunk, scope);
   const auto* first_current = std::ranges::find_if(participants, &Participant::is_current);
@@ -111,6 +166,13 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   });
   for (const Participant& participant : participants)
     kept_count = std::min(kept_count, count_reusable_layers(source, participant, map, may_fold_for_space));
+  // Such a merge adds no redundancy, so it must not replace the layers that have some.
+  if (!should_rewrite && kept_count < source.layers.size() && is_merge_only(scope, participants) &&
+      lacks_redundancy(layout, chunk, map)) {
+    const size_t protected_count = count_protected_layers(chunk, source, map);
+    kept_count = std::max(kept_count, protected_count);
+    if (protected_count > 0 && !make_patch(source, kept_count)) kept_count = count_unmergeable_layers(source);
+  }
   if (kept_count > 0) plan.patch = make_patch(source, kept_count);
   if (!plan.patch) kept_count = 0;
 
@@ -124,8 +186,11 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
     if (copy.needs_data || copy.parity_mirror_id != MirrorId{}) plan.copies.push_back(copy);
     merge_count += copy.needs_data && participant.is_current;
   }
-  plan.is_urgent = layout.sync_mode == SyncMode::kDelayed && (scope.should_fold || is_merge_urgent(source));
-  plan.is_atomic = merge_count > 1 && !plan.is_urgent;
+  const bool is_delayed = layout.sync_mode == SyncMode::kDelayed;
+  plan.is_urgent = is_delayed && (scope.should_fold || is_merge_urgent(source)) &&
+                   kept_count >= count_protected_layers(chunk, source, map);
+  plan.is_degraded_fold = is_delayed && scope.allows_degraded_fold && !plan.is_urgent && !should_rewrite;
+  plan.is_atomic = merge_count > 1 && !plan.is_urgent && !plan.is_degraded_fold;
   return plan;
 }
 

@@ -12,12 +12,15 @@ namespace ridge {
 // True if the data mirror has a current copy, or the parity mirror covers each layer of one.
 bool is_current_in_chunk(const Chunk& chunk, const Mirror& mirror);
 
+// True if a mirror without nosync is not current in `chunk`.
+bool is_chunk_stale(const FileLayout& layout, const Chunk& chunk);
+
 // True if `plan` replaces several layers of a current copy, or one with hidden bytes.
 bool is_merge(const Chunk& chunk, const ResyncPlan& plan);
 
 // Returns a plan without replacements. It rewrites as few layers as the stale copies and the merge rule
-// allow, or all if `should_fold` is set.
+// allow, or all if `should_rewrite` is set.
 ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
-                       const ResyncScope& scope, bool should_fold = false);
+                       const ResyncScope& scope, bool should_rewrite = false);
 
 }  // namespace ridge

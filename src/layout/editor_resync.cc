@@ -5,7 +5,6 @@
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
 #include "layout/layer_ranges.h"
-#include "layout/merge_rule.h"
 #include "layout/omitted_bytes.h"
 
 namespace ridge {
@@ -53,7 +52,7 @@ bool insert_layer(ChunkCopy& copy, const ResyncResult& result, std::optional<Lay
     const bool has_parity =
         has_complete_parity(copy) ||
         (replaced_layer.generation == generation && replaced_layer.parity && !may_drop_incomplete_parity);
-    if (layer && !layer->parity && has_parity && !is_merge_urgent(copy)) return false;
+    if (layer && !layer->parity && has_parity) return false;
     if (result.patch) RIDGE_RECORD_BRANCH("patches merged");
   } else if (result.patch) {
     if (copy.generation < result.patch->base_generation) return false;

@@ -49,9 +49,11 @@ size_t count_stable_layers(const ChunkCopy& copy, const ClusterMap& map) {
   size_t range_count = 0;
   for (const Layer& layer : layers) range_count += layer.ranges.size();
   const uint64_t visible_bytes = count_bytes(copy.data_ranges);
+  // A fold that would store more padding than data waits until the chunk is at its bounds.
+  const bool has_excess_ranges = std::max(range_count, copy.data_ranges.size()) > kMaxStableRangeCount &&
+                                 count_bytes(get_folded_ranges(copy)) <= 2 * visible_bytes;
   // After a restore all layers have one generation, so the placement rule would treat them as one stripe.
-  if (stored_bytes - visible_bytes > get_max_hidden_bytes(copy, map) ||
-      std::max(range_count, copy.data_ranges.size()) > kMaxStableRangeCount ||
+  if (stored_bytes - visible_bytes > get_max_hidden_bytes(copy, map) || has_excess_ranges ||
       std::ranges::adjacent_find(layers, {}, &Layer::generation) != layers.end()) {
     return 0;
   }

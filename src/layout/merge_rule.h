@@ -22,7 +22,7 @@ bool is_target_nearly_full(const TargetInfo& target);
 // True if a current copy would be folded on a nearly full target.
 bool has_reclaimable_bytes(const Chunk& chunk);
 
-// True if the copy has so many layers that they are merged even if that loses redundancy.
+// True if the copy has so many layers that its unprotected ones are merged without the placement rule.
 bool is_merge_urgent(const ChunkCopy& copy);
 
 }  // namespace ridge

@@ -1,9 +1,12 @@
 #include "layout/placement.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <numeric>
 
 #include "layout/health.h"
+#include "layout/merge_rule.h"
 #include "layout/sources.h"
 
 namespace ridge {
@@ -77,14 +80,15 @@ UnitSlot make_unit_slot(MirrorId mirror_id, const Layer& layer, size_t unit_inde
           unit_index < layer.units.size() ? get_unit_offsets(layer, unit_index) : RangeList()};
 }
 
-ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
+ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map)
+    : requires_unused_domains_(plan.requires_unused_domains) {
   const auto add_copy = [&](const ChunkCopy& copy) {
     visit_staying_units(copy, plan, map, [&](UnitLocation location, DomainId domain_id) {
       add_unit(make_unit_slot(location.mirror_id, *location.layer, location.unit_index), domain_id);
     });
   };
   std::ranges::for_each(chunk.copies, add_copy);
-  if (!plan.copies.empty()) return;
+  if (!plan.copies.empty() || plan.requires_unused_domains) return;
   std::ranges::for_each(chunk.retained_copies, add_copy);
   std::ranges::for_each(chunk.candidate_copies, add_copy);
 }
@@ -101,7 +105,7 @@ void ChunkPlacement::remove_unit(const UnitSlot& slot, DomainId domain_id) {
 bool ChunkPlacement::is_allowed(const UnitSlot& slot, DomainId domain_id) const {
   return std::ranges::none_of(units_, [&](const PlacedUnit& unit) {
     return unit.domain_id == domain_id && unit.slot.generation == slot.generation &&
-           (unit.slot.mirror_id == slot.mirror_id ||
+           (requires_unused_domains_ || unit.slot.mirror_id == slot.mirror_id ||
             !intersect_ranges(unit.slot.ranges, slot.ranges).empty());
   });
 }
@@ -152,6 +156,33 @@ std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& p
         placement.add_unit(std::move(slot), group.second);
       else
         blob_ids.push_back(get_unit(*layer, unit_index).blob_id);
+    }
+  }
+  return blob_ids;
+}
+
+std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& chunk,
+                                         const ClusterMap& map) {
+  if (chunk.copies.size() < 2 || std::ranges::count(layout.mirrors, MirrorKind::kParity, &Mirror::kind) == 0)
+    return {};
+  absl::flat_hash_set<std::pair<Generation, DomainId>> used_domains;
+  std::vector<UnitLocation> colocated_units;
+  for (const ChunkCopy& copy : chunk.copies) {
+    const Mirror* mirror = find_mirror(layout, copy.mirror_id);
+    if (copy.generation != chunk.generation || mirror == nullptr || mirror->is_nosync) continue;
+    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
+      if (!used_domains.emplace(location.layer->generation, domain_id).second)
+        colocated_units.push_back(location);
+    });
+  }
+  std::vector<BlobId> blob_ids;
+  for (const UnitLocation& unit : colocated_units) {
+    for (const TargetInfo& target : map.targets) {
+      if (!is_target_usable(target) || is_target_nearly_full(target) ||
+          !used_domains.emplace(unit.layer->generation, target.domain_id).second)
+        continue;
+      blob_ids.push_back(get_unit(*unit.layer, unit.unit_index).blob_id);
+      break;
     }
   }
   return blob_ids;

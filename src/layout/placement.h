@@ -50,9 +50,15 @@ class ChunkPlacement {
   };
 
   std::vector<PlacedUnit> units_;
+  bool requires_unused_domains_ = false;
 };
 
 // Returns the blobs of the chunk's current copies that must move to satisfy the rule.
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
+
+// Returns the blobs of current copies that share a domain with a unit of another mirror and the same
+// generation, as far as other usable domains have space for them. The rule allows that, but it lowers the
+// fault tolerance.
+std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
 }  // namespace ridge

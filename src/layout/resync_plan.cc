@@ -191,11 +191,29 @@ void plan_rearrangement(const FileLayout& layout, const Chunk& chunk, ResyncPlan
 }
 
 bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
-  const auto is_stale = [&](const Mirror& mirror) {
-    return !is_mirror_nosync(layout, mirror) && !is_current_in_chunk(chunk, mirror);
-  };
-  return std::ranges::any_of(layout.mirrors, is_stale) || !plan_copies(layout, chunk, map, {}).empty() ||
-         !find_misplaced_blobs(chunk, {}, map).empty();
+  return is_chunk_stale(layout, chunk) || !plan_copies(layout, chunk, map, {}).empty() ||
+         !find_misplaced_blobs(chunk, {}, map).empty() || !find_colocated_blobs(layout, chunk, map).empty();
+}
+
+// Sets the disk space that resync will add, with the padding of a fold and the overhead of each blob.
+void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFlags& flags) {
+  const ChunkCopy& copy = get_current_copy(chunk);
+  if (flags.is_lost || !flags.needs_resync || copy.data_ranges.empty()) return;
+  const uint64_t folded_bytes = count_bytes(get_folded_ranges(copy));
+  for (const Mirror& mirror : layout.mirrors) {
+    if (is_mirror_nosync(layout, mirror)) continue;
+    flags.deferred_bytes += get_mirror_bytes(mirror, folded_bytes);
+    if (is_current_in_chunk(chunk, mirror)) {
+      flags.deferred_bytes -= std::min(get_mirror_bytes(mirror, folded_bytes),
+                                       get_mirror_bytes(mirror, count_bytes(copy.data_ranges)));
+    } else {
+      flags.deferred_bytes +=
+          kBlobOverheadBytes * (mirror.kind == MirrorKind::kParity
+                                    ? mirror.geometry.parity_unit_count
+                                    : get_unit_count(folded_bytes, get_mirror_geometry(layout, mirror.id)));
+    }
+  }
+  if (flags.deferred_bytes > 0) flags.domain_count = get_required_domain_count(layout, folded_bytes);
 }
 
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
@@ -261,6 +279,10 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
     plan_rearrangement(layout, chunk, plan);
     plan_blobs();
   }
+  if (plan.empty() && is_readable && !scope.is_repair_only && !scope.should_fold &&
+      scope.only_mirror_ids.empty()) {
+    plan = {.replaced_blob_ids = find_colocated_blobs(layout, chunk, map), .requires_unused_domains = true};
+  }
   return plan;
 }
 
@@ -276,12 +298,7 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   plan_all_replacements(chunk, map, {}, repair_plan);
   flags.needs_repair = flags.is_degraded || !repair_plan.empty();
   flags.is_exposed = flags.needs_work() && is_exposed(layout, chunk, flags, map);
-  const uint64_t byte_count = flags.is_lost ? 0 : count_bytes(get_current_copy(chunk).data_ranges);
-  for (const Mirror& mirror : layout.mirrors) {
-    if (!is_mirror_nosync(layout, mirror) && std::ranges::count(flags.current_mirror_ids, mirror.id) == 0)
-      flags.deferred_bytes += get_mirror_bytes(mirror, byte_count);
-  }
-  if (flags.deferred_bytes > 0) flags.domain_count = get_required_domain_count(layout, byte_count);
+  derive_deferred_space(layout, chunk, flags);
   flags.hole_block_count =
       kChunkSize / kAllocationBlockSize - count_allocated_blocks(get_current_copy(chunk));
   if (!chunk.candidate_copies.empty()) {

@@ -22,6 +22,8 @@ struct ResyncScope {
   bool should_fold = false;
   // Leaves out the mirrors of `only_mirror_ids` that have the nosync flag.
   bool should_skip_nosync = false;
+  // Sets ResyncPlan::is_degraded_fold.
+  bool allows_degraded_fold = false;
 };
 
 // Refuses a scope that names an unknown mirror, or parity whose source is out of date and not named too.
@@ -50,9 +52,14 @@ struct ResyncPlan {
   std::vector<BlobId> replaced_blob_ids;  // Each gets an identical blob on another target.
   // The copies may take each other's domains, so the result must have all of them or none.
   bool is_atomic = false;
-  // With too few failure domains, layers are merged without parity or the placement rule.
+  // With too few failure domains, layers are merged without the placement rule. None of them is protected.
   bool is_urgent = false;
   std::optional<Patch> patch;  // Without it, the new layer holds the whole contents.
+  // The fold may lack the redundancy that the missing failure domains would hold: the units of a stripe may
+  // share domains, and a copy that is not available may be left out.
+  bool is_degraded_fold = false;
+  // Each replacement needs a domain that holds no unit of its generation.
+  bool requires_unused_domains = false;
 
   bool empty() const { return copies.empty() && replaced_blob_ids.empty(); }
   bool rewrites_layer(MirrorId mirror_id, const Layer& layer) const;

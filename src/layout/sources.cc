@@ -80,7 +80,7 @@ Chunk isolate_layer(const Chunk& chunk, const Layer& layer) {
       // In format version 3, a restored layer has its copy's generation even if some of its bytes were
       // zeroed.
       if (copy.generation == layer.generation &&
-          subtract_ranges(layer.ranges, get_folded_ranges(copy)).empty())
+          subtract_ranges(layer.ranges, fill_gaps(copy.data_ranges, kAllocationBlockSize)).empty())
         add_source(copy);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "layout/copy_plan.h"
+#include "layout/health.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -77,14 +78,30 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_cop
   const Status status = check_placement(job.result);
   if (status) return job;
 
-  // Too few domains are writable. The data alone is still of use to a stale copy, or to one with many layers.
+  // Too few domains are writable.
+  CopyResult data_only = job.result;
+  data_only.layer->parity.reset();
+  const bool can_place_data = job.result.has_new_data && check_placement(data_only);
+  job.allows_weak_placement = true;
+  if (request_.plan.is_degraded_fold && can_place_data) return job;
   record_failure(status);
-  if (!job.result.has_new_data) return std::nullopt;
-  job.result.layer->parity.reset();
   const bool is_stale = copy == nullptr || copy->generation < chunk_.generation;
-  job.allows_weak_placement = !is_stale && request_.plan.is_urgent;
-  if (job.allows_weak_placement || (is_stale && check_placement(job.result))) return job;
+  if (!is_stale && job.result.has_new_data && request_.plan.is_urgent) return job;
+  // The data alone is still of use to a stale copy.
+  if (is_stale && can_place_data) return CopyJob{std::move(data_only)};
   return std::nullopt;
+}
+
+// True if a plan that has failed in part must discard the `copy_count` copies that remain.
+bool ChunkTask::must_discard_copies(size_t copy_count) const {
+  if (!request_.plan.is_degraded_fold) return request_.plan.is_atomic;
+  const auto is_available = [&](const CopyPlan& copy_plan) {
+    const ChunkCopy* copy = find_copy(chunk_, copy_plan.mirror_id);
+    return copy != nullptr && !copy->layers.empty() &&
+           has_blob(copy->layers.front(),
+                    [&](const BlobRef& blob) { return is_blob_available(blob, *map_); });
+  };
+  return std::cmp_less(copy_count, std::ranges::count_if(request_.plan.copies, is_available));
 }
 
 // A fold erases the record of which bytes a write touched, and with it the use of stale copies and old parity
@@ -92,7 +109,7 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_cop
 bool ChunkTask::is_optional_fold(const CopyResult& result) const {
   const ChunkCopy* copy = find_copy(chunk_, result.mirror_id);
   return result.layer && !result.layer->parity && copy != nullptr && copy->generation == chunk_.generation &&
-         !is_copy_folded(*copy) && !request_.plan.is_urgent;
+         !is_copy_folded(*copy) && !request_.plan.is_urgent && !request_.plan.is_degraded_fold;
 }
 
 Task<> ChunkTask::write_copies() {
@@ -100,9 +117,10 @@ Task<> ChunkTask::write_copies() {
   for (CopyResult& planned_copy : list_planned_copies(chunk_, request_.plan)) {
     if (std::optional<CopyJob> job = prepare_copy(std::move(planned_copy))) jobs.push_back(std::move(*job));
   }
-  if (!reply_.failure_reason.empty())
-    std::erase_if(
-        jobs, [&](const CopyJob& job) { return request_.plan.is_atomic || is_optional_fold(job.result); });
+  if (!reply_.failure_reason.empty()) {
+    if (must_discard_copies(jobs.size())) co_return;
+    std::erase_if(jobs, [&](const CopyJob& job) { return is_optional_fold(job.result); });
+  }
 
   TaskGroup writes;
   std::vector<CopyJob> new_layer_jobs;
@@ -117,8 +135,9 @@ Task<> ChunkTask::write_copies() {
   if (!new_layer_jobs.empty()) co_await write_new_layers(std::move(new_layer_jobs));
   co_await writes.join();
   if (!reply_.failure_reason.empty()) {
+    const bool must_discard_all = must_discard_copies(reply_.result.copies.size());
     std::erase_if(reply_.result.copies, [&](const CopyResult& result) {
-      const bool is_useless = request_.plan.is_atomic || is_optional_fold(result);
+      const bool is_useless = must_discard_all || is_optional_fold(result);
       if (is_useless) abandon_copy(result);
       return is_useless;
     });

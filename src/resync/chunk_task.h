@@ -28,6 +28,7 @@ class ChunkTask : private BlobIdSource {
   std::optional<CopyJob> prepare_copy(CopyResult planned_copy);
   ChunkPlacement& get_placement(Generation generation);
   Status check_placement(const CopyResult& result);
+  bool must_discard_copies(size_t copy_count) const;
   bool is_optional_fold(const CopyResult& result) const;
   Task<> write_copies();
   Task<> write_new_layers(std::vector<CopyJob> jobs);

@@ -9,26 +9,34 @@
 namespace ridge {
 namespace {
 
-Result<const RpcService::EncodedHandler*> find_handler(const HandlerTable& table,
-                                                       const IncomingRequest& request) {
+Result<const HandlerTable::Entry*> find_handler(const HandlerTable& table, const IncomingRequest& request) {
   const auto entry = table.entries.find(request.method);
   if (entry == table.entries.end()) {
     return make_error(ErrorCode::kUnsupported, "the service at route {} has no method {}",
                       to_integer(request.route), request.method);
   }
   RIDGE_TRY(check_role(request.origin->get_identity(), request.method, entry->second.minimum_role));
-  return &entry->second.handler;
+  return &entry->second;
 }
 
-Task<> run_request(const RpcService::EncodedHandler& handler, IncomingRequest request) {
+Task<> run_request(const HandlerTable::Entry& entry, IncomingRequest request) {
   absl::Cleanup report_cancellation = [&request] {
     request.origin->send_reply(
         request.call_id,
         make_error(ErrorCode::kNotLeader, "the service at route {} stopped", to_integer(request.route)));
   };
+  const uint64_t reply_bytes = entry.reply_estimator != nullptr ? entry.reply_estimator(request.message) : 0;
+  if (reply_bytes > 0) {
+    const bool is_reserved = co_await request.origin->reserve_reply(request.route, reply_bytes);
+    if (!is_reserved) co_return;
+  }
+  const absl::Cleanup release_reply = [&] {
+    if (reply_bytes > 0) request.origin->release_reply(request.route, reply_bytes);
+  };
   // A handler that may block leaves the stack of its connection first.
   if (get_current_domain() != TaskDomain::kShared) co_await yield_now();
-  Result<EncodedMessage> reply = co_await handler(request.origin->get_identity(), std::move(request.message));
+  Result<EncodedMessage> reply =
+      co_await entry.handler(request.origin->get_identity(), std::move(request.message));
   std::move(report_cancellation).Cancel();
   if (reply) {
     const Status status = check_message_size("reply", reply->fields.size(), reply->attachments.size());
@@ -85,6 +93,8 @@ class RpcService::Implementation {
     RIDGE_ASSERT(is_new, "method {} already has a handler", method);
   }
 
+  HandlerTable::Entry& get_entry(MethodId method) { return table_.entries.at(method); }
+
  private:
   std::shared_ptr<Dispatcher> dispatcher_;
   Route route_;
@@ -98,6 +108,10 @@ RpcService::~RpcService() = default;
 
 void RpcService::add_encoded_handler(MethodId method, Role minimum_role, EncodedHandler handler) {
   implementation_->add_handler(method, {minimum_role, std::move(handler)});
+}
+
+void RpcService::set_reply_estimator(MethodId method, ReplyEstimator estimator) {
+  implementation_->get_entry(method).reply_estimator = estimator;
 }
 
 }  // namespace ridge

@@ -19,6 +19,9 @@ class RequestOrigin {
   const Identity& get_identity() const { return identity_; }
   // Called once for each dispatched request, possibly from a destructor.
   virtual void send_reply(uint64_t call_id, Result<EncodedMessage> reply) = 0;
+  // Waits for memory for a reply from `route`. Returns false, and reserves nothing, if no reply can be sent.
+  virtual Task<bool> reserve_reply(Route /*route*/, uint64_t /*byte_count*/) { co_return true; }
+  virtual void release_reply(Route /*route*/, uint64_t /*byte_count*/) {}
 
  private:
   Identity identity_;
@@ -50,6 +53,7 @@ struct HandlerTable {
   struct Entry {
     Role minimum_role;
     RpcService::EncodedHandler handler;
+    RpcService::ReplyEstimator reply_estimator = nullptr;
   };
 
   // Running handlers refer to their entry, so entries must not move.
@@ -69,12 +73,15 @@ class Dispatcher {
 
   // The budget, in bytes, of the requests in progress from `role`.
   Semaphore& get_request_memory(Role role) { return role == Role::kServer ? server_memory_ : client_memory_; }
+  // The reserved and unsent replies of all connections, in bytes.
+  uint64_t& get_reply_bytes() { return reply_bytes_; }
   void dispatch(IncomingRequest request);
 
  private:
   absl::flat_hash_map<Route, HandlerTable*> tables_;
   Semaphore client_memory_;
   Semaphore server_memory_;
+  uint64_t reply_bytes_ = 0;
   TimePoint next_warning_time_ = TimePoint::min();
 };
 

@@ -26,6 +26,9 @@ struct ServerLimits {
   Duration handshake_timeout = 10s;
   // A connection is closed if it stops for this long inside a large request, which holds memory.
   Duration stalled_request_timeout = 10s;
+  // The reserved and unsent replies of all connections. At the limit a connection gets one large reply at a
+  // time from each route, and is closed if it takes none for `stalled_request_timeout`.
+  uint64_t total_reply_bytes = 256 * kMiB;
 };
 
 // Accepts and authenticates connections, and dispatches each request to the RpcService at its route.
@@ -64,6 +67,7 @@ Status check_role(const Identity& identity, MethodId method, Role minimum_role);
 class RpcService {
  public:
   using EncodedHandler = std::function<Task<Result<EncodedMessage>>(const Identity&, ReceivedMessage)>;
+  using ReplyEstimator = uint64_t (*)(const ReceivedMessage& request);
 
   // Takes `route` over from any service that has it.
   RpcService(RpcServer& server, Route route);
@@ -86,6 +90,9 @@ class RpcService {
   }
 
   void add_encoded_handler(MethodId method, Role minimum_role, EncodedHandler handler);
+  // Makes the handler of `method` wait until its connection has memory for a reply of the estimated size.
+  // Its requests may then start out of order.
+  void set_reply_estimator(MethodId method, ReplyEstimator estimator);
 
  private:
   template <RpcRequest Request, typename Handler>

@@ -10,6 +10,10 @@ constexpr Duration kHeartbeatInterval = 100ms;
 // The estimated memory of a running handler, apart from its request.
 constexpr uint64_t kRequestOverheadBytes = 2 * kKiB;
 constexpr uint64_t kLargeRequestBytes = 64 * kKiB;
+// The replies that a connection may have in progress for one route while the server's reply memory is full.
+constexpr uint64_t kMinReplyWindowBytes = 256 * kKiB;
+// The unit in which the progress of a write is observed.
+constexpr size_t kWriteStepBytes = 2 * kMiB;
 constexpr Duration kCloseTimeout = 1s;
 
 }  // namespace
@@ -19,6 +23,7 @@ Task<Error> ServerConnection::serve(Channel& channel) {
   const absl::Cleanup mark_closed = [this] {
     closed_.set();
     output_ = {};
+    update_reply_charge();
   };
   channel.reader.set_progress_callback([this] { record_progress(); });
   TaskGroup writer;
@@ -32,7 +37,7 @@ Task<Error> ServerConnection::serve(Channel& channel) {
     output_.append({.type = FrameType::kClose}, encode(close_reason_));
     output_added_.notify_all();
     const TimePoint deadline = get_time() + kCloseTimeout;
-    while ((is_writing_ || !output_.empty()) && co_await output_written_.wait_until(deadline)) {
+    while ((writing_bytes_ > 0 || !output_.empty()) && co_await output_written_.wait_until(deadline)) {
     }
     co_await sleep_for(kCloseDelay);
   }
@@ -109,12 +114,63 @@ Task<> ServerConnection::monitor_request(const bool& is_admitted) {
 Task<> ServerConnection::write_replies(Stream& stream) {
   while (true) {
     while (output_.empty()) co_await output_added_.wait();
-    is_writing_ = true;
-    const Status status = co_await stream.write_all(output_.take());
-    is_writing_ = false;
-    output_written_.notify_all();
-    if (!status) co_return close(status.error());
+    ByteChain batch = output_.take();
+    writing_bytes_ = batch.size();
+    TaskGroup monitor;
+    if (batch.size() >= kMinReplyWindowBytes) monitor.spawn(monitor_replies());
+    while (!batch.empty()) {
+      ByteChain step = std::exchange(batch, {});
+      if (step.size() > kWriteStepBytes) {
+        batch = step.slice(kWriteStepBytes, step.size() - kWriteStepBytes);
+        step = step.slice(0, kWriteStepBytes);
+      }
+      const Status status = co_await stream.write_all(std::move(step));
+      writing_bytes_ = status ? batch.size() : 0;
+      update_reply_charge();
+      output_written_.notify_all();
+      if (!status) co_return close(status.error());
+    }
   }
+}
+
+Task<> ServerConnection::monitor_replies() {
+  for (Duration stall_time{}; stall_time < limits_.stalled_request_timeout || !is_reply_memory_full();) {
+    const std::pair previous_progress(progress_count_, writing_bytes_);
+    co_await sleep_for(kHeartbeatInterval);
+    const bool is_stalled = std::pair(progress_count_, writing_bytes_) == previous_progress;
+    stall_time = is_stalled ? stall_time + kHeartbeatInterval : Duration();
+  }
+  close(make_error(ErrorCode::kUnreachable, "the client took no replies for {:g} s",
+                   to_seconds(limits_.stalled_request_timeout)));
+}
+
+// The reservations of other routes do not count, so that a disk that hangs delays only its own reads.
+Task<bool> ServerConnection::reserve_reply(Route route, uint64_t byte_count) {
+  while (!closed_.is_set()) {
+    const uint64_t window_bytes = is_reply_memory_full() ? kMinReplyWindowBytes : limits_.unsent_reply_bytes;
+    if (output_.size() + writing_bytes_ + reserved_bytes_by_route_[route] < window_bytes) {
+      reserved_bytes_by_route_[route] += byte_count;
+      reserved_bytes_ += byte_count;
+      update_reply_charge();
+      co_return true;
+    }
+    co_await reply_memory_freed_.wait();
+  }
+  co_return false;
+}
+
+void ServerConnection::release_reply(Route route, uint64_t byte_count) {
+  reserved_bytes_by_route_[route] -= byte_count;
+  reserved_bytes_ -= byte_count;
+  update_reply_charge();
+}
+
+void ServerConnection::update_reply_charge() {
+  const uint64_t byte_count = closed_.is_set() ? 0 : output_.size() + writing_bytes_ + reserved_bytes_;
+  // This always holds after serve(), when `dispatcher_` may be gone.
+  if (byte_count == charged_bytes_) return;
+  if (byte_count < charged_bytes_) reply_memory_freed_.notify_all();
+  dispatcher_.get_reply_bytes() += byte_count - std::exchange(charged_bytes_, byte_count);
 }
 
 // On a slow link a ping waits behind the requests that were sent before it.
@@ -128,6 +184,7 @@ void ServerConnection::record_progress() {
 void ServerConnection::send_frame(FrameHeader header, std::string_view fields, ByteChain attachments) {
   if (closed_.is_set()) return;
   output_.append(header, fields, std::move(attachments));
+  update_reply_charge();
   unanswered_input_time_.reset();
   output_added_.notify_all();
 }

@@ -22,6 +22,8 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   void close_if_revoked();
 
   void send_reply(uint64_t call_id, Result<EncodedMessage> reply) override;
+  Task<bool> reserve_reply(Route route, uint64_t byte_count) override;
+  void release_reply(Route route, uint64_t byte_count) override;
 
  private:
   Task<> read_requests(FrameReader& reader);
@@ -29,6 +31,11 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   Task<> write_replies(Stream& stream);
   // Runs while a request waits for memory, or holds much of it before it has fully arrived.
   Task<> monitor_request(const bool& is_admitted);
+  // Runs while a large batch of replies is being written.
+  Task<> monitor_replies();
+  bool is_reply_memory_full() const { return dispatcher_.get_reply_bytes() >= limits_.total_reply_bytes; }
+  // Brings the connection's part of Dispatcher::get_reply_bytes() up to date.
+  void update_reply_charge();
   void record_progress();
   void send_frame(FrameHeader header, std::string_view fields = {}, ByteChain attachments = {});
   void close(Error reason);
@@ -41,7 +48,11 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   FrameBatch output_;
   Condition output_added_;
   Condition output_written_;
-  bool is_writing_ = false;
+  Condition reply_memory_freed_;
+  uint64_t writing_bytes_ = 0;  // The unwritten rest of the batch that was taken from `output_`.
+  absl::flat_hash_map<Route, uint64_t> reserved_bytes_by_route_;
+  uint64_t reserved_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
   uint64_t progress_count_ = 0;
   // When the first bytes arrived that no frame to the client has followed.
   std::optional<TimePoint> unanswered_input_time_;

@@ -34,6 +34,11 @@ Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, Sh
   co_return co_await connection.call_shard(shard_id, request);
 }
 
+uint64_t get_read_length(const ReceivedMessage& message) {
+  const Result<ReadBlobRequest> request = decode<ReadBlobRequest>(message.fields.view());
+  return request ? std::min<uint64_t>(request->length, storage::kMaxBlobSize) : 0;
+}
+
 // Connects a BlobStore to the cluster.
 class TargetService {
  public:
@@ -48,6 +53,7 @@ class TargetService {
         service_(server, get_route(target_id)) {
     service_.add_handler(this, &TargetService::put_blob);
     service_.add_handler(this, &TargetService::read_blob);
+    service_.set_reply_estimator(ReadBlobRequest::kMethod, get_read_length);
     service_.add_handler(this, &TargetService::delete_blobs);
     service_.add_handler(this, &TargetService::check_blobs);
     service_.add_handler(this, &TargetService::list_blobs);

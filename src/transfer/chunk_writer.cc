@@ -24,6 +24,15 @@ void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& laye
     add_parity_shape(layer, parity_mirror->id, parity_mirror->geometry.parity_unit_count);
 }
 
+// Returns the disk space that resync may add for `layer`. A chunk with several layers of many ranges gets
+// padding.
+uint64_t estimate_deferred_bytes(const FileLayout& layout, const Layer& layer) {
+  const uint64_t data_bytes = count_bytes(layer.ranges);
+  const uint64_t padded_bytes = count_bytes(fill_gaps(layer.ranges, kChunkSize / kMaxLayerRangeCount));
+  return get_redundancy_bytes(layout, padded_bytes) + padded_bytes - data_bytes +
+         kBlobOverheadBytes * get_required_domain_count(layout, padded_bytes);
+}
+
 }  // namespace
 
 StoreOptions ChunkUpload::make_store_options(const FileLayout& layout) {
@@ -144,7 +153,7 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   const bool is_concurrent =
       timing == RedundancyTiming::kWithFirstCopy && planner.has_buffer_space(redundancy_bytes);
   StoreOptions options = make_delayed_store_options(layout, data.size());
-  options.redundancy_bytes = redundancy_bytes;
+  options.redundancy_bytes = redundancy_bytes > 0 ? estimate_deferred_bytes(layout, write_.layer) : 0;
   options.should_cache = !is_concurrent && redundancy_bytes > 0;
   const auto upload = planner.get_link_monitor().track_upload();
   std::optional<Result<Deferral>> deferral;

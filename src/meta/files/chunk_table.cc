@@ -53,6 +53,8 @@ void ChunkTable::set_load_percent(Transaction& transaction, InodeId inode_id, Ch
   const bool was_full = old_entry && old_entry.mapped() == kFullRecordLoadPercent;
   const bool is_full = load_percent == kFullRecordLoadPercent;
   if (load_percent >= 100) overfull_chunks_[{inode_id, index}] = load_percent;
+  if (load_percent < get_residual_load_percent(inode_id, index))
+    residual_load_percents_.erase({inode_id, index});
   if (is_full && !was_full) transaction.put(make_key(FileKey::kFullChunk, inode_id, index), {});
   if (was_full && !is_full) transaction.erase(make_key(FileKey::kFullChunk, inode_id, index));
 }
@@ -209,6 +211,15 @@ std::vector<DroppedBlob> ChunkTable::take_dropped_blobs() {
   }
   reference_changes_.clear();
   return blobs;
+}
+
+void ChunkTable::record_residual_load(InodeId inode_id, ChunkIndex index) {
+  residual_load_percents_[{inode_id, index}] = overfull_chunks_.at({inode_id, index});
+}
+
+uint64_t ChunkTable::get_residual_load_percent(InodeId inode_id, ChunkIndex index) const {
+  const auto entry = residual_load_percents_.find({inode_id, index});
+  return entry == residual_load_percents_.end() ? 0 : entry->second;
 }
 
 std::vector<std::pair<ChunkIndex, uint64_t>> ChunkTable::list_overfull_chunks(InodeId inode_id) const {

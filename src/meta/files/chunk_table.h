@@ -65,6 +65,13 @@ class ChunkTable {
   // The chunks of the file that were at their bounds when they were last stored in this term, with their
   // get_patch_load_percent().
   std::vector<std::pair<ChunkIndex, uint64_t>> list_overfull_chunks(InodeId inode_id) const;
+  bool is_chunk_overfull(InodeId inode_id, ChunkIndex index) const {
+    return overfull_chunks_.contains({inode_id, index});
+  }
+  // Records the present load of an overfull chunk as what a fold could not remove.
+  void record_residual_load(InodeId inode_id, ChunkIndex index);
+  // Returns zero if the load of the chunk has since been below the recorded one.
+  uint64_t get_residual_load_percent(InodeId inode_id, ChunkIndex index) const;
   // Rises whenever a chunk gets a FileKey::kFoldableChunk key.
   uint64_t get_foldable_sequence() const { return foldable_sequence_; }
 
@@ -87,6 +94,7 @@ class ChunkTable {
   uint64_t foldable_sequence_ = 0;
   std::vector<ReferenceChange> reference_changes_;  // Of the present transaction.
   absl::btree_map<std::pair<InodeId, ChunkIndex>, uint64_t> overfull_chunks_;
+  absl::btree_map<std::pair<InodeId, ChunkIndex>, uint64_t> residual_load_percents_;
 };
 
 }  // namespace ridge

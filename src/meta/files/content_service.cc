@@ -18,7 +18,7 @@ constexpr Duration kMaxWriteTimeOffset = 5min;
 
 constexpr size_t kMaxListedGrantCount = 4096;
 // The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
-constexpr uint64_t kMaxParkedLoadPercent = 400;
+constexpr uint64_t kMaxResidualLoadPercent = 400;
 constexpr Duration kResyncRequestTime = 5s;
 constexpr Duration kMarkReservationTimeout = 5s;
 
@@ -153,11 +153,12 @@ Status ContentService::check_backpressure(const Inode& inode, const FileWrite& w
 }
 
 Status ContentService::check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent) {
-  if (!is_parked(inode.contents.queue_entry)) {
-    scheduler_.expedite_file(inode.id);
+  // The bounds apply to what was added since the last fold.
+  const uint64_t residual_percent = state_.chunks.get_residual_load_percent(inode.id, index);
+  if (load_percent < std::min(residual_percent + 100, kMaxResidualLoadPercent)) return {};
+  scheduler_.expedite_file(inode.id);
+  if (residual_percent < kMaxResidualLoadPercent)
     return make_error(ErrorCode::kBusy, "the patches of chunk {} are being folded", index);
-  }
-  if (load_percent < kMaxParkedLoadPercent) return {};
   return make_error(ErrorCode::kDataUnavailable,
                     "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
 }

@@ -1,5 +1,7 @@
 #include "meta/files/resync_pass.h"
 
+#include <array>
+
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 
@@ -93,9 +95,18 @@ Task<> PassRunner::run_chunk(InodeId inode_id, ChunkSnapshot snapshot, const Pas
 }
 
 Task<> PassRunner::fold_chunk(const Inode& inode, ChunkIndex index) {
-  ChunkAssignment task{inode.id, index, {.should_fold = true}, !state_.is_resync_paused()};
-  if (!task.is_pausable) task.scope.only_mirror_ids = {get_primary_mirror(inode.contents.layout).id};
-  co_await resyncer_.resync_chunk(std::move(task));
+  const ResyncScope full_scope{.should_fold = true};
+  // It leaves the protected layers as they are, unless the chunk has all of its redundancy.
+  const ResyncScope primary_scope{.only_mirror_ids = {get_primary_mirror(inode.contents.layout).id},
+                                  .should_fold = true};
+  const ResyncScope degraded_scope{.should_fold = true, .allows_degraded_fold = true};
+  for (const ResyncScope* scope : std::array{&full_scope, &primary_scope, &degraded_scope}) {
+    ChunkAssignment task{inode.id, index, *scope, scope != &primary_scope};
+    if (task.is_pausable && state_.is_resync_paused()) continue;
+    co_await resyncer_.resync_chunk(std::move(task));
+    if (!state_.chunks.is_chunk_overfull(inode.id, index)) co_return;
+  }
+  state_.chunks.record_residual_load(inode.id, index);
 }
 
 Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {

@@ -40,7 +40,8 @@ class PassRunner {
 
   // Visits each chunk that needs work once. `inode` is a result of finish_sweeps().
   Task<PassResult> run_pass(Inode inode, const PassOptions& options);
-  // Folds the current copies of one chunk, if it can. While resync is paused, no mirror's state changes.
+  // Merges the layers of an overfull chunk as far as their redundancy allows. While resync is paused, no
+  // mirror's state changes.
   Task<> fold_chunk(const Inode& inode, ChunkIndex index);
 
  private:

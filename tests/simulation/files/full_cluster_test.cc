@@ -1,6 +1,7 @@
 // An accepted write can be protected, and a write fails only if live data fills the cluster.
 
 #include "simulation/files/file_cluster.h"
+#include "storage/segment_format.h"
 
 namespace ridge {
 namespace {
@@ -71,6 +72,22 @@ class FullCluster : public FileCluster {
     // These would take the space of the discarded blobs if it were not reserved.
     co_await fill_cluster(kOneMirror);
     co_await expect_protection();
+  }
+
+  Task<> test_strided_file(uint64_t stride) {
+    write_shape.resync_buffer_bytes = 0;
+    co_await start_small_cluster();
+    TestFile file = co_await put_file("strided", 0, kTwoMirrors);
+    CO_ASSERT_ASSIGN(OpenFile open_file, co_await client->open_file({}, file.name, O_RDWR));
+    for (uint64_t offset = 0; offset < 4 * kChunkSize; offset += stride) {
+      file.contents.resize(offset);
+      file.contents += "12345678";
+      CO_ASSERT_OK(co_await open_file.write(offset, Bytes::copy_from("12345678")));
+    }
+    CO_ASSERT_OK(co_await open_file.close());
+    files.push_back(std::move(file));
+    co_await expect_protection();
+    EXPECT_LT((co_await get_status()).counts.stored_bytes, 2 * kMiB);
   }
 
   std::vector<TestFile> files;
@@ -160,6 +177,20 @@ SIMULATION_TEST_F(FullCluster, DeletedBlobsTakeNoSpaceAfterARestart) {
   co_await sleep_for(10s);
   co_await restart_nodes(cluster->get_storage_names());
   EXPECT_GE(co_await fill_cluster(kTwoMirrors), 220);
+}
+
+SIMULATION_TEST_F(FullCluster, StridedFileIsCopiedWithoutItsHoles) { return test_strided_file(4 * kKiB); }
+
+SIMULATION_TEST_F(FullCluster, StridedFileWithTooManyRangesForOneLayerIsProtected) {
+  return test_strided_file(512);
+}
+
+SIMULATION_TEST_F(FullCluster, ReservationCoversTheOverheadOfTinyBlobs) {
+  co_await start_small_cluster();
+  co_await set_paused(true);
+  files = co_await put_files(100, 10, kTwoMirrors);
+  EXPECT_GE((co_await get_status()).counts.deferred_bytes, files.size() * storage::get_stored_size(10));
+  co_await expect_protection();
 }
 
 }  // namespace

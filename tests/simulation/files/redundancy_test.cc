@@ -1,0 +1,95 @@
+// Merges keep the redundancy that a chunk has, and resync restores all of it.
+
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+constexpr Policy kWideParity{.geometry = {4, 2}};
+constexpr size_t kProtectedSize = 2'000'000;
+
+class Redundancy : public FileCluster {
+ protected:
+  Task<> start_servers(uint32_t storage_count) {
+    return start_cluster({.meta_count = 1,
+                          .storage_count = storage_count,
+                          .shard_count = 2,
+                          .meta = {.root = {.failure_delay = 10h}, .files = {.max_layer_count = 8}}});
+  }
+
+  Task<> append_records(TestFile& file, int record_count) {
+    for (int index = 0; index < record_count && !testing::Test::HasFailure(); ++index)
+      co_await write_range(file, file.contents.size(), 100);
+  }
+
+  Task<> restart_servers() {
+    for (const std::string& name : cluster->get_storage_names()) cluster->start_node(name);
+    EXPECT_OK(co_await cluster->wait_until_ready());
+  }
+
+  // Stops each server from `first_index` on in turn.
+  Task<> expect_protected_prefix(const TestFile& file, size_t first_index) {
+    const std::vector<std::string> names = cluster->get_storage_names();
+    for (const std::string& name : std::span(names).subspan(first_index)) {
+      cluster->get_host(name).kill();
+      const std::unique_ptr<Client> reader = co_await connect_client();
+      CO_ASSERT_ASSIGN(OpenFile open_file, co_await reader->open_file({}, file.name, O_RDONLY));
+      CO_ASSERT_ASSIGN(const ByteChain data, co_await open_file.read(0, kProtectedSize));
+      EXPECT_TRUE(data.to_string() == file.contents.substr(0, kProtectedSize));
+      cluster->start_node(name);
+      co_await sleep_for(10s);
+    }
+  }
+
+  Task<> test_pause(Policy policy) {
+    co_await start_servers(8);
+    TestFile file = co_await put_protected_file("file", kProtectedSize, policy);
+    co_await set_paused(true);
+    co_await append_records(file, 100);
+    co_await expect_protected_prefix(file, 0);
+  }
+
+  Task<> test_outage(Policy policy, uint32_t storage_count, uint32_t fault_tolerance) {
+    co_await start_servers(storage_count);
+    TestFile file = co_await put_protected_file("file", kProtectedSize, policy);
+    cluster->get_host("storage-0").kill();
+    // Other unplaceable files lengthen the retry delay.
+    co_await put_files(8, kProtectedSize, policy, "other");
+    co_await sleep_for(1min);
+    co_await append_records(file, 500);
+    if (fault_tolerance > 1) co_await expect_protected_prefix(file, 1);
+    co_await restart_servers();
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, fault_tolerance);
+    co_await expect_contents(file);
+  }
+};
+
+SIMULATION_TEST_F(Redundancy, MergesDuringAPauseKeepParity) { return test_pause(kWideParity); }
+
+SIMULATION_TEST_F(Redundancy, MergesDuringAPauseKeepTheStaleMirrorAsASource) {
+  return test_pause(kTwoMirrors);
+}
+
+SIMULATION_TEST_F(Redundancy, SavesDuringAnOutageKeepParity) { return test_outage(kWideParity, 6, 2); }
+
+SIMULATION_TEST_F(Redundancy, SavesDuringAnOutageKeepTwoOfThreeMirrors) {
+  return test_outage(kThreeMirrors, 3, 2);
+}
+
+SIMULATION_TEST_F(Redundancy, SavesSucceedOnOneOfTwoServers) { return test_outage(kTwoMirrors, 2, 1); }
+
+SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterAnOutage) {
+  co_await start_servers(8);
+  for (int index = 3; index < 8; ++index) cluster->get_host(fmt::format("storage-{}", index)).kill();
+  co_await sleep_for(10s);
+  const std::vector<TestFile> files = co_await put_files(5, 200'000, kTwoMirrorsWithParity);
+  co_await sleep_for(1min);
+  co_await restart_servers();
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  for (const TestFile& file : files) EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 3);
+  co_await expect_clean_check();
+}
+
+}  // namespace
+}  // namespace ridge
