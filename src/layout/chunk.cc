@@ -84,10 +84,13 @@ std::vector<Layer> make_unsaved_layers(Generation generation, const RangeList& r
   return layers;
 }
 
+// All holes below kAllocationBlockSize are filled if that adds at most half of the data.
 RangeList get_folded_ranges(const ChunkCopy& copy) {
   // A smaller hole takes more space in the chunk's record than its zeros do in a blob.
   constexpr uint64_t kMinHoleSize = 16;
-  RangeList ranges = fill_gaps(copy.data_ranges, kMinHoleSize);
+  RangeList ranges = fill_gaps(copy.data_ranges, kAllocationBlockSize);
+  if (2 * count_bytes(ranges) <= 3 * count_bytes(copy.data_ranges)) return ranges;
+  ranges = fill_gaps(copy.data_ranges, kMinHoleSize);
   if (ranges.size() <= kMaxLayerRangeCount) return ranges;
   std::vector<ByteRange> holes;
   for (size_t index = 1; index < ranges.size(); ++index)

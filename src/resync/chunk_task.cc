@@ -1,5 +1,7 @@
 #include "resync/chunk_task.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -95,13 +97,21 @@ std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_cop
 // True if a plan that has failed in part must discard the `copy_count` copies that remain.
 bool ChunkTask::must_discard_copies(size_t copy_count) const {
   if (!request_.plan.is_degraded_fold) return request_.plan.is_atomic;
-  const auto is_available = [&](const CopyPlan& copy_plan) {
+  // The fold must yield as many copies as the oldest layer has available in distinct domains.
+  size_t available_count = 0;
+  absl::flat_hash_set<DomainId> domain_ids;
+  for (const CopyPlan& copy_plan : request_.plan.copies) {
     const ChunkCopy* copy = find_copy(chunk_, copy_plan.mirror_id);
-    return copy != nullptr && !copy->layers.empty() &&
-           has_blob(copy->layers.front(),
-                    [&](const BlobRef& blob) { return is_blob_available(blob, *map_); });
-  };
-  return std::cmp_less(copy_count, std::ranges::count_if(request_.plan.copies, is_available));
+    if (copy == nullptr || copy->layers.empty()) continue;
+    bool is_available = false;
+    visit_blobs(copy->layers.front(), [&](const BlobRef& blob) {
+      if (!is_blob_available(blob, *map_)) return;
+      is_available = true;
+      domain_ids.insert(map_->find_target(blob.target_id)->domain_id);
+    });
+    available_count += is_available;
+  }
+  return copy_count < std::min(available_count, domain_ids.size());
 }
 
 // A fold erases the record of which bytes a write touched, and with it the use of stale copies and old parity
