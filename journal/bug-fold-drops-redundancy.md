@@ -17,4 +17,5 @@ from what the last fold could not remove.
 
 **Cost.** Two fields in `ResyncPlan`. A chunk keeps more layers during a pause or an outage. Not measured.
 
-**Left.** If the ranges of the unprotected layers do not fit in one layer, the merge takes only the newest layers that do.
+**Failed attempt.** The degraded fold first counted only its own results as copies. With one of three mirrors already folded, it discarded
+every result, and saves failed at four times the bound.

@@ -100,16 +100,19 @@ bool ChunkTask::must_discard_copies(size_t copy_count) const {
   // The fold must yield as many copies as the oldest layer has available in distinct domains.
   size_t available_count = 0;
   absl::flat_hash_set<DomainId> domain_ids;
-  for (const CopyPlan& copy_plan : request_.plan.copies) {
-    const ChunkCopy* copy = find_copy(chunk_, copy_plan.mirror_id);
-    if (copy == nullptr || copy->layers.empty()) continue;
+  for (const ChunkCopy& copy : chunk_.copies) {
+    const bool is_planned =
+        std::ranges::count(request_.plan.copies, copy.mirror_id, &CopyPlan::mirror_id) > 0;
+    if (copy.layers.empty() || (!is_planned && copy.generation != chunk_.generation)) continue;
     bool is_available = false;
-    visit_blobs(copy->layers.front(), [&](const BlobRef& blob) {
+    visit_blobs(copy.layers.front(), [&](const BlobRef& blob) {
       if (!is_blob_available(blob, *map_)) return;
       is_available = true;
       domain_ids.insert(map_->find_target(blob.target_id)->domain_id);
     });
     available_count += is_available;
+    // A current copy that is already folded counts as a result.
+    copy_count += is_available && !is_planned;
   }
   return copy_count < std::min(available_count, domain_ids.size());
 }
