@@ -94,8 +94,10 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   // For an append the kernel's offset is only the size that this host saw last.
   auto change =
       request.run_until_abandoned(is_append ? handle.file.append(data) : handle.file.write(offset, data));
-  if (!is_append) change = context.page_cache.run_write(inode_id, range, std::move(change));
-  RIDGE_CO_TRY(co_await change);
+  const uint64_t old_size = handle.file.get_cached_attributes().size;
+  const ByteRange changed_range = is_append ? ByteRange{old_size, old_size + data.size()} : range;
+  RIDGE_CO_TRY(
+      co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
   if ((flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
   // A refresh may have finished between the kernel's choice of `offset` and the append.

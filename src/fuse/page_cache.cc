@@ -1,5 +1,7 @@
 #include "fuse/page_cache.h"
 
+#include <unistd.h>
+
 #include "fuse/session.h"
 #include "fuse/system_call.h"
 
@@ -72,6 +74,12 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     co_return make_error(ErrorCode::kPermissionDenied, "inode {} is not open for reading", inode_id);
   const auto read = state->reads.emplace(state->reads.end(), range);
   const absl::Cleanup erase_read = [&] { state->reads.erase(read); };
+  state->has_started_page_read = true;
+  if (const uint64_t size = state->unconfirmed_size; size > 0 && state->has_writable_handle) {
+    co_await with_timeout(kRefreshTimeout,
+                          wait_for_kernel_size(inode_id, std::min(size, file.get_cached_attributes().size)));
+    state->unconfirmed_size = 0;
+  }
   Backoff backoff(200us, 50ms);
   for (std::optional<TimePoint> truncation_deadline;;) {
     RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
@@ -104,6 +112,16 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
                           std::min(state->size_bounds.maximum, bounds.maximum)};
     state->add_thread(thread_id);
     co_return data;
+  }
+}
+
+// A refresh sets the size and then waits for the locked pages, so a page read cannot wait for its end.
+Task<> PageCache::wait_for_kernel_size(InodeId inode_id, uint64_t size) {
+  Backoff backoff(1ms, 50ms);
+  for (bool has_started_refresh = false;; co_await backoff.wait()) {
+    const Result<uint64_t> kernel_size = co_await refresher_.read_kernel_size(inode_id);
+    if (!kernel_size || *kernel_size >= size) co_return;
+    if (!std::exchange(has_started_refresh, true)) tasks_.spawn(refresh_size(inode_id));
   }
 }
 
@@ -151,6 +169,29 @@ Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status
 Task<Status> PageCache::run_punch(InodeId inode_id, ByteRange range, Task<Status> change) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) file->recently_read_ranges = {kWholeFile};
   return run_write(inode_id, range, std::move(change));
+}
+
+Task<Status> PageCache::run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
+                                             Task<Status> change) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  const uint64_t page_size = ::getpagesize();
+  const ByteRange padding{old_size, (old_size + page_size - 1) / page_size * page_size};
+  if (file && !intersect_range(range, padding).empty())
+    change = extend_last_page(inode_id, *file, range.end, std::move(change));
+  co_return co_await run_write(inode_id, range, std::move(change));
+}
+
+// Until the kernel has `size`, run_write() must exclude the range from write-backs. It then drops the page.
+Task<Status> PageCache::extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change) {
+  RIDGE_CO_TRY(co_await change);
+  if (file.has_writable_handle && file.has_started_page_read) {
+    // A drop during the refresh would make the kernel discard its first reply.
+    co_await prepare_size_reply(inode_id, size);
+    co_await refresh_size(inode_id);
+  } else {
+    file.unconfirmed_size = size;
+  }
+  co_return {};
 }
 
 Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {

@@ -55,6 +55,11 @@ class PageCache final : private ExternalCache {
   // before it has the old bytes, so those are excluded from write-backs until the page is dropped.
   Task<Status> run_write(InodeId inode_id, ByteRange range, Task<Status> change);
   Task<Status> run_punch(InodeId inode_id, ByteRange range, Task<Status> change);
+  // The same as run_write() for a write request, which may extend the file from `old_size`. A write-back
+  // zeroes the cached page beyond the kernel's size, and the kernel raises that size only some time after the
+  // reply.
+  Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
+                                    Task<Status> change);
   // Handles the kernel's write-back of dirty pages.
   Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
   // Returns true if write_pages() was called since the file's first open.
@@ -91,6 +96,8 @@ class PageCache final : private ExternalCache {
     bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
     bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
     bool has_written_pages = false;
+    bool has_started_page_read = false;
+    uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
     RangeList recently_read_ranges;  // Since the last run_write().
     std::list<ByteRange> changing_ranges;
     uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
@@ -105,6 +112,9 @@ class PageCache final : private ExternalCache {
   Task<> refresh_size(InodeId inode_id) override { return refresher_.refresh_inode(inode_id); }
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
+  Task<Status> extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change);
+  // Returns once the kernel's size is at least `size`, or cannot be read.
+  Task<> wait_for_kernel_size(InodeId inode_id, uint64_t size);
   // Returns an event that is set when the pages are dropped.
   std::shared_ptr<Event> start_drop(InodeId inode_id, std::shared_ptr<File> file);
   Task<> run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped);

@@ -36,6 +36,17 @@ while not select.select([sys.stdin], [], [], 0)[0]:
     store_count += 100
 print(store_count - counter[0])
 """
+# Unlike fsync, sync_file_range starts a write-back while a write holds the inode's lock.
+WRITE_BACK_LOOP = """
+import ctypes, os, sys
+SYNC_FILE_RANGE_WRITE = 2
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+library = ctypes.CDLL(None)
+print()
+while True:
+    library.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), SYNC_FILE_RANGE_WRITE)
+    os.fstat(descriptor)
+"""
 
 
 @contextlib.contextmanager
@@ -107,6 +118,24 @@ def test_change_and_stores_in_one_page_both_last(directories, call):
             assert os.pread(descriptor, 1, 2048)[0] == (0 if call == "fallocate" else value)
         lost_store_count = int(storer.communicate("\n")[0])
         assert lost_store_count == 0
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
+def test_extension_and_stores_in_one_page_both_last(directories, flags):
+    path = directories[0] / "file"
+    path.write_bytes(bytes(8))
+    records = [b"%07d\n" % index for index in range(80)]
+    with (start_python(STORE_LOOP, path) as storer, start_python(WRITE_BACK_LOOP, path) as flusher,
+          open_descriptor(path, os.O_WRONLY | flags) as writer):
+        storer.stdout.readline()
+        flusher.stdout.readline()
+        os.lseek(writer, 0, os.SEEK_END)
+        for record in records:
+            os.write(writer, record)
+        os.fsync(writer)
+        lost_store_count = int(storer.communicate("\n")[0])
+    assert lost_store_count == 0
+    assert (directories[1] / "file").read_bytes()[8:].splitlines(keepends=True) == records
 
 
 def test_close_of_a_read_only_descriptor_saves_the_stores(directories):
