@@ -74,6 +74,9 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   // that one may be older.
   if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)
     co_await context.refresher.refresh_inode(inode_id);
+  // A mapping or a splice must reach the size that stat(2) has returned.
+  if (!is_inode_locked && !is_refresh && context.page_cache.is_open(inode_id))
+    co_await context.refresher.ensure_kernel_size(inode_id, attributes.size, thread_id);
   co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
   reply_with_attributes(request, attributes);
   co_return {};

@@ -65,7 +65,8 @@ Task<Status> prepare_change(Request& request, OpenFile& file) {
 Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
   co_await request.get_context().page_cache.prepare_size_reply(
       handle.leased_inode_id, std::max(end_offset, handle.file.get_cached_attributes().size));
-  request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset);
+  request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset,
+                                                     request.get_thread_id());
 }
 
 // A call that reports a failed save returns only when the discarded bytes are no longer readable.

@@ -21,6 +21,7 @@ constexpr Duration kMaxWriteDelay = 2s;
 constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
+constexpr Duration kStatRefreshTimeout = 10s;
 
 enum class Access : uint8_t { kLookUp, kOpen, kWriteBackAndOpen, kSeek };
 
@@ -105,6 +106,22 @@ Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
   if ((!is_recent && !resizes_.contains(inode_id)) || find_reported_size(inode_id) == size) co_return;
   const Semaphore::Permit permit = co_await stat_permits_.acquire();
   co_await with_timeout(kResizeTimeout, run_refresh(inode_id, /*should_wait_for_resize=*/true));
+}
+
+Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id) {
+  // Another thread's write may not have returned yet. All threads of other PID namespaces have the id 0.
+  if (const pid_t* writer_id = extending_thread_ids_.find(inode_id)) {
+    if (*writer_id != thread_id || thread_id == 0) mark_size_as_uncertain(inode_id);
+    extending_thread_ids_.erase(inode_id);
+  }
+  if (find_reported_size(inode_id) == size) co_return;
+  // The caller may hold a directory lock that the refresh needs, as link(2) does for its permission check.
+  co_await with_timeout(kStatRefreshTimeout, refresh_with_permit(inode_id));
+}
+
+Task<> InodeRefresher::refresh_with_permit(InodeId inode_id) {
+  const Semaphore::Permit permit = co_await getattr_permits_.acquire();
+  co_await refresh_inode(inode_id);
 }
 
 Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
@@ -235,8 +252,9 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
   }
 }
 
-void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset) {
+void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id) {
   const std::optional<uint64_t> size = find_reported_size(inode_id);
+  if (size && end_offset > *size) extending_thread_ids_.insert(inode_id, thread_id);
   reported_sizes_.insert(inode_id, size ? std::optional(std::max(*size, end_offset)) : std::nullopt);
 }
 

@@ -65,6 +65,10 @@ class InodeRefresher {
   // replying with `size`, unless the caller holds the inode's lock. It waits until the cached size is current
   // too.
   Task<> prepare_stat_reply(InodeId inode_id, uint64_t size);
+  // The kernel returns the size of a getattr reply to `thread_id` even if it discards the reply, as it does
+  // if the inode has changed meanwhile. Call this before replying with `size`. It refreshes unless the kernel
+  // has that size.
+  Task<> ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id);
   // Call it when a request starts that may change the size.
   void record_resize(InodeId inode_id);
 
@@ -81,8 +85,8 @@ class InodeRefresher {
 
   // Call it for the attributes in each reply to another lookup or to a getattr.
   void record_reported_size(const Attributes& attributes);
-  // The kernel raises its size to `end_offset`.
-  void record_write_reply(InodeId inode_id, uint64_t end_offset);
+  // The kernel raises its size to `end_offset` before the call of `thread_id` returns.
+  void record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id);
   // The kernel sets its size to zero.
   void record_truncating_open(InodeId inode_id) { reported_sizes_.insert(inode_id, 0); }
   void mark_size_as_uncertain(InodeId inode_id) { reported_sizes_.insert(inode_id, std::nullopt); }
@@ -110,6 +114,7 @@ class InodeRefresher {
   };
 
   Task<> run_refresh(InodeId inode_id, bool should_wait_for_resize);
+  Task<> refresh_with_permit(InodeId inode_id);
   Task<bool> open_file(InodeId inode_id, bool may_be_dirty);
   Attempt* find_attempt(pid_t thread_id) const;
   std::string make_path(const std::string& name) const {
@@ -126,10 +131,13 @@ class InodeRefresher {
   uint64_t reply_count_ = 0;
   bool has_logged_failure_ = false;
   BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;
+  BoundedCache<InodeId, pid_t> extending_thread_ids_;  // Of the last write that raised a reported size.
   absl::flat_hash_map<InodeId, Resize> resizes_;
   BoundedCache<InodeId, TimePoint> resize_times_;
   // Fewer than the threads, because the resize that they wait for may be waiting for another refresh.
   Semaphore stat_permits_{8};
+  // For ensure_kernel_size(). Fewer than the threads, because a refresh may wait for a drop, which needs one.
+  Semaphore getattr_permits_{4};
   TaskGroup tasks_;
 };
 

@@ -30,6 +30,7 @@ class PageCache final : private ExternalCache {
   Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id,
                               bool is_read_write);
   void remove_file(InodeId inode_id);
+  bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 

@@ -173,6 +173,20 @@ def test_kernel_size_includes_concurrent_appends(directories):
             assert list(map(get_kernel_size, writers)) == [2 * round_count] * 2
 
 
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["same_mount", "other_mount"])
+def test_kernel_has_the_size_that_fstat_returned(directories, writer_index):
+    source = ("import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC)\n"
+              "for _ in range(300): os.write(file, bytes(4096))")
+    with (open_descriptor(directories[0] / "file", os.O_RDONLY | os.O_CREAT) as reader,
+          open_descriptor(os.devnull, os.O_WRONLY) as output,
+          start_python(source, directories[writer_index] / "file") as writer):
+        while writer.poll() is None:
+            size = os.fstat(reader).st_size
+            assert get_kernel_size(reader) >= size
+            assert size == 0 or os.sendfile(output, reader, size - 1, 1) == 1
+        assert writer.returncode == 0
+
+
 def test_stat_during_local_saves_follows_a_truncation(directories):
     source = ("import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC)\nprint()\n"
               "while True: os.pwrite(file, b'x', 0)")
