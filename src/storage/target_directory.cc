@@ -13,6 +13,8 @@ namespace {
 
 FileSystem& get_file_system() { return get_runtime().get_file_system(); }
 
+std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
+
 std::string get_segment_name(SegmentId segment_id) {
   return fmt::format("{:08x}.segment", to_integer(segment_id));
 }
@@ -28,8 +30,8 @@ uint64_t generate_nonzero_number() {
 Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id,
                                                                      bool may_format) {
   if (may_format) RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
-  auto lock_file =
-      co_await get_file_system().open(path + "/lock", {.should_create = may_format, .should_lock = true});
+  auto lock_file = co_await get_file_system().open(get_lock_path(path),
+                                                   {.should_create = may_format, .should_lock = true});
   if (lock_file.has_error_code(ErrorCode::kWouldBlock))
     co_return make_error(ErrorCode::kWouldBlock, "target directory {} is in use by another process", path);
   auto directory = std::make_unique<TargetDirectory>();
@@ -80,10 +82,18 @@ Task<Status> TargetDirectory::assign_target_id(TargetId target_id) {
 Task<Status> TargetDirectory::rewrite_superblock() {
   // While the id is zero, assign_target_id() may be writing the file.
   if (superblock_.target_id == TargetId{}) co_return {};
+  RIDGE_CO_TRY(co_await check_presence());
   co_return co_await write_state_file(get_superblock_path(), superblock_);
 }
 
+Task<Status> TargetDirectory::check_presence() const {
+  const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
+  if (!lock_file.has_error_code(ErrorCode::kNotFound)) co_return {};
+  co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or erased", path_);
+}
+
 Task<Status> TargetDirectory::probe_disk() const {
+  RIDGE_CO_TRY(co_await check_presence());
   RIDGE_CO_ASSIGN(const auto file,
                   co_await get_file_system().open(get_superblock_path(), {.is_direct = true}));
   RIDGE_CO_TRY(co_await file->read(0, kDiskBlockSize));
@@ -111,8 +121,9 @@ Result<std::vector<SegmentId>> TargetDirectory::list_segments() const {
 
 Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId segment_id,
                                                                       bool should_create) {
-  return get_file_system().open(get_segment_path(segment_id),
-                                {.should_create = should_create, .is_direct = true});
+  if (should_create) RIDGE_CO_TRY(co_await check_presence());
+  co_return co_await get_file_system().open(get_segment_path(segment_id),
+                                            {.should_create = should_create, .is_direct = true});
 }
 
 Task<Result<std::shared_ptr<DiskFile>>> TargetDirectory::get_segment(SegmentId segment_id) {

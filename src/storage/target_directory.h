@@ -61,6 +61,9 @@ class TargetDirectory {
   };
 
   Task<Status> load_superblock(uint64_t cluster_id, bool may_format);
+  // Fails with kIo if the path no longer leads to the target, so that no file is created in a bare mount
+  // point.
+  Task<Status> check_presence() const;
   std::string get_superblock_path() const { return path_ + "/superblock"; }
 
   std::string path_;

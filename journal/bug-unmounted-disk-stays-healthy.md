@@ -1,0 +1,11 @@
+# A disk that was unmounted or erased stayed healthy
+
+Found by a model that did not write the code, in the fix of B5.
+
+- **Symptom.** All waits exited with 0, and one more loss made files unreadable. The server wrote a superblock and segments into the bare mount point.
+- **Cause.** The probe opened the superblock by path, and counted only EIO as a failure.
+- **Fix.** A directory without the target's `lock` file counts as a dead disk. The probe, the rewrite of the superblock and the creation of a segment check that.
+  The superblock cannot be the evidence, because scrub restores a deleted one.
+- **Limit.** Another target's disk that is mounted at the same path between two probes, 4 s apart, is not noticed by this check.
+- **Test.** `test_absent_target_directory_does_not_count_and_stays_empty`.
+- **Cost.** One more `open` for each probe and each new segment.
