@@ -133,7 +133,6 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   }
   record.minimum_version = skip_used_values(record.minimum_version, kMaxVersionsPerSecond, incarnation);
   record.last_grant_sequence = skip_used_values(record.last_grant_sequence, kMaxGrantsPerSecond, incarnation);
-  totals.flush(transaction);
   erase_prefix(transaction, make_key(FileKey::kOpenGrant));
   erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
   SessionTable::fence_lock_holders(transaction);
@@ -141,14 +140,20 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
 
   const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
   std::optional<ChangeLogState> log = load_record<ChangeLogState>(transaction, change_log_key);
-  if (!log) return;
-  // An override may interrupt the replay of an earlier incarnation.
-  if (!log->needs_replay) log->restored_end_sequence = log->end_sequence;
-  log->first_sequence = log->end_sequence =
-      skip_used_values(log->end_sequence, kMaxChangeBatchesPerSecond, incarnation);
-  log->stored_fragment_count = 0;
-  log->follows_restore = log->needs_replay = true;
-  log->is_unsealed = false;
+  if (!log || log->is_disabled) {
+    // The discarded history may have had the first backup, which needs its blobs.
+    log = ChangeLogState{.is_disabled = true};
+    record.restored_grant_sequence = record.last_grant_sequence;
+  } else {
+    // An override may interrupt the replay of an earlier incarnation.
+    if (!log->needs_replay) log->restored_end_sequence = log->end_sequence;
+    log->first_sequence = log->end_sequence =
+        skip_used_values(log->end_sequence, kMaxChangeBatchesPerSecond, incarnation);
+    log->stored_fragment_count = 0;
+    log->follows_restore = log->needs_replay = true;
+    log->is_unsealed = false;
+  }
+  totals.flush(transaction);
   log->newer_blob_retention =
       incarnation.marker ? incarnation.marker->newer_blob_retention : RestoreOptions().newer_blob_retention;
   transaction.put(change_log_key, encode(*log));

@@ -100,6 +100,8 @@ struct ChangeLogState {
   std::vector<TargetId> unread_target_ids;  // For the next page.
   // The sum of the targets' reconcile sequences when the copies of all pages were last counted and completed.
   uint64_t checked_reconcile_sum = 0;
+  // After an override of a shard without a log: only `newer_blob_retention` is in use.
+  bool is_disabled = false;
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.

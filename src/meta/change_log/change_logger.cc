@@ -79,7 +79,10 @@ ChangeLogger::ChangeLogger(FileState& state) : state_(state), queue_(state.chang
         std::max(expiry_time - get_runtime().get_wall_time(), Duration{});
     state_.totals.modify().restored_blob_expiry_time = {};
   }
-  if (queue_.is_enabled()) start_logging();
+  if (queue_.is_enabled())
+    start_logging();
+  else if (log_.newer_blob_retention > 0s)
+    tasks_.spawn(count_retention_time_without_log());
 }
 
 void ChangeLogger::add_handlers(RpcService& service) {
@@ -364,6 +367,16 @@ Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuate
   co_return {};
 }
 
+// Ends when count_retention_time() takes over.
+Task<> ChangeLogger::count_retention_time_without_log() {
+  while (log_.newer_blob_retention > 0s) {
+    co_await sleep_for(kMaxRetentionStep);
+    if (queue_.is_enabled()) co_return;
+    const BackgroundTransaction transaction(state_.leadership);
+    queue_.reduce_blob_retention(state_.leadership, kMaxRetentionStep);
+  }
+}
+
 // It adds up the time for which leaders have run, so no wall clock can make anything expire.
 Task<> ChangeLogger::count_retention_time() {
   const Duration period = state_.options.change_log_retention / kRetentionPeriodCount;
@@ -372,8 +385,8 @@ Task<> ChangeLogger::count_retention_time() {
     if (log_.newer_blob_retention > 0s) step = std::min(step, log_.newer_blob_retention);
     co_await sleep_for(step);
     const BackgroundTransaction transaction(state_.leadership);
+    queue_.reduce_blob_retention(state_.leadership, step);
     ChangeLogState& log = queue_.modify_state(state_.leadership);
-    log.newer_blob_retention -= std::min(log.newer_blob_retention, step);
     log.period_age += step;
     if (log.period_age < period) continue;
     log.period_age = {};

@@ -45,6 +45,7 @@ class ChangeLogger final : private AcknowledgementGate {
   Task<Status> restore_missing_copies(std::vector<TargetId> evacuated_target_ids);
   Task<> follow_map();
   Task<> count_retention_time();
+  Task<> count_retention_time_without_log();
 
   FileState& state_;
   ChangeQueue& queue_;

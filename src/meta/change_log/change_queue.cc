@@ -17,14 +17,21 @@ std::string make_batch_key(uint64_t sequence) { return make_key(KeyPrefix::kChan
 
 ChangeQueue::ChangeQueue(Transaction& transaction) {
   auto state = load_record<ChangeLogState>(transaction, make_key(KeyPrefix::kChangeLogState));
-  is_enabled_ = state.has_value();
+  is_enabled_ = state && !state->is_disabled;
   if (state) state_ = std::move(*state);
 }
 
 ChangeLogState& ChangeQueue::modify_state(Leadership& leadership) {
   leadership.mark_transaction_as_write();
   is_enabled_ = is_dirty_ = true;
+  state_.is_disabled = false;
   return state_;
+}
+
+void ChangeQueue::reduce_blob_retention(Leadership& leadership, Duration elapsed_time) {
+  leadership.mark_transaction_as_write();
+  is_dirty_ = true;
+  state_.newer_blob_retention -= std::min(state_.newer_blob_retention, elapsed_time);
 }
 
 uint64_t ChangeQueue::add_layout_change(LayoutChange change) {
@@ -70,7 +77,7 @@ void ChangeQueue::append_batch(Transaction& transaction, const ChangeBatch& batc
 }
 
 void ChangeQueue::flush(Transaction& transaction) {
-  if (!is_enabled_) return;
+  if (!is_enabled_ && !is_dirty_) return;
   // The layouts come first, as add_layout_change() assumes.
   const std::string layouts = encode(std::exchange(layout_changes_, {}));
   for (size_t offset = 0; offset < layouts.size(); offset += kFragmentBytes) {

@@ -17,6 +17,8 @@ class ChangeQueue {
   const ChangeLogState& get_state() const { return state_; }
   // Enables the log, and makes the present transaction a write.
   ChangeLogState& modify_state(Leadership& leadership);
+  // Makes the present transaction a write, and does not enable the log.
+  void reduce_blob_retention(Leadership& leadership, Duration elapsed_time);
 
   // Returns the InodeContents::content_sequence of contents that change now.
   uint64_t get_content_sequence() const { return is_enabled_ ? state_.end_sequence + 1 : 0; }

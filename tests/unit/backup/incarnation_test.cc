@@ -99,6 +99,19 @@ SIMULATION_TEST_F(Incarnations, OverrideKeepsUnchangedFilesWhoseBlobsMoved) {
   co_await expect_intact_files();
 }
 
+SIMULATION_TEST_F(Incarnations, OverrideKeepsTheBlobsOfAFirstBackupThatItDiscards) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  CO_ASSERT_OK(co_await put_file("/file", std::string(100'000, 'a')));
+  co_await sleep_for(10s);
+  co_await back_up("/backups/1");
+  co_await override_survivor();
+  co_await sleep_for(30min);
+  co_await restore({"/backups/1"});
+  co_await wait_for_restore();
+  EXPECT_TRUE(co_await read_file("/file") == std::string(100'000, 'a'));
+}
+
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
   co_await start_cluster();
   co_await stop_survivor();
