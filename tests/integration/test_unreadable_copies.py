@@ -56,3 +56,40 @@ def test_dead_disk_does_not_count_and_is_repaired(start_cluster, tmp_path):
         cluster.run_local("kill", "storage-1")
         cluster.run("cp", "-r", "ridge:/kept", tmp_path / "download")
         assert read_files(tmp_path / "download") == files
+
+
+@pytest.mark.parametrize("is_parity", [False, True])
+def test_convert_keeps_intact_mirror_beside_unreadable_one(start_cluster, is_parity):
+    cluster = start_cluster(storage_count=8)
+    cluster.run("policy", "set", "ridge:/", *(["-N", 2, "--ec", "2+1"] if is_parity else ["-N", 3]))
+    cluster.write_file("/file", make_bytes(3_000_000))
+    cluster.wait_for_resync()
+    mirrors = cluster.get_layout("/file")["mirrors"]
+    [server] = next(mirror for mirror in mirrors if (mirror["kind"] == "parity") == is_parity)["servers"]
+    cluster.run_local("kill", server)
+    command = ["mirror", "convert", *(["--ec", "2+1"] if is_parity else ["-N", 2]), "ridge:/file"]
+    cluster.run(*command, exit_code=None)
+    assert cluster.get_layout("/file")["fault_tolerance"] >= 1
+
+    cluster.run_local("start", server)
+    wait_until(lambda: cluster.run(*command, exit_code=None).returncode == 0, "the file is converted")
+    assert len(cluster.get_layout("/file")["mirrors"]) == 2
+
+
+def test_absent_target_directory_does_not_count_and_stays_empty(start_cluster, tmp_path):
+    cluster = start_cluster("--failure-delay", "5s", storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    files = write_files(tmp_path / "source", 60)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/files")
+    cluster.wait_for_resync()
+    # An unmount leaves the same state: the open files work, and the path leads to an empty directory.
+    disk = cluster.directory / "storage-0/target-0"
+    disk.rename(tmp_path / "unmounted")
+    disk.mkdir()
+    wait_until(lambda: "storage-0" in str([cluster.get_status()[key] for key in FAILURE_KEYS]),
+               "the status names the disk")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    assert list(disk.iterdir()) == []
+    cluster.run_local("kill", "storage-1")
+    cluster.run("cp", "-r", "ridge:/files", tmp_path / "download")
+    assert read_files(tmp_path / "download") == files

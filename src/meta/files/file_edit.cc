@@ -48,6 +48,10 @@ std::vector<Chunk> FileEdit::scan_chunks(ChunkIndex first_index, ChunkIndex end_
 
 void FileEdit::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {
   state_.chunks.replace_chunk(transaction_, inode_.id, old_chunk, new_chunk);
+  if (new_chunk != nullptr) {
+    for (auto [entry, end] = state_.blob_recorders.equal_range(inode_.id); entry != end; ++entry)
+      entry->second->add_chunk(*new_chunk);
+  }
   if (state_.changes.should_log_layout(inode_.contents))
     logged_chunk_indexes_.insert((new_chunk != nullptr ? new_chunk : old_chunk)->index);
   if (new_chunk != nullptr && new_chunk->index == 0) inode_.contents.first_chunk = *new_chunk;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "meta/change_log/change_queue.h"
+#include "meta/files/blob_recorder.h"
 #include "meta/files/chunk_table.h"
 #include "meta/files/grant_table.h"
 #include "meta/files/map_tracker.h"
@@ -66,6 +67,7 @@ struct FileState {
   ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;
+  BlobRecorder::Registry blob_recorders;
   // A background pass is expected to protect all of their present contents.
   absl::flat_hash_set<InodeId> resyncing_inode_ids;
   // They have blobs that still count as live, although their last deletion may have been sent or skipped.

@@ -42,6 +42,26 @@ bool removes_mirror(const MirrorChange& change) {
   return change.action == MirrorAction::kDelete || change.action == MirrorAction::kSplit;
 }
 
+// A removal needs one remaining data mirror. That of a conversion needs all remaining mirrors.
+bool needs_confirmation(const FileLayout& layout, const MirrorChange& change, MirrorId mirror_id) {
+  const Mirror* mirror = find_mirror(layout, mirror_id);
+  if (mirror == nullptr || mirror_id == change.mirror_id) return false;
+  return mirror->kind == MirrorKind::kData ||
+         (change.should_require_synchronized && mirror->source_mirror_id != change.mirror_id);
+}
+
+Status check_others_confirmed(const FileLayout& layout, MirrorId mirror_id,
+                              std::span<const MirrorId> unconfirmed_mirror_ids) {
+  for (const MirrorId other_id : unconfirmed_mirror_ids) {
+    if (get_mirror_state(layout, *find_mirror(layout, other_id)) == MirrorState::kNoSync) continue;
+    return make_error(ErrorCode::kRefused,
+                      "mirror {} was kept, because the blobs of mirror {} could not be confirmed on their "
+                      "servers; run 'ridge repair wait' first",
+                      mirror_id, other_id);
+  }
+  return {};
+}
+
 Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
   const bool has_stale_other = std::ranges::any_of(layout.mirrors, [&](const Mirror& mirror) {
     return mirror.id != mirror_id && mirror.source_mirror_id != mirror_id &&
@@ -73,7 +93,10 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
     case MirrorAction::kSetFlags:
       return editor.set_mirror_flags(change.mirror_id, change.flags);
     case MirrorAction::kDelete:
-      if (change.should_require_synchronized) RIDGE_TRY(check_others_synchronized(layout, change.mirror_id));
+      if (change.should_require_synchronized) {
+        RIDGE_TRY(check_others_synchronized(layout, change.mirror_id));
+        RIDGE_TRY(check_others_confirmed(layout, change.mirror_id, unconfirmed_mirror_ids));
+      }
       return editor.delete_mirror(change.mirror_id, unconfirmed_mirror_ids);
     case MirrorAction::kSplit:
       return editor.check_mirror_split(change.mirror_id, unconfirmed_mirror_ids);
@@ -124,15 +147,10 @@ Status check_restore_is_needed(const FileState& state, Transaction& transaction,
 
 }  // namespace
 
-// What the targets found when they read the blobs of a file's data mirrors. Blobs that were committed since
-// count as confirmed: their targets have just acknowledged them.
+// What the targets found when they read the blobs of a file's mirrors. Blobs that were committed since are
+// not read, because their targets have just acknowledged them. The decision checks the targets of both.
 struct MirrorService::Confirmation {
-  struct MirrorBlobs {
-    TargetSet target_ids;
-    bool has_missing_blob = false;
-  };
-
-  absl::btree_map<MirrorId, MirrorBlobs> mirrors;
+  std::shared_ptr<BlobRecorder> blobs;
   uint64_t restore_count = 0;
   bool is_complete = false;
   std::optional<Inode> cached_inode;  // Only for a planted bug.
@@ -162,7 +180,8 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
                                                                ChangeMirrorsRequest request,
                                                                const TimePoint& expiry_time) {
   const Caller caller = make_caller(identity, request.header.credentials);
-  Confirmation confirmation{.restore_count = restore_count_};
+  Confirmation confirmation{.blobs = std::make_shared<BlobRecorder>(state_.blob_recorders, request.inode_id),
+                            .restore_count = restore_count_};
   for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
     std::vector<BlobRef> blobs;
     std::vector<MirrorId> mirror_ids;  // Parallel to `blobs`.
@@ -175,21 +194,19 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
           state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
       next_index = page.end_index;
       for (const Chunk& chunk : page.chunks) {
-        for (const ChunkCopy& copy : chunk.copies) {
-          if (copy.mirror_id == request.change.mirror_id) continue;
-          for (const Layer& layer : copy.layers)
-            blobs.insert(blobs.end(), layer.units.begin(), layer.units.end());
-          mirror_ids.resize(blobs.size(), copy.mirror_id);
-        }
+        confirmation.blobs->add_chunk(chunk);
+        BlobRecorder::visit_mirror_blobs(chunk, [&](MirrorId mirror_id, const BlobRef& blob) {
+          if (!needs_confirmation(inode->contents.layout, request.change, mirror_id)) return;
+          blobs.push_back(blob);
+          mirror_ids.push_back(mirror_id);
+        });
       }
     }
     const BlobCheck check = co_await check_blobs(state_.connection, blobs, /*should_read=*/true);
     for (size_t index = 0; index < blobs.size(); ++index) {
-      Confirmation::MirrorBlobs& mirror = confirmation.mirrors[mirror_ids[index]];
-      mirror.target_ids.insert(blobs[index].target_id);
-      mirror.has_missing_blob |= blobs[index].is_missing ||
-                                 check.missing_blob_ids.contains(blobs[index].blob_id) ||
-                                 check.unreachable_target_ids.contains(blobs[index].target_id);
+      if (check.missing_blob_ids.contains(blobs[index].blob_id) ||
+          check.unreachable_target_ids.contains(blobs[index].target_id))
+        confirmation.blobs->record_missing_blob(mirror_ids[index]);
     }
   }
   confirmation.is_complete = true;
@@ -215,8 +232,9 @@ Task<std::optional<MirrorService::Confirmation>> MirrorService::wait_for_confirm
   co_return job->result;
 }
 
-Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
-    const Confirmation& confirmation) const {
+Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(const Confirmation& confirmation,
+                                                                      const FileLayout& layout,
+                                                                      const MirrorChange& change) const {
   // A restore makes retained blobs current, and those were not asked for.
   if (!confirmation.is_complete || confirmation.restore_count != restore_count_) {
     return make_error(ErrorCode::kBusy, "the file changed while its blobs were being confirmed");
@@ -226,7 +244,8 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(
     return target != nullptr && target->state == TargetState::kUp;
   };
   std::vector<MirrorId> mirror_ids;
-  for (const auto& [mirror_id, mirror] : confirmation.mirrors) {
+  for (const auto& [mirror_id, mirror] : confirmation.blobs->get_mirrors()) {
+    if (!needs_confirmation(layout, change, mirror_id)) continue;
     if (mirror.has_missing_blob || !std::ranges::all_of(mirror.target_ids, is_up))
       mirror_ids.push_back(mirror_id);
   }
@@ -270,7 +289,8 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   if (confirmation.cached_inode) inode = *confirmation.cached_inode;
   std::vector<MirrorId> unconfirmed_mirror_ids;
   if (removes_mirror(change)) {
-    RIDGE_ASSIGN(unconfirmed_mirror_ids, list_unconfirmed_mirrors(confirmation));
+    RIDGE_ASSIGN(unconfirmed_mirror_ids,
+                 list_unconfirmed_mirrors(confirmation, inode.contents.layout, change));
   }
   ChangeMirrorsReply reply{.previous_layout = redact_layout(context.caller, inode.contents.layout)};
   FileLayout layout = inode.contents.layout;

@@ -27,7 +27,9 @@ class MirrorService {
   // reads.
   Task<std::optional<Confirmation>> wait_for_confirmation(const Identity& identity,
                                                           const ChangeMirrorsRequest& request);
-  Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation) const;
+  Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation,
+                                                         const FileLayout& layout,
+                                                         const MirrorChange& change) const;
   Result<Inode> load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id);
   // The decision that follows reports a failure.
   Task<> synchronize_file(InodeId inode_id, TimePoint deadline);

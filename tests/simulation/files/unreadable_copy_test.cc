@@ -36,6 +36,29 @@ SIMULATION_TEST_F(UnreadableCopy, VerificationMayOutlastTheRequestTimeout) {
   EXPECT_EQ(co_await get_states(file), "in-sync");
 }
 
+SIMULATION_TEST_F(UnreadableCopy, BlobsSavedDuringVerificationMustStayAvailable) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 2});
+  TestFile file = co_await put_protected_file("large", 0, kTwoMirrors);
+  co_await write_range(file, 8 * kChunkSize, 7 * kChunkSize);
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  SimulatedDisk* disk = co_await get_disk(file, 2);
+  disk->set_conditions({.bytes_per_second = 512 * kKiB});
+  std::optional<Result<ChangeMirrorsReply>> reply;
+  TaskGroup removal;
+  removal.spawn(store_result(delete_mirror(file, 1), reply));
+  const std::vector<std::string> new_servers{"storage-2", "storage-3", "storage-4", "storage-5"};
+  for (const std::string& name : new_servers) cluster->start_node(name);
+  co_await sleep_for(5s);
+  for (uint64_t index = 0; index < 8; ++index) co_await write_range(file, index * kChunkSize, 1000);
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  for (const std::string& name : new_servers) cluster->get_host(name).kill();
+  co_await sleep_for(15s);
+  CO_ASSERT_TRUE(!reply);
+  disk->set_conditions({});
+  co_await removal.join();
+  EXPECT_ERROR(*reply, ErrorCode::kRefused);
+}
+
 SIMULATION_TEST_F(UnreadableCopy, IdleDeadDiskIsRepaired) {
   co_await start_cluster({.meta_count = 1, .storage_count = 3});
   const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
