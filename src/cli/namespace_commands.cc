@@ -8,6 +8,8 @@ namespace ridge {
 namespace {
 
 constexpr FileCommandOptions kQuietMutation{.is_mutating = true, .is_quiet = true};
+// Directory moves run one at a time in the cluster, and the wait for that counts towards a request's timeout.
+constexpr size_t kMaxConcurrentMoveCount = 256;
 
 struct MkdirArguments : FileArguments {
   bool should_create_parents = false;
@@ -157,7 +159,8 @@ Task<Status> run_move(FileBatch& batch, const MoveArguments& arguments) {
   }
   Mover mover(batch, arguments, destination,
               directory ? std::optional(directory->attributes.inode_id) : std::nullopt);
-  co_return co_await batch.visit_operands(std::bind_front(&Mover::move_operand, &mover));
+  co_return co_await batch.visit_operands(std::bind_front(&Mover::move_operand, &mover),
+                                          kMaxConcurrentMoveCount);
 }
 
 Task<Status> remove_entry(FileBatch& batch, const RemoveArguments& arguments, const StoreEntry& entry) {

@@ -46,6 +46,8 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
   if (inode_id == kRootInode ? !context.refresher.is_refresh_thread(thread_id)
                              : !context.refresher.is_drop_thread(thread_id))
     return std::nullopt;
+  if (inode_id == kRootInode && context.refresher.get_root_attributes())
+    return context.refresher.get_root_attributes();
   return context.page_cache.prepare_placeholder_reply(inode_id);
 }
 
@@ -70,6 +72,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     if (number == SYS_chdir || number == SYS_fchdir)
       context.directory_nodes.mark_as_working_directory(request.get_node_id());
   }
+  if (inode_id == kRootInode && context.has_default_permissions)
+    co_await context.refresher.prepare_root_reply(attributes);
   // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
   // that one may be older.
   if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)

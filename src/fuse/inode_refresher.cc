@@ -22,6 +22,8 @@ constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
 constexpr Duration kStatRefreshTimeout = 10s;
+// All threads may be in path lookups, which wait for this refresh.
+constexpr Duration kRootRefreshTimeout = 2s;
 
 enum class Access : uint8_t { kLookUp, kOpen, kWriteBackAndOpen, kSeek };
 
@@ -122,6 +124,20 @@ Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t
 Task<> InodeRefresher::refresh_with_permit(InodeId inode_id) {
   const Semaphore::Permit permit = co_await getattr_permits_.acquire();
   co_await refresh_inode(inode_id);
+}
+
+Task<> InodeRefresher::prepare_root_reply(const Attributes& attributes) {
+  record_reported_size(attributes);
+  if (!is_root_outdated_) co_return;
+  const std::string name = generate_secret_name();
+  const auto attempt = attempts_[name] = std::make_shared<Attempt>(kDirectoryId);
+  const absl::Cleanup finish_attempt = [&] { attempts_.erase(name); };
+  // Each "." makes a getattr. An older reply can displace the first, but that displaces all other older ones.
+  co_await with_timeout(
+      kRootRefreshTimeout,
+      threads_.run(std::bind_front(access_path, mount_point_ + "/./.", Access::kLookUp, attempt->thread_id)));
+  if (Permissions(attributes) == Permissions(root_attributes_.value_or(attributes)))
+    is_root_outdated_ = false;
 }
 
 Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
@@ -241,7 +257,12 @@ Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name,
 }
 
 void InodeRefresher::record_reported_size(const Attributes& attributes) {
+  if (attributes.inode_id == kRootInode) {
+    is_root_outdated_ |= Permissions(attributes) != Permissions(root_attributes_.value_or(attributes));
+    root_attributes_ = attributes;
+  }
   if (attributes.type != FileType::kRegular) return;
+  reported_permissions_.insert(attributes.inode_id, Permissions(attributes));
   const std::optional<uint64_t>* size = reported_sizes_.find(attributes.inode_id);
   // Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
   const bool is_certain = size == nullptr || *size == attributes.size;
@@ -250,6 +271,11 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
     attempt->has_other_size |= attempt->inode_id == attributes.inode_id && attempt->reply &&
                                *attempt->reply && (*attempt->reply)->size != attributes.size;
   }
+}
+
+bool InodeRefresher::has_reported_other_permissions(const Attributes& attributes) const {
+  const Permissions* permissions = reported_permissions_.find(attributes.inode_id);
+  return permissions != nullptr && *permissions != Permissions(attributes);
 }
 
 void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id) {

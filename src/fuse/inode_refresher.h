@@ -72,6 +72,13 @@ class InodeRefresher {
   // Call it when a request starts that may change the size.
   void record_resize(InodeId inode_id);
 
+  // Each refresh makes a getattr of the root, and the kernel discards the replies to concurrent ones. Call
+  // this before replying to another thread's. It returns once the kernel has the mode and owner of
+  // `attributes`.
+  Task<> prepare_root_reply(const Attributes& attributes);
+  // Returns the last reported attributes of the root, for the reply to is_refresh_thread().
+  const std::optional<Attributes>& get_root_attributes() const { return root_attributes_; }
+
   bool is_directory_lookup(const Link& link) const;
   // For a name in the hidden directory. It exists only for the thread that the name was generated for.
   Task<Result<Attributes>> handle_refresh_lookup(std::string name, pid_t thread_id);
@@ -85,6 +92,8 @@ class InodeRefresher {
 
   // Call it for the attributes in each reply to another lookup or to a getattr.
   void record_reported_size(const Attributes& attributes);
+  // True if the last such reply had another mode or owner than `attributes`.
+  bool has_reported_other_permissions(const Attributes& attributes) const;
   // The kernel raises its size to `end_offset` before the call of `thread_id` returns.
   void record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id);
   // The kernel sets its size to zero.
@@ -98,6 +107,16 @@ class InodeRefresher {
   Task<> wait_for_repeated_refresh(InodeId inode_id);
 
  private:
+  struct Permissions {
+    explicit Permissions(const Attributes& attributes)
+        : mode(attributes.mode), user_id(attributes.user_id), group_id(attributes.group_id) {}
+    bool operator==(const Permissions&) const = default;
+
+    uint32_t mode;
+    uint32_t user_id;
+    uint32_t group_id;
+  };
+
   struct Attempt {
     InodeId inode_id{};
     bool is_drop = false;
@@ -132,6 +151,9 @@ class InodeRefresher {
   bool has_logged_failure_ = false;
   BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;
   BoundedCache<InodeId, pid_t> extending_thread_ids_;  // Of the last write that raised a reported size.
+  BoundedCache<InodeId, Permissions> reported_permissions_;
+  std::optional<Attributes> root_attributes_;
+  bool is_root_outdated_ = false;  // The kernel may lack the mode and owner of `root_attributes_`.
   absl::flat_hash_map<InodeId, Resize> resizes_;
   BoundedCache<InodeId, TimePoint> resize_times_;
   // Fewer than the threads, because the resize that they wait for may be waiting for another refresh.

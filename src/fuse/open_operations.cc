@@ -114,8 +114,9 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
-  // The kernel has the size of a lookup before the open.
+  RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
+  // The kernel has the size, mode and owner of a lookup before the open.
+  lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
   if (!is_truncating && (lease.has_changed || context.refresher.find_reported_size(inode_id) !=
                                                   file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);

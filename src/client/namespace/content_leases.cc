@@ -32,17 +32,17 @@ ContentLeases::ShardState& ContentLeases::get_shard(ShardId shard_id) {
 
 Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_t recall_count_before_open) {
   const InodeId inode_id = attributes.inode_id;
-  const uint64_t data_generation = attributes.data_generation;
+  const FileVersion version{attributes.data_generation, attributes.change_time};
   RIDGE_CO_TRY(co_await wait_until_valid(inode_id));
   std::shared_ptr<File>& file = get_shard(get_shard_id(inode_id)).files[inode_id];
-  if (!file) file = std::make_shared<File>(0, data_generation);
+  if (!file) file = std::make_shared<File>(0, version);
   ++file->reference_count;
   if (recall_count_ == recall_count_before_open) co_return false;
 
   absl::Cleanup remove_reference = [&] { remove_file(inode_id); };
-  RIDGE_CO_ASSIGN(const uint64_t current_generation, co_await reopen_file(inode_id));
+  RIDGE_CO_ASSIGN(const FileVersion current_version, co_await reopen_file(inode_id));
   std::move(remove_reference).Cancel();
-  co_return current_generation != data_generation;
+  co_return current_version != version;
 }
 
 void ContentLeases::remove_file(InodeId inode_id) {
@@ -158,24 +158,23 @@ Task<> ContentLeases::invalidate_file(InodeId inode_id, std::shared_ptr<File> fi
 
 Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file) {
   ++shard.reopening_file_count;
-  Result<uint64_t> generation = co_await reopen_file(inode_id);
-  while (generation.has_error_code(ErrorCode::kTimeout) ||
-         generation.has_error_code(ErrorCode::kUnreachable)) {
+  Result<FileVersion> version = co_await reopen_file(inode_id);
+  while (version.has_error_code(ErrorCode::kTimeout) || version.has_error_code(ErrorCode::kUnreachable)) {
     co_await sleep_for(kRetryDelay);
-    generation = co_await reopen_file(inode_id);
+    version = co_await reopen_file(inode_id);
   }
   if (--shard.reopening_file_count == 0) shard.changed.notify_all();
   // After any other error the file cannot be read either.
-  if (!generation || std::exchange(file->data_generation, *generation) != *generation)
+  if (!version || std::exchange(file->version, *version) != *version)
     co_await invalidate_file(inode_id, file);
 }
 
-// Tells the leader that the file is open, and returns its data generation.
-Task<Result<uint64_t>> ContentLeases::reopen_file(InodeId inode_id) {
+// Tells the leader that the file is open, and returns its version.
+Task<Result<ContentLeases::FileVersion>> ContentLeases::reopen_file(InodeId inode_id) {
   const Semaphore::Permit permit = co_await reopen_permits_.acquire();
   const GetInodeRequest request{.inode_id = inode_id, .open = {.should_keep_open = true}};
   RIDGE_CO_ASSIGN(const InodeReply reply, co_await caller_.call_read(get_shard_id(inode_id), request));
-  co_return reply.attributes.data_generation;
+  co_return FileVersion{reply.attributes.data_generation, reply.attributes.change_time};
 }
 
 }  // namespace ridge

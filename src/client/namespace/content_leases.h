@@ -15,7 +15,7 @@ class ExternalCache {
   virtual ~ExternalCache() = default;
   // Drops the file's cached bytes, also those that are being read. It must not need the cluster.
   virtual Task<> drop_pages(InodeId inode_id) = 0;
-  // Gives the cache the file's current size.
+  // Gives the cache the file's current size, mode and owner.
   virtual Task<> refresh_size(InodeId inode_id) = 0;
 };
 
@@ -32,7 +32,7 @@ class ContentLeases final : private ContentRecallHandler {
   // Read it before opening a file, for add_file().
   uint64_t get_recall_count() const { return recall_count_; }
   // Leases an open file until the matching remove_file(). `attributes` are those of the open. Returns true if
-  // the contents have changed since, in which case the cache is not told.
+  // the file has changed since, in which case the cache is not told.
   Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open);
   void remove_file(InodeId inode_id);
 
@@ -42,9 +42,11 @@ class ContentLeases final : private ContentRecallHandler {
   bool is_valid(InodeId inode_id, uint64_t epoch);
 
  private:
+  // The data generation, and the change time, which covers the mode and the owner.
+  using FileVersion = std::pair<uint64_t, WallTime>;
   struct File {
     uint32_t reference_count = 0;
-    uint64_t data_generation = 0;  // The cache has nothing older, or is being told.
+    FileVersion version;  // The cache has nothing older, or is being told.
     uint64_t recall_count = 0;
     uint64_t refreshed_recall_count = 0;
     Semaphore refresh_mutex{1};
@@ -77,7 +79,7 @@ class ContentLeases final : private ContentRecallHandler {
   Task<> finish_recall(ShardState& shard, ContentRecall recall);
   Task<> invalidate_file(InodeId inode_id, std::shared_ptr<File> file);
   Task<> revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file);
-  Task<Result<uint64_t>> reopen_file(InodeId inode_id);
+  Task<Result<FileVersion>> reopen_file(InodeId inode_id);
 
   ShardCaller& caller_;
   LeaseCache& leases_;

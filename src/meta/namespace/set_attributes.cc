@@ -34,6 +34,10 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   return inode;
 }
 
+bool changes_permissions(const AttributeChange& change) {
+  return change.mode || change.user_id || change.group_id;
+}
+
 Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& context,
                                        const SetAttributesRequest& request, Inode& inode) {
   if (const std::optional<uint64_t> size = request.change.size) {
@@ -41,13 +45,16 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
     RIDGE_TRY(services.files.truncate_file(context.transaction, inode, *size,
                                            is_truncating_open ? context.session_id : SessionId{}));
   }
+  // A mount's kernel checks permissions against its cached mode and owner of an open file.
+  if (inode.type == FileType::kRegular && changes_permissions(request.change))
+    services.shard.get_leases().recall_content_leases(inode.id);
   services.shard.get_inodes().store(context.transaction, inode);
   return open_inode(services, context, inode, request.open);
 }
 
 bool affects_other_partitions(const AttributeChange& change, const Inode& inode) {
   return inode.directory && inode.directory->partition_count > 0 &&
-         (change.mode || change.user_id || change.group_id || change.policy);
+         (changes_permissions(change) || change.policy);
 }
 
 Task<Status> plan_directory_update(Namespace& services, Plan& plan, SetAttributesRequest& request,

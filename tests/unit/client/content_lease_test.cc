@@ -37,6 +37,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
   std::vector<Link> links;
   InodeId inode_id{};  // Of the last link.
   uint64_t cached_size = 0;
+  uint32_t cached_mode = 0;
   std::set<InodeId> cached_page_ids;
   Duration refresh_delay = 200ms;
   bool should_close_files = false;
@@ -66,6 +67,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     co_await sleep_for(refresh_delay);
     CO_ASSERT_ASSIGN(const InodeReply reply, co_await mount_->get_namespace().get_inode({}, changed_id));
     cached_size = reply.attributes.size;
+    cached_mode = reply.attributes.mode;
   }
 
   Client* mount_ = nullptr;
@@ -107,12 +109,12 @@ SIMULATION_TEST_F(ContentLeasing, BackgroundCommitRefreshesTheCache) {
   EXPECT_TRUE(co_await wait_until([&] { return cached_size == 3; }, 10s));
 }
 
-SIMULATION_TEST_F(ContentLeasing, PagesOutlastChangesOfAttributesAndMirrors) {
+SIMULATION_TEST_F(ContentLeasing, PagesOutlastChangesOfTimesAndMirrors) {
   CO_ASSERT_OK(co_await start_with_files());
   CO_ASSERT_OK(co_await put_bytes(1));
   cached_page_ids.insert(inode_id);
   CO_ASSERT_OK(co_await wait_until_protected());
-  CO_ASSERT_OK(co_await client->set_attributes(root_user, inode_id, {.mode = 0600}));
+  CO_ASSERT_OK(co_await client->set_attributes(root_user, inode_id, {.modification_time = TimeChange{}}));
   CO_ASSERT_OK(co_await client->open_file(root_user, inode_id, O_RDWR));
   co_await sleep_for(90s);
   EXPECT_EQ(cached_page_ids.size(), 1U);
@@ -129,6 +131,21 @@ SIMULATION_TEST_F(ContentLeasing, SavesWaitForTheRefreshAcrossFailovers) {
     for (const uint64_t new_size : {size, size + 1, size + 2}) {
       CO_ASSERT_OK(co_await put_bytes(new_size));
       EXPECT_EQ(cached_size, new_size);
+    }
+    cluster.start_node(leader_name);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  }
+}
+
+SIMULATION_TEST_F(ContentLeasing, ChangesOfTheModeWaitForTheRefreshAcrossFailovers) {
+  CO_ASSERT_OK(co_await start_with_files());
+  for (const uint32_t mode : {0600, 0644, 0600, 0644}) {
+    CO_ASSERT_ASSIGN(const std::string leader_name,
+                     co_await cluster.find_leader_name(get_shard_id(inode_id)));
+    cluster.get_host(leader_name).crash();
+    for (const uint32_t new_mode : {mode, 0400U}) {
+      CO_ASSERT_OK(co_await client->set_attributes(root_user, inode_id, {.mode = new_mode}));
+      EXPECT_EQ(cached_mode, new_mode);
     }
     cluster.start_node(leader_name);
     CO_ASSERT_OK(co_await cluster.wait_until_ready());

@@ -1,0 +1,84 @@
+"""The kernel's permission checks follow a chmod or chown on another mount as soon as it has returned."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from mount_support import Directories, open_descriptor, requires_root, start_python
+
+pytestmark = requires_root
+
+USER_ID = 1001
+CHANGE_COUNT = 100
+WRITE_LOOP = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | int(sys.argv[2]))
+print(flush=True)
+while True:
+    os.write(descriptor, b"x")
+"""
+
+
+@contextlib.contextmanager
+def switch_user(real_user_id: int, effective_user_id: int) -> Iterator[None]:
+    os.setresuid(real_user_id, effective_user_id, 0)
+    try:
+        yield
+    finally:
+        os.setresuid(0, 0, 0)
+
+
+@contextlib.contextmanager
+def write_continuously(path: Path, flags: int) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for _ in range(2):
+            stack.enter_context(start_python(WRITE_LOOP, path, flags)).stdout.readline()
+        yield
+
+
+def count_wrong_access_results(path: Path, other_path: Path, change_count: int) -> int:
+    """Changes the mode through `other_path`, and calls access(2) on `path` after each change."""
+    wrong_count = 0
+    with open_descriptor(path.parent, os.O_PATH) as parent:
+        for mode in (0o700, 0o755) * (change_count // 2):
+            other_path.chmod(mode)
+            with switch_user(USER_ID, 0):
+                is_readable = os.access(path.name, os.R_OK, dir_fd=parent)
+            wrong_count += is_readable != (mode == 0o755)
+    return wrong_count
+
+
+@pytest.mark.parametrize("file_type", [
+    stat.S_IFREG,
+    pytest.param(stat.S_IFDIR, marks=pytest.mark.xfail(
+        reason="Known issue: the kernel keeps the old owner of an open directory", strict=False)),
+])
+def test_new_owner_may_change_an_open_inode(directories: Directories, file_type: int) -> None:
+    path, other_path = (directory / "name" for directory in directories)
+    if file_type == stat.S_IFDIR:
+        path.mkdir()
+    else:
+        path.touch()
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        os.chown(other_path, USER_ID, USER_ID)
+        with switch_user(USER_ID, USER_ID):
+            os.fchmod(descriptor, 0o700)
+
+
+def test_access_follows_the_mode_of_a_file_that_is_being_written(directories: Directories) -> None:
+    path, other_path = (directory / "file" for directory in directories)
+    path.touch()
+    with write_continuously(path, 0):
+        assert count_wrong_access_results(path, other_path, CHANGE_COUNT) == 0
+
+
+def test_access_follows_the_mode_of_the_root_during_refreshes(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    root, other_root = cluster.mount(), cluster.mount()
+    root.parent.chmod(0o755)
+    with (open_descriptor(root / "file", os.O_RDONLY | os.O_CREAT),
+          write_continuously(other_root / "file", os.O_SYNC)):
+        assert count_wrong_access_results(root, other_root, 10 * CHANGE_COUNT) == 0
