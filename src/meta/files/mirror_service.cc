@@ -1,5 +1,7 @@
 #include "meta/files/mirror_service.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -48,6 +50,19 @@ bool needs_confirmation(const FileLayout& layout, const MirrorChange& change, Mi
   if (mirror == nullptr || mirror_id == change.mirror_id) return false;
   return mirror->kind == MirrorKind::kData ||
          (change.should_require_synchronized && mirror->source_mirror_id != change.mirror_id);
+}
+
+// A blob that a write, fold or move has replaced meanwhile may have been deleted, and does not count.
+void record_unread_blobs(FileState& state, InodeId inode_id, ChunkIndex chunk_index,
+                         const absl::btree_set<BlobId>& blob_ids, BlobRecorder& recorder) {
+  const BackgroundTransaction transaction(state.leadership);
+  const std::optional<Inode> inode = state.find_file(*transaction, inode_id);
+  if (!inode) return;
+  const std::optional<Chunk> chunk = state.chunks.load_chunk(*transaction, *inode, chunk_index);
+  if (!chunk) return;
+  BlobRecorder::visit_mirror_blobs(*chunk, [&](MirrorId mirror_id, const BlobRef& blob) {
+    if (blob_ids.contains(blob.blob_id)) recorder.record_missing_blob(mirror_id);
+  });
 }
 
 Status check_others_confirmed(const FileLayout& layout, MirrorId mirror_id,
@@ -184,7 +199,7 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
                             .restore_count = restore_count_};
   for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
     std::vector<BlobRef> blobs;
-    std::vector<MirrorId> mirror_ids;  // Parallel to `blobs`.
+    std::vector<ChunkIndex> chunk_indexes;  // Parallel to `blobs`.
     {
       const BackgroundTransaction transaction(state_.leadership);
       const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
@@ -198,15 +213,20 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
         BlobRecorder::visit_mirror_blobs(chunk, [&](MirrorId mirror_id, const BlobRef& blob) {
           if (!needs_confirmation(inode->contents.layout, request.change, mirror_id)) return;
           blobs.push_back(blob);
-          mirror_ids.push_back(mirror_id);
+          chunk_indexes.push_back(chunk.index);
         });
       }
     }
     const BlobCheck check = co_await check_blobs(state_.connection, blobs, /*should_read=*/true);
+    absl::btree_map<ChunkIndex, absl::btree_set<BlobId>> unread_blob_ids;
     for (size_t index = 0; index < blobs.size(); ++index) {
       if (check.missing_blob_ids.contains(blobs[index].blob_id) ||
           check.unreachable_target_ids.contains(blobs[index].target_id))
-        confirmation.blobs->record_missing_blob(mirror_ids[index]);
+        unread_blob_ids[chunk_indexes[index]].insert(blobs[index].blob_id);
+    }
+    for (const auto& [chunk_index, blob_ids] : unread_blob_ids) {
+      co_await yield_now();
+      record_unread_blobs(state_, request.inode_id, chunk_index, blob_ids, *confirmation.blobs);
     }
   }
   confirmation.is_complete = true;

@@ -59,6 +59,22 @@ SIMULATION_TEST_F(UnreadableCopy, BlobsSavedDuringVerificationMustStayAvailable)
   EXPECT_ERROR(*reply, ErrorCode::kRefused);
 }
 
+SIMULATION_TEST_F(UnreadableCopy, BlobReplacedDuringVerificationDoesNotCount) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 2});
+  TestFile file = co_await put_protected_file("large", 20 * kChunkSize, kTwoMirrors);
+  SimulatedDisk* disk = co_await get_disk(file, 2);
+  disk->set_conditions({.bytes_per_second = kMiB});
+  std::optional<Result<ChangeMirrorsReply>> reply;
+  TaskGroup removal;
+  removal.spawn(store_result(delete_mirror(file, 1), reply));
+  co_await sleep_for(1s);
+  co_await truncate_file(file, 19 * kChunkSize);
+  co_await removal.join();
+  EXPECT_OK(*reply);
+  disk->set_conditions({});
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(UnreadableCopy, IdleDeadDiskIsRepaired) {
   co_await start_cluster({.meta_count = 1, .storage_count = 3});
   const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
