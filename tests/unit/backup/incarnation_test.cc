@@ -8,7 +8,8 @@ namespace ridge {
 namespace {
 
 struct Incarnations : RestoreTest {
-  Incarnations() : RestoreTest({.thread_count = 1, .shard_count = 1}) {}
+  explicit Incarnations(uint32_t shard_count = 1)
+      : RestoreTest({.thread_count = 1, .shard_count = shard_count}) {}
 
   Task<> stop_survivor() {
     co_await sleep_for(2s);
@@ -23,7 +24,7 @@ struct Incarnations : RestoreTest {
     }
     cluster.start_node("meta-2");
     co_await sleep_for(2s);
-    for (const ShardId shard_id : {kRootShard, ShardId{1}}) {
+    for (const ShardId shard_id : overridden_shard_ids) {
       CO_ASSERT_OK(co_await cluster.get_connection().get_rpc_client().call(
           cluster.get_meta_options("meta-2").node.address, kNodeRoute,
           OverrideReplicaRequest{shard_id, true}));
@@ -69,6 +70,12 @@ struct Incarnations : RestoreTest {
     EXPECT_OK(reply);
     co_return reply ? reply->scrub_sequence : 0;
   }
+
+  std::vector<ShardId> overridden_shard_ids{kRootShard, ShardId{1}};
+};
+
+struct TwoShardIncarnations : Incarnations {
+  TwoShardIncarnations() : Incarnations(2) {}
 };
 
 SIMULATION_TEST_F(Incarnations, OverrideReusesNoInodeIdBlobIdOrEpoch) {
@@ -112,6 +119,69 @@ SIMULATION_TEST_F(Incarnations, OverrideKeepsTheBlobsOfAFirstBackupThatItDiscard
   EXPECT_TRUE(co_await read_file("/file") == std::string(100'000, 'a'));
 }
 
+SIMULATION_TEST_F(Incarnations, DISABLED_OverrideContinuesTheChangeLogOfAFirstBackup) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
+  inode_ids = {file.inode_id};
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await stop_survivor();
+  co_await back_up("/backups/1");
+  co_await override_survivor();
+  co_await wait_for_restore();
+  CO_ASSERT_OK(co_await put_file("/created", "new"));
+  co_await convert_files({.geometry = {2, 1}});
+  co_await sleep_for(30s);
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /created"))
+      << "the change log stopped at the override";
+  co_await expect_intact_files();
+}
+
+SIMULATION_TEST_F(Incarnations, DISABLED_RootOverrideReusesNoTargetId) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  cluster.start_node("storage-4");
+  co_await sleep_for(10s);
+  for (size_t index = 0; index < 20; ++index)
+    CO_ASSERT_OK(co_await put_file(fmt::format("/{}", index), make_contents(index)));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  const size_t target_count = cluster.get_connection().get_map()->targets.size();
+  CO_ASSERT_EQ(target_count, 5U);
+  cluster.get_host("storage-4").kill();
+  overridden_shard_ids = {kRootShard};
+  co_await override_survivor(true);
+  cluster.start_node("storage-5");
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  EXPECT_GT(cluster.get_connection().get_map()->targets.size(), target_count)
+      << "an empty disk got a target id that a shard references";
+  cluster.start_node("storage-4");
+  EXPECT_OK(co_await cluster.wait_until_ready());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_EntryOfADiscardedDirectoryIsListedAndRemovable) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  std::string name;
+  size_t entry_count = 0;
+  for (ShardId shard_id{}; shard_id != ShardId{2}; ++entry_count) {
+    name += 'a';
+    CO_ASSERT_ASSIGN(const auto reply,
+                     co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
+    shard_id = get_shard_id(reply.attributes.inode_id);
+  }
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  co_await wait_for_restore();
+  NamespaceClient& names = client->get_namespace();
+  const Result<DirectoryPage> page = co_await names.read_directory({}, kRootInode, 0, true);
+  EXPECT_OK(page);
+  EXPECT_EQ(page ? page->entries.size() : 0, entry_count);
+  EXPECT_TRUE(co_await names.remove_directory({}, kRootInode, name)) << "a dangling entry cannot be removed";
+  EXPECT_OK(co_await names.make_directory({}, kRootInode, name, 0755));
+  co_await expect_consistency();
+}
+
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
   co_await start_cluster();
   co_await stop_survivor();
@@ -133,6 +203,23 @@ SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLoses) {
   start_with_disk("meta-0", old_disk);
   co_await sleep_for(20s);
   co_await expect_names_on_all_nodes("/created", "/discarded");
+}
+
+SIMULATION_TEST_F(Incarnations, DISABLED_RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  CO_ASSERT_OK(co_await put_file("/created", "/created"));
+  co_await back_up("/backups/2");
+  co_await restore({"/backups/1"});
+  const DiskSnapshot old_disk = copy_disk("meta-0");
+  client.reset();
+  co_await restore_metadata(cluster, {"/backups/2"});
+  start_with_disk("meta-0", old_disk);
+  const Status status = co_await cluster.wait_until_ready();
+  EXPECT_TRUE(status) << "the restored majority has no leader: " << status.error().message;
+  if (!status) co_return;
+  co_await wait_for_restore();
+  EXPECT_EQ(co_await read_file("/created"), "/created");
 }
 
 SIMULATION_TEST_F(Incarnations, RestoredMinorityAdoptsTheStateOfTheMajority) {
