@@ -62,7 +62,8 @@ Generation mark_copy(ChunkCopy& copy, const ChunkCopy& reference, Generation pad
 }  // namespace
 
 void mark_omitted_bytes(Chunk& chunk) {
-  if (RIDGE_IS_BUG_PLANTED("append-pieces-share-a-chunk")) return;
+  if (RIDGE_IS_BUG_PLANTED("append-pieces-share-a-chunk") || RIDGE_IS_BUG_PLANTED("patch-on-stale-copy"))
+    return;
   const Generation padded_generation = chunk.padded_generation;
   for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
     if (copies->size() < 2) continue;
