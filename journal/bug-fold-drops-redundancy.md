@@ -13,7 +13,10 @@ fold, then that merge, then a fold onto the domains that are up, which keeps the
 committing transaction refuses a layer without parity for one that has it, however many layers there are. The bound on patches counts
 from what the last fold could not remove.
 
-**Test.** `Redundancy.MergesDuringAPause*` and `Redundancy.Saves*`.
+**Second cause.** New layers are placed as if every planned merge succeeded. With three mirrors on two servers the primary's fold was
+discarded, and the rewritten second mirror could land beside the primary's old layers: 4 of 24 seeds. The worker now discards such a result too.
+
+**Test.** `Redundancy.MergesDuringAPause*`, `Redundancy.Saves*` and `RedundancySeeds.*`.
 
 **Cost.** Two fields in `ResyncPlan`. A chunk keeps more layers during a pause or an outage. Not measured.
 

@@ -125,6 +125,43 @@ bool ChunkTask::is_optional_fold(const CopyResult& result) const {
          !is_copy_folded(*copy) && !request_.plan.is_urgent && !request_.plan.is_degraded_fold;
 }
 
+// The new layers were placed as if every planned merge succeeded. True if `result` would replace stored bytes
+// of its copy with a unit in the domain of the same bytes of a current copy whose merge has no result.
+bool ChunkTask::is_colocated_with_unmerged_copy(const CopyResult& result) const {
+  const ChunkCopy* old_copy = find_copy(chunk_, result.mirror_id);
+  const auto is_replaced = [&](const Layer& layer) {
+    return request_.plan.rewrites_layer(result.mirror_id, layer) &&
+           has_blob(layer, [&](const BlobRef& blob) { return is_blob_available(blob, *map_); });
+  };
+  if (!result.layer || !result.has_new_data || old_copy == nullptr ||
+      std::ranges::none_of(old_copy->layers, is_replaced))
+    return false;
+  ChunkPlacement placement({}, {}, *map_);
+  for (const ChunkCopy& copy : chunk_.copies) {
+    const bool has_result = std::ranges::any_of(reply_.result.copies, [&](const CopyResult& other) {
+      return other.mirror_id == copy.mirror_id && other.has_new_data;
+    });
+    if (copy.generation != chunk_.generation || has_result) continue;
+    for (const Layer& layer : copy.layers) {
+      if (layer.generation > old_copy->generation || !request_.plan.rewrites_layer(copy.mirror_id, layer))
+        continue;
+      for (size_t index = 0; index < layer.units.size(); ++index) {
+        if (!is_blob_available(layer.units[index], *map_)) continue;
+        UnitSlot slot = make_unit_slot(copy.mirror_id, layer, index);
+        slot.generation = result.layer->generation;
+        placement.add_unit(slot, map_->find_target(layer.units[index].target_id)->domain_id);
+      }
+    }
+  }
+  for (size_t index = 0; index < result.layer->units.size(); ++index) {
+    const TargetInfo* target = map_->find_target(result.layer->units[index].target_id);
+    if (target != nullptr &&
+        !placement.is_allowed(make_unit_slot(result.mirror_id, *result.layer, index), target->domain_id))
+      return true;
+  }
+  return false;
+}
+
 Task<> ChunkTask::write_copies() {
   std::vector<CopyJob> jobs;
   for (CopyResult& planned_copy : list_planned_copies(chunk_, request_.plan)) {
@@ -154,6 +191,15 @@ Task<> ChunkTask::write_copies() {
       if (is_useless) abandon_copy(result);
       return is_useless;
     });
+    if (request_.plan.is_degraded_fold) co_return;
+    std::vector<CopyResult> accepted_copies;
+    for (const CopyResult& result : reply_.result.copies) {
+      if (is_colocated_with_unmerged_copy(result))
+        abandon_copy(result);
+      else
+        accepted_copies.push_back(result);
+    }
+    reply_.result.copies = std::move(accepted_copies);
   }
 }
 

@@ -30,6 +30,7 @@ class ChunkTask : private BlobIdSource {
   Status check_placement(const CopyResult& result);
   bool must_discard_copies(size_t copy_count) const;
   bool is_optional_fold(const CopyResult& result) const;
+  bool is_colocated_with_unmerged_copy(const CopyResult& result) const;
   Task<> write_copies();
   Task<> write_new_layers(std::vector<CopyJob> jobs);
   Task<> write_parity(CopyJob job);

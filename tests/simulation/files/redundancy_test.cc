@@ -1,6 +1,7 @@
 // Merges keep the redundancy that a chunk has, and resync restores all of it.
 
 #include "simulation/files/file_cluster.h"
+#include "support/seeds.h"
 
 namespace ridge {
 namespace {
@@ -9,7 +10,7 @@ constexpr Policy kWideParity{.geometry = {4, 2}};
 constexpr size_t kProtectedSize = 2'000'000;
 
 class Redundancy : public FileCluster {
- protected:
+ public:
   Task<> start_servers(uint32_t storage_count) {
     return start_cluster({.meta_count = 1,
                           .storage_count = storage_count,
@@ -73,8 +74,14 @@ SIMULATION_TEST_F(Redundancy, MergesDuringAPauseKeepTheStaleMirrorAsASource) {
 
 SIMULATION_TEST_F(Redundancy, SavesDuringAnOutageKeepParity) { return test_outage(kWideParity, 6, 2); }
 
-SIMULATION_TEST_F(Redundancy, SavesDuringAnOutageKeepTwoOfThreeMirrors) {
-  return test_outage(kThreeMirrors, 3, 2);
+Task<> test_outage_of_three_mirrors(Simulator& /*simulator*/) {
+  Redundancy fixture;
+  co_await fixture.test_outage(kThreeMirrors, 3, 2);
+}
+
+// Only some seeds place a rewritten mirror in the domain of the primary's old layers.
+TEST(RedundancySeeds, SavesDuringAnOutageKeepTwoOfThreeMirrors) {
+  for (const uint64_t seed : list_test_seeds(16)) run_simulation(test_outage_of_three_mirrors, seed);
 }
 
 SIMULATION_TEST_F(Redundancy, SavesSucceedOnOneOfTwoServers) { return test_outage(kTwoMirrors, 2, 1); }
