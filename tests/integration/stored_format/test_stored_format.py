@@ -29,7 +29,7 @@ def extract_cluster(archive_name: str, directory: Path) -> Iterator[Cluster]:
     shutil.rmtree(directory)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     with extract_cluster(request.param, tmp_path / "cluster") as opened_cluster:
         opened_cluster.run_local("up")
@@ -74,7 +74,7 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
         cluster.run_local("start", server)
 
 
-@pytest.mark.parametrize("cluster", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("cluster", ["0.3.0", "0.4.0"], indirect=True)
 def test_quota_is_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "list")
     assert quota["file_count"] == 50
