@@ -1,8 +1,13 @@
 # An override left directory entries that could not be removed
 
-Found by a model that did not write the code. Open.
+Found by a model that did not write the code.
 
 - **Symptom.** An override of one shard discarded directories whose entries were in an intact shard. A listing of the parent with attributes failed, and the
   entries could not be removed.
 - **Cause.** `plan_unlinking` took a missing directory for a concurrent change, and retried. A listing failed if an unchanged name had no inode.
-- **Test.** `known_issue_override_leaves_dangling_entry`.
+- **Fix.** An unchanged entry of a missing directory is removed, as that of a missing file already was. Listings with attributes omit such entries, and
+  `ridge rm -r` takes the type from the entry.
+- **Rejected.** Listing the entry with empty attributes: a copy could take it for an empty file.
+- **Test.** `TwoShardIncarnations.EntryOfADiscardedDirectoryIsRemovable`.
+- **Limit.** A mount cannot remove the entry, because the kernel's lookup fails. Files that were renamed into a discarded directory keep their space;
+  `ridge fsck` reports them.

@@ -86,9 +86,6 @@ void apply_format(Transaction& transaction, const ClusterFormat& format, RootHea
   header.thread_count = format.thread_count;
   header.replica_count = format.replica_count;
   header.is_replica_count_fixed = format.is_replica_count_fixed;
-  header.replaying_shard_ids.clear();
-  for (uint32_t index = 1; index <= format.shard_count; ++index)
-    header.replaying_shard_ids.push_back(ShardId{index});
   const ClusterMap map = make_initial_map(format, header.cluster_id);
   erase_prefix(transaction, make_key(MetaNodeRecord::kKeyPrefix));
   for (const MetaNodeInfo& node : map.meta_nodes)
@@ -106,11 +103,15 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   header->is_restored = true;
   // After a restore, no node can join before this term commits, so this node has the format.
   if (incarnation.marker) apply_format(transaction, format.value(), *header);
-  transaction.put(kRootHeaderKey, encode(*header));
 
   const auto keep_record = [](const auto& /*record*/) {};
   update_root_records<MetaNodeRecord>(transaction, header->epoch, keep_record);
-  update_root_records<ShardRecord>(transaction, header->epoch, keep_record);
+  // Any shard may reference target ids that this map lacks.
+  header->replaying_shard_ids.clear();
+  update_root_records<ShardRecord>(transaction, header->epoch, [&](const ShardRecord& shard) {
+    if (shard.info.id != kRootShard) header->replaying_shard_ids.push_back(shard.info.id);
+  });
+  transaction.put(kRootHeaderKey, encode(*header));
   update_root_records<ServerRecord>(transaction, header->epoch, keep_record);
   update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
     // It rises at most once in each epoch, so no earlier incarnation has had this value.
@@ -144,7 +145,9 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
     // The discarded history may have had the first backup, which needs its blobs.
     log = ChangeLogState{.is_disabled = true};
     record.restored_grant_sequence = record.last_grant_sequence;
-  } else {
+  }
+  // After an override, the replay enables a disabled log if the discarded history may have started it.
+  if (!log->is_disabled || !incarnation.marker) {
     // An override may interrupt the replay of an earlier incarnation.
     if (!log->needs_replay) log->restored_end_sequence = log->end_sequence;
     log->first_sequence = log->end_sequence =

@@ -214,7 +214,8 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
     if (target == nullptr && registration.id == TargetId{} &&
         !state_.get_header().replaying_shard_ids.empty()) {
       return make_error(ErrorCode::kBusy,
-                        "{} is empty, and gets a target id only once the restore has finished",
+                        "{} is empty, and gets a target id only once every shard has a leader after the "
+                        "restore or override",
                         registration.directory);
     }
     if (registration.id != TargetId{} && (target == nullptr || target->info.id != registration.id)) {

@@ -252,7 +252,9 @@ Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, In
     if (reply.has_error_code(ErrorCode::kStaleHandle)) {
       // The name may have been replaced, and then it has existed all along.
       reply = co_await lookup(credentials, directory_id, entry.name);
-      if (reply.has_error_code(ErrorCode::kNotFound)) continue;
+      // kStaleHandle is a dangling entry: an override has discarded its inode.
+      if (reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kStaleHandle))
+        continue;
     }
     RIDGE_CO_TRY(reply);
     entry.attributes = reply->attributes;

@@ -7,14 +7,12 @@
 #include "meta/change_log/page_store.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/inode_allocator.h"
-#include "raft/incarnation.h"
 
 namespace ridge {
 namespace {
 
 // Pages that are not full are written at once, until they exceed this rate by kMaxBurstPageCount.
 constexpr Duration kMeanPageInterval = 1s;
-constexpr uint64_t kMaxPagesPerSecond = 1024;
 constexpr int kMaxBurstPageCount = 32;
 // A shard is busy above that rate, or if more replies than this wait for one page.
 constexpr uint32_t kMaxIdleReplyCount = 4;
@@ -106,9 +104,7 @@ Task<Result<BeginBackupCutRequest::Reply>> ChangeLogger::begin_cut(const Identit
   state_.leadership.begin_transaction();
   ChangeLogState& log = queue_.modify_state(state_.leadership);
   log.backed_up_sequence = UINT64_MAX;
-  // An override may have discarded an earlier start of the log, whose pages remain.
-  if (log.next_page_number == 0)
-    log.next_page_number = 1 + raft::get_incarnation(state_.leadership.get_term()) * kMaxPagesPerSecond;
+  if (log.next_page_number == 0) log.next_page_number = get_initial_page_number(state_.leadership.get_term());
   const uint64_t backup_number = ++log.backup_count;
   co_await state_.leadership.commit_transaction();
   co_return BeginBackupCutRequest::Reply{backup_number};

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "raft/incarnation.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kMaxConcurrentListingCount = 256;
 constexpr uint32_t kListingBlobCount = 256;
 constexpr size_t kMaxConcurrentReadCount = 32;
+constexpr uint64_t kMaxPagesPerSecond = 1024;
 constexpr size_t kMaxDescribedTargetCount = 8;
 // A put that takes longer goes to another target too. The timeout doubles with each round.
 constexpr Duration kFirstPutTimeout = 300ms;
@@ -42,6 +44,10 @@ std::vector<const TargetInfo*> rank_targets(const ClusterMap& map, std::span<con
 }
 
 }  // namespace
+
+uint64_t get_initial_page_number(uint64_t term) {
+  return 1 + raft::get_incarnation(term) * kMaxPagesPerSecond;
+}
 
 PageLister::PageLister(ClusterConnection& connection, BlobId first_blob_id)
     : connection_(connection), shard_id_(get_shard_id(first_blob_id)) {

@@ -45,6 +45,10 @@ class PageLister {
   BlobId last_damaged_blob_id_{};
 };
 
+// Returns the number of the first page of a log that starts in `term`. An override may have discarded an
+// earlier start of the log, whose pages remain and have lower numbers.
+uint64_t get_initial_page_number(uint64_t term);
+
 // Returns text such as "storage-1 (target 2), storage-4 (target 5) and 30 more".
 std::string describe_targets(const ClusterMap& map, std::span<const TargetId> target_ids);
 

@@ -36,6 +36,40 @@ class Replay {
   explicit Replay(FileState& state) : state_(state) {}
 
   Task<> run() {
+    if (state_.changes.is_enabled() || co_await enable_discarded_log()) co_await replay_log();
+    co_await wait_for_earlier_commits(state_.leadership);
+  }
+
+ private:
+  // For an overridden shard without a log: the discarded history may have had the first backup. Returns true
+  // if the log has pages to replay. Otherwise it ends the replay, so a cluster without backups waits for no
+  // target.
+  Task<bool> enable_discarded_log() {
+    PageLister lister(connection_, first_blob_id_);
+    const bool has_pages =
+        !(co_await lister.list_next_pages()).empty() || lister.get_last_damaged_blob_id() != BlobId{};
+    if (has_pages) {
+      const BackgroundTransaction transaction(state_.leadership);
+      state_.changes.modify_state(state_.leadership);
+      co_return true;
+    }
+    for (const TargetId target_id : lister.get_unread_target_ids()) {
+      if (!state_.shard.get_map().find_target(target_id)->is_declared_lost)
+        unread_target_ids_.insert(target_id);
+    }
+    if (unread_target_ids_.empty()) {
+      const ChangeLogState log{.newer_blob_retention = state_.changes.get_state().newer_blob_retention,
+                               .is_disabled = true};
+      BackgroundTransaction(state_.leadership)->put(make_key(KeyPrefix::kChangeLogState), encode(log));
+    } else {
+      // The unread targets may hold every page, so the log starts, after any page number that they can have.
+      last_blob_id_ = get_page_blob_id(shard_id_, get_initial_page_number(state_.leadership.get_term()));
+      finish_replay();
+    }
+    co_return false;
+  }
+
+  Task<> replay_log() {
     TimePoint warning_time = get_time() + kFirstWarningDelay;
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
       Status status = co_await find_last_page();
@@ -47,10 +81,8 @@ class Replay {
       spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, status.error().message);
     }
     finish_replay();
-    co_await wait_for_earlier_commits(state_.leadership);
   }
 
- private:
   // Makes the map have every target that the last page counts.
   Task<Status> report_targets(bool is_finished) {
     const ReportRestoredTargetsRequest request{shard_id_, last_page_.target_count,

@@ -10,6 +10,7 @@
 #include "meta/files/move_log.h"
 #include "meta/files/space_reclaimer.h"
 #include "meta/files/space_reporter.h"
+#include "meta/files/target_report.h"
 #include "meta/files/wait_service.h"
 #include "meta/files/writer_resync_service.h"
 
@@ -19,6 +20,7 @@ namespace ridge {
 class FileStore::Implementation {
  public:
   Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {
+    tasks.spawn(report_target_counts(*state));
     if (shard.get_id() == ShardId{1} && options.rebalance_interval > 0s)
       tasks.spawn(rebalance_in_background(shard.get_connection(), options.rebalance_interval));
   }

@@ -30,6 +30,8 @@ class MapTracker {
   }
   // A map of this epoch has every target that the shard references.
   uint64_t get_required_epoch() const { return std::max(record_.map_epoch, map_->epoch); }
+  // The highest target id that the shard can reference. It exceeds the map's after an override of the root.
+  uint32_t get_target_count() const { return static_cast<uint32_t>(record_.marks.size()); }
   // Rises when a target appears or changes its state, which may let parked files proceed.
   uint64_t get_placement_version() const { return placement_version_; }
 

@@ -96,9 +96,8 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
     co_return {};
   }
   const Result<Attributes> directory = co_await inspect_inode(services, plan, inode_id);
-  if (directory.has_error_code(ErrorCode::kStaleHandle)) {
-    co_return Error{ErrorCode::kConflict, directory.error().message};
-  }
+  // The EntryChange of `link` detects a stale plan. Otherwise the entry is dangling, and can be removed.
+  if (directory.has_error_code(ErrorCode::kStaleHandle)) co_return {};
   RIDGE_CO_TRY(directory);
   for (uint32_t index = 0; index < std::max(directory->partition_count, 1U); ++index) {
     plan.changes[get_partition_shard(inode_id, index, services.shard_count)].directory_removals.push_back(

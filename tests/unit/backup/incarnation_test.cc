@@ -119,7 +119,7 @@ SIMULATION_TEST_F(Incarnations, OverrideKeepsTheBlobsOfAFirstBackupThatItDiscard
   EXPECT_TRUE(co_await read_file("/file") == std::string(100'000, 'a'));
 }
 
-SIMULATION_TEST_F(Incarnations, DISABLED_OverrideContinuesTheChangeLogOfAFirstBackup) {
+SIMULATION_TEST_F(Incarnations, OverrideContinuesTheChangeLogOfAFirstBackup) {
   co_await start_cluster();
   CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
   inode_ids = {file.inode_id};
@@ -137,7 +137,21 @@ SIMULATION_TEST_F(Incarnations, DISABLED_OverrideContinuesTheChangeLogOfAFirstBa
   co_await expect_intact_files();
 }
 
-SIMULATION_TEST_F(Incarnations, DISABLED_RootOverrideReusesNoTargetId) {
+SIMULATION_TEST_F(Incarnations, OverrideContinuesTheChangeLogWhileAllTargetsAreDown) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  co_await back_up("/backups/1");
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  co_await override_survivor();
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  co_await wait_for_restore();
+  CO_ASSERT_OK(co_await put_file("/created", "new"));
+  co_await sleep_for(30s);
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /created"));
+}
+
+SIMULATION_TEST_F(Incarnations, RootOverrideReusesNoTargetId) {
   co_await start_cluster();
   co_await stop_survivor();
   cluster.start_node("storage-4");
@@ -155,10 +169,13 @@ SIMULATION_TEST_F(Incarnations, DISABLED_RootOverrideReusesNoTargetId) {
   EXPECT_GT(cluster.get_connection().get_map()->targets.size(), target_count)
       << "an empty disk got a target id that a shard references";
   cluster.start_node("storage-4");
-  EXPECT_OK(co_await cluster.wait_until_ready());
+  co_await wait_for_restore();
+  for (size_t index = 0; index < 20; ++index)
+    EXPECT_TRUE(co_await read_file(fmt::format("/{}", index)) == make_contents(index)) << index;
+  co_await expect_consistency();
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_EntryOfADiscardedDirectoryIsListedAndRemovable) {
+SIMULATION_TEST_F(TwoShardIncarnations, EntryOfADiscardedDirectoryIsRemovable) {
   co_await start_cluster();
   co_await stop_survivor();
   std::string name;
@@ -176,7 +193,7 @@ SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_EntryOfADiscardedDirectoryIsLis
   NamespaceClient& names = client->get_namespace();
   const Result<DirectoryPage> page = co_await names.read_directory({}, kRootInode, 0, true);
   EXPECT_OK(page);
-  EXPECT_EQ(page ? page->entries.size() : 0, entry_count);
+  EXPECT_EQ(page ? page->entries.size() : 0, entry_count - 1);
   EXPECT_TRUE(co_await names.remove_directory({}, kRootInode, name)) << "a dangling entry cannot be removed";
   EXPECT_OK(co_await names.make_directory({}, kRootInode, name, 0755));
   co_await expect_consistency();
