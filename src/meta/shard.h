@@ -13,6 +13,7 @@
 #include "audit/audit_log.h"
 #include "cluster/connection.h"
 #include "meta/acknowledgement_gate.h"
+#include "meta/file_read_table.h"
 #include "meta/inode_table.h"
 #include "meta/open_table.h"
 #include "meta/permissions.h"
@@ -65,6 +66,7 @@ class Shard {
   LeaseTable& get_leases() { return leases_; }
   SessionTable& get_sessions() { return *sessions_; }
   OpenTable& get_opens() { return opens_; }
+  FileReadTable& get_file_reads() { return file_reads_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
   QuotaEnforcer& get_quotas() { return *quotas_; }
   AuditLog& get_audit_log() { return audit_log_; }
@@ -140,6 +142,7 @@ class Shard {
   ClusterConnection& connection_;
   ShardOptions options_;
   OpenTable opens_;
+  FileReadTable file_reads_;
   LeaseTable leases_{leadership_, options_, opens_};
   InodeTable inodes_{leases_};
   std::unique_ptr<IntentLocks> intent_locks_;

@@ -77,7 +77,8 @@ struct CommitWriteRequest {
   // Makes `write.should_truncate` act as O_TRUNC: the retained snapshot is kept until `is_closing`.
   bool should_keep_snapshot = false;
   bool is_closing = false;  // Ends this session's O_TRUNC, after `write`.
-  // When the application made a buffered write. The shard ignores a time that is far from its own.
+  // When the application made a buffered write. The shard ignores a time that is far from its own, or before
+  // another session's read of the file.
   std::optional<WallTime> write_time;
 };
 

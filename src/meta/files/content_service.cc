@@ -85,6 +85,20 @@ Status run_truncation(LayoutEditor& editor, const FileLayout& layout, SessionId 
   return status;
 }
 
+// The time must not precede another client's read of the old state, because make(1) and incremental backups
+// would then miss the change. Call it after the recall of the file's leases, which count as reads.
+WallTime select_write_time(Shard& shard, const RequestContext& context, const CommitWriteRequest& request) {
+  const WallTime write_time = request.write_time.value_or(context.now);
+  if (write_time <= context.now - kMaxWriteTimeOffset || write_time >= context.now + kMaxWriteTimeOffset)
+    return context.now;
+  const bool has_other_reader =
+      std::ranges::any_of(shard.get_opens().list_sessions(request.inode_id),
+                          [&](SessionId session_id) { return session_id != context.session_id; }) ||
+      shard.get_file_reads().has_other_reader(request.inode_id, context.session_id,
+                                              get_time() - (context.now - write_time));
+  return has_other_reader ? std::max(write_time, context.now) : write_time;
+}
+
 }  // namespace
 
 void ContentService::add_handlers(RpcService& service) {
@@ -313,9 +327,7 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   RIDGE_TRY(status);
   if (layout.data_generation != old_generation || should_truncate) {
     Attributes times{.modification_time = inode.modification_time, .change_time = inode.change_time};
-    const bool is_plausible = request.write_time > context.now - kMaxWriteTimeOffset &&
-                              request.write_time < context.now + kMaxWriteTimeOffset;
-    apply_write_time(is_plausible ? *request.write_time : context.now, times);
+    apply_write_time(select_write_time(state_.shard, context, request), times);
     record_content_change(context.caller, times.change_time, inode);
     inode.modification_time =
         select_modification_time(context.caller, inode, request.modification_time, times.modification_time);
@@ -422,6 +434,7 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
         RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
         // Chunks come with the capabilities to read their blobs.
         if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
+        state_.shard.get_file_reads().record_read(inode.id, context.session_id);
         GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
         if (request.should_lease && !state_.shard.get_intent_locks().is_inode_locked(inode.id)) {
           reply.lease = state_.shard.get_leases().grant_lease(context, {inode.id});

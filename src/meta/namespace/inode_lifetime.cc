@@ -52,6 +52,7 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
       [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
+        shard_.get_file_reads().record_read(inode_id, session_id);
         const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
         if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id, last_use_time);
       });
@@ -118,6 +119,8 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
+    // A mapping is read without requests. Only a session that has the file open can have buffered writes.
+    if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);
     orphan_holders_.erase_open(inode_id, session_id);
     if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
     return true;

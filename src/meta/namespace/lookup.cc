@@ -61,6 +61,7 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
                       const OpenOptions& open) {
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
+  services.shard.get_file_reads().record_read(inode.id, context.session_id);
   if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
   if (context.caller.is_user_key && open.access != 0) {
     Identity holder{.role = Role::kUser};

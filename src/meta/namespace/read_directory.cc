@@ -6,10 +6,12 @@ namespace ridge {
 namespace {
 
 // The client fetches the attributes that are left out.
-void add_local_attributes(Shard& shard, Transaction& transaction, DirectoryPage& page) {
+void add_local_attributes(Shard& shard, RequestContext& context, DirectoryPage& page) {
   for (DirectoryEntry& entry : page.entries) {
     if (get_shard_id(entry.inode_id) != shard.get_id()) continue;
-    const Result<Inode> inode = load_unlocked_inode(shard, transaction, entry.inode_id);
+    if (entry.type == FileType::kRegular)
+      shard.get_file_reads().record_read(entry.inode_id, context.session_id);
+    const Result<Inode> inode = load_unlocked_inode(shard, context.transaction, entry.inode_id);
     if (inode && check_directory_attributes(shard, *inode)) entry.attributes = get_attributes(*inode);
   }
   shard.get_intent_locks().take_wait_request();
@@ -47,7 +49,7 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
     wait_registration = services.shard.get_intent_locks().register_waiting_listing(directory->id);
     return status.error();
   }
-  if (request.should_include_attributes) add_local_attributes(services.shard, context.transaction, page);
+  if (request.should_include_attributes) add_local_attributes(services.shard, context, page);
   return page;
 }
 

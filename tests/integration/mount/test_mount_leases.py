@@ -108,3 +108,14 @@ def test_leased_reads_are_current_during_faults(start_cluster: Callable[..., Clu
         leader_pid = cluster.list_nodes()[find_busiest_leader(cluster)]["pid"]
         workload.change_registers_during(pause_processes(leader_pid))
         workload.change_registers_during(kill_node(cluster, find_busiest_leader(cluster)))
+
+
+def test_save_is_newer_than_a_leased_stat_of_the_old_state(directories):
+    path, other_path = (directory / "file" for directory in directories)
+    with open(path, "wb", buffering=0) as file:
+        other_path.stat()
+        file.write(b"new")
+        read_time_ns = time.time_ns()
+        is_saved = other_path.stat().st_size > 0
+    status = other_path.stat()
+    assert is_saved or min(status.st_mtime_ns, status.st_ctime_ns) > read_time_ns

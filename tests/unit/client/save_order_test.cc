@@ -42,6 +42,29 @@ SIMULATION_TEST_F(SaveOrder, SaveKeepsTheTimesOfTheLastWrite) {
   }
 }
 
+SIMULATION_TEST_F(SaveOrder, SaveIsNewerThanAnotherClientsReadOfTheOldState) {
+  CO_ASSERT_OK(co_await start());
+  for (const std::string access : {"stat", "open"}) {
+    CO_ASSERT_ASSIGN(OpenFile file,
+                     co_await client->open_file(root_user, in_root(access), O_WRONLY | O_CREAT));
+    const auto read_attributes = [&] {
+      return other_client->get_namespace().get_inode(root_user, file.get_inode_id());
+    };
+    std::optional<Result<OpenFile>> reader;
+    if (access == "open") reader = co_await other_client->open_file(root_user, "/open", O_RDONLY);
+    co_await sleep_for(10ms);
+    CO_ASSERT_OK(co_await file.write(0, to_chain("new")));
+    co_await sleep_for(100ms);
+    const WallTime read_time = get_runtime().get_wall_time();
+    if (access != "open") CO_ASSERT_OK(co_await read_attributes());
+    co_await sleep_for(100ms);
+    CO_ASSERT_OK(co_await file.sync());
+    CO_ASSERT_ASSIGN(const InodeReply saved, co_await read_attributes());
+    EXPECT_GT(saved.attributes.modification_time, read_time) << access;
+    EXPECT_GT(saved.attributes.change_time, read_time) << access;
+  }
+}
+
 Task<Status> append_and_read(Client& client, int writer_index) {
   RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, in_root("log"), O_RDWR | O_CREAT));
   for (int index = 0; index < 100; ++index) {
