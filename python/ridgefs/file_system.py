@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import errno
 import io
@@ -9,11 +10,13 @@ import os
 import posixpath
 import shutil
 import stat
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
 from ridgefs import _binding, local_transfer, patterns, ranges
@@ -21,7 +24,7 @@ from ridgefs.connection import (Request, Settings, decode_name, encode_path, exe
                                 raise_first_error)
 from ridgefs.errors import MISSING_ERRORS, convert_read_errors
 from ridgefs.file import CachingReader, RawFile, add_buffer
-from ridgefs.transaction import RidgeTransaction
+from ridgefs.transaction import LayeredFile, RidgeTransaction
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -274,6 +277,23 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     # Contents.
 
+    def open(self, path: Path, mode: str = "rb", block_size: int | None = None, cache_options: Any = None,
+             compression: str | None = None, **options: Any) -> Any:
+        # The inherited method gives a transaction only one layer of the file.
+        if "r" in mode or not self._intrans or options.get("autocommit"):
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compression = get_compression(self._strip_protocol(path), compression)
+        binary_mode = mode if "b" in mode else mode.replace("t", "") + "b"
+        file = LayeredFile(self._open(path, binary_mode, block_size, autocommit=False))
+        with _discard_on_error(file):
+            if compression is not None:
+                file.layers.append(compr[compression](file.layers[-1], mode=mode[0]))
+            if "b" not in mode:
+                text_options = {key: options.get(key) for key in ("encoding", "errors", "newline")}
+                file.layers.append(io.TextIOWrapper(file.layers[-1], **text_options))
+        self.transaction.files.append(file)
+        return file.layers[-1]
+
     def _open(self, path: Path, mode: str = "rb", block_size: int | None = None, autocommit: bool = True,
               **options: Any) -> io.IOBase:
         path = self._strip_protocol(path)
@@ -338,7 +358,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return self.pipe({path: value}, mode=mode)
         if self._intrans:
             for name, data in path.items():
-                self.open(name, "xb" if mode == "create" else "wb").write(data)
+                with _discard_on_error(self.open(name, "xb" if mode == "create" else "wb")) as file:
+                    file.write(data)
             return
         flags = self._create_flags | (_binding.EXCLUSIVE if mode == "create" else 0)
         raise_first_error(self._execute_requests(
@@ -352,7 +373,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if self.exists(path2) and self.info(path2)["ino"] == source_info["ino"]:
             raise shutil.SameFileError(f"{path1} and {path2} are the same file")
         if self._intrans:
-            with self.open(path2, "wb") as destination:
+            with _discard_on_error(self.open(path2, "wb")) as destination, destination:
                 self.get_file(path1, destination)
         else:
             self._store_copy(_binding.COPY, self._encode_path(path1), path2, self._create_flags)
@@ -370,7 +391,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         callback = Callback.as_callback(callback)
         callback.set_size(size)
         if self._intrans:
-            with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb") as file:
+            file_mode = "xb" if mode == "create" else "wb"
+            with open(lpath, "rb") as source, _discard_on_error(self.open(rpath, file_mode)) as file, file:
                 shutil.copyfileobj(source, file, local_transfer.COPY_BUFFER_BYTES)
         else:
             flags = _binding.CREATE_PARENTS | (_binding.EXCLUSIVE if mode == "create" else 0)
@@ -392,6 +414,17 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             **options: Any) -> None:
         """Copies files out of the store, the small ones in batches."""
         local_transfer.download_files(self, rpath, lpath, recursive, callback, options)
+
+
+@contextlib.contextmanager
+def _discard_on_error(file: Any) -> Iterator[Any]:
+    """Keeps the transaction from committing `file` if its caller handles the exception."""
+    try:
+        yield file
+    except BaseException:
+        with contextlib.suppress(OSError):
+            file.discard()
+        raise
 
 
 def _drop_descendants(paths: list[str]) -> list[str]:

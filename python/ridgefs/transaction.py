@@ -8,6 +8,29 @@ from typing import Any
 from fsspec.transaction import Transaction
 
 
+class LayeredFile:
+    """An unnamed binary file, and the compression and text layers above it, which have their own buffers."""
+
+    def __init__(self, file: Any) -> None:
+        self.layers = [file]
+
+    def close(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for layer in self.layers:
+                # A text layer has no buffer after `detach`.
+                if getattr(layer, "buffer", layer) is not None:
+                    stack.callback(layer.close)
+
+    def commit(self) -> None:
+        self.layers[0].commit()
+
+    def discard(self) -> None:
+        try:
+            self.close()
+        finally:
+            self.layers[0].discard()
+
+
 class RidgeTransaction(Transaction):  # type: ignore[misc]
     """Ends even if a commit fails. A nested transaction commits with the outermost one."""
 

@@ -221,3 +221,31 @@ def test_random_calls_match_local_file(fs, path, tmp_path, mode, block_size):
                     ("write", [generator.randbytes(count)]), ("truncate", [count]), ("truncate", [])])
                 assert call_file_method(file, *call) == call_file_method(local_file, *call), (seed, call)
         assert fs.cat(path) == local_path.read_bytes(), seed
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_transaction_commits_the_buffers_of_an_open_text_file(fs, path, compression):
+    with fs.transaction:
+        file = fs.open(path, "w", compression=compression, encoding="utf-16-le")
+        file.write("new")
+    file.close()
+    with fs.open(path, compression=compression) as file:
+        assert file.read() == "new".encode("utf-16-le")
+
+
+@pytest.mark.parametrize("method", ["pipe", "cp_file", "put_file", "open"])
+def test_transaction_omits_the_file_of_a_failed_call(fs, path, method, monkeypatch):
+    def raise_read_error(*arguments):
+        raise OSError(errno.EIO, "injected read error")
+
+    monkeypatch.setattr(fs, "get_file", raise_read_error)
+    calls = {"pipe": lambda: fs.pipe(path, "not bytes"),
+             "cp_file": lambda: fs.cp_file(f"{path}-source", path),
+             "put_file": lambda: fs.put_file("/proc/self/mem", path),  # A read at offset 0 gives EIO.
+             "open": lambda: fs.open(path, "w", encoding="unknown")}
+    fs.pipe({path: b"old", f"{path}-source": b"source"})
+    with fs.transaction:
+        with pytest.raises((TypeError, OSError, LookupError)):
+            calls[method]()
+        fs.pipe(f"{path}-other", b"new")
+    assert [fs.cat(path), fs.cat(f"{path}-other")] == [b"old", b"new"]
