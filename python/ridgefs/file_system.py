@@ -289,8 +289,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if compression is not None:
                 file.layers.append(compr[compression](file.layers[-1], mode=mode[0]))
             if "b" not in mode:
-                text_options = {key: options.get(key) for key in ("encoding", "errors", "newline")}
-                file.layers.append(io.TextIOWrapper(file.layers[-1], **text_options))
+                file.layers.append(io.TextIOWrapper(file.layers[-1], options.get("encoding"),
+                                                    options.get("errors"), options.get("newline")))
         self.transaction.files.append(file)
         return file.layers[-1]
 

@@ -326,6 +326,10 @@ Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
   co_await writer->wait_for_concurrent_commit(attributes);
 }
 
+void Client::set_mapping_search(std::function<Task<>(InodeId)> search) {
+  implementation_->context.mapping_search = std::move(search);
+}
+
 void Client::set_discard_handler(std::function<void(InodeId)> handler) {
   implementation_->context.discard_handler = std::move(handler);
 }

@@ -94,6 +94,8 @@ class Client {
   Task<> wait_for_concurrent_commit(Attributes attributes);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.
   void set_discard_handler(std::function<void(InodeId)> handler);
+  // The discard first waits for `search`, which may call OpenFile::record_mapping(). It may be null.
+  void set_mapping_search(std::function<Task<>(InodeId)> search);
   // NamespaceClient::set_attributes(), ordered after the inode's buffered writes.
   Task<Result<Attributes>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change);
 

@@ -47,9 +47,10 @@ struct ClientContext {
   absl::btree_map<InodeId, FileWriter*> file_writers;
   // The first failed save that no call has reported.
   std::optional<Error> unreported_failure;
-  std::function<void(InodeId)> discard_handler;  // See Client::set_discard_handler().
-  TaskGroup tasks;                               // Client::close() waits for these,
-  TaskGroup retry_tasks;                         // and cancels these.
+  std::function<void(InodeId)> discard_handler;   // See Client::set_discard_handler().
+  std::function<Task<>(InodeId)> mapping_search;  // See Client::set_mapping_search().
+  TaskGroup tasks;                                // Client::close() waits for these,
+  TaskGroup retry_tasks;                          // and cancels these.
 };
 
 // Returns the error for opening an inode that is not a regular file.

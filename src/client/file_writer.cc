@@ -77,6 +77,7 @@ Task<> FileWriter::wait_for_buffer_space() {
 }
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
+  if (source == WriteSource::kMapping) record_mapping(caller);
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
     if (source == WriteSource::kCall) RIDGE_CO_TRY(report_failure(caller));
@@ -87,7 +88,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
     std::unique_ptr<Change>& slot = open_chunks_[index];
     if (!slot) slot = create_buffer(caller.credentials, index);
-    add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length));
+    add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length), source);
     position += length;
   }
   co_return {};
@@ -115,8 +116,10 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   return change;
 }
 
-void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data) {
-  change.record_caller(caller.id, {offset, offset + data.size()});
+void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
+                               WriteSource source) {
+  change.record_caller(source == WriteSource::kMapping ? kMappingCallerId : caller.id,
+                       {offset, offset + data.size()});
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());

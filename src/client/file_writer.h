@@ -56,8 +56,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // is removed first, its own bytes are marked as lost in the layout. Removing a caller again has no effect.
   Caller add_caller(Credentials credentials);
   void remove_caller(const Caller& caller);
+  // A write-back does not say which mapping was stored into. So any caller with a mapping can report the
+  // failed save of such bytes, which are marked only if none of them does.
+  void record_mapping(const Caller& caller);
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
-  bool has_unreported_failure(const Caller& caller) const { return unreported_writes_.contains(caller.id); }
+  bool has_unreported_failure(const Caller& caller) const;
   // Returns the last failed save since the caller was added.
   Status report_failure(const Caller& caller);
   // Returns an error if `range` has discarded bytes whose failure is neither reported nor marked yet.
@@ -99,6 +102,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
+  static constexpr uint64_t kMappingCallerId = 0;  // Of all bytes with WriteSource::kMapping.
+
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
   using OperationResult = SharedResult<Result<Attributes>>;
@@ -111,7 +116,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
                                         std::optional<ChunkIndex> chunk_index);
   Task<> wait_for_buffer_space();
   void seal_idle_buffers();
-  void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data);
+  void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
+                     WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
   void seal_preceding_buffers(const Change& change);
   void enqueue_buffer(Change& change);
@@ -150,6 +156,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
   void record_unreported_writes();
+  void mark_unreported_writes(uint64_t caller_id);
   // Removes the `ranges` that this writer's commit of `generation` has replaced from `unreported_writes_`.
   void supersede_unreported_writes(const RangeList& ranges, Generation generation);
   Task<Result<ChangeContentsReply>> run_truncation(Operation operation);
@@ -189,6 +196,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   uint64_t last_caller_id_ = 0;
   absl::btree_set<uint64_t> caller_ids_;
+  absl::btree_set<uint64_t> mapping_caller_ids_;
+  // Those of `mapping_caller_ids_` that can still report the unreported writes of kMappingCallerId.
+  absl::btree_set<uint64_t> mapping_reporter_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
   // The discarded bytes of each caller that has not been given the error, by its id.

@@ -65,12 +65,25 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials) {
 
 void FileWriter::remove_caller(const Caller& caller) {
   caller_ids_.erase(caller.id);
+  mapping_caller_ids_.erase(caller.id);
   mark_unsaved_bytes(caller.id);
+}
+
+void FileWriter::record_mapping(const Caller& caller) {
+  if (caller_ids_.contains(caller.id)) mapping_caller_ids_.insert(caller.id);
+}
+
+bool FileWriter::has_unreported_failure(const Caller& caller) const {
+  return unreported_writes_.contains(caller.id) || mapping_reporter_ids_.contains(caller.id);
 }
 
 Status FileWriter::report_failure(const Caller& caller) {
   if (caller.initial_failure_count == failure_count_) return {};
   unreported_writes_.erase(caller.id);
+  if (mapping_reporter_ids_.contains(caller.id)) {
+    unreported_writes_.erase(kMappingCallerId);
+    mapping_reporter_ids_.clear();
+  }
   return last_failure_;
 }
 
@@ -112,6 +125,8 @@ void FileWriter::record_unreported_writes() {
   for (const auto& [index, change] : open_chunks_) add_change(*change);
   if (open_append_) add_change(*open_append_);
 
+  if (writes.contains(kMappingCallerId))
+    mapping_reporter_ids_.insert(mapping_caller_ids_.begin(), mapping_caller_ids_.end());
   for (auto& [caller_id, unreported] : writes) {
     UnsavedWrite& write = unreported.write;
     write.base_generation = base_generation;
@@ -161,6 +176,7 @@ Task<Result<ChangeContentsReply>> FileWriter::run_hole_punch(Operation operation
 // Later bytes are discarded too, so that an append never lands after a gap.
 Task<> FileWriter::discard_buffers(Error error) {
   const Credentials credentials = queue_.front()->credentials;
+  if (context_.mapping_search) co_await context_.mapping_search(inode_id_);
   const auto current =
       co_await with_timeout(kGenerationQueryTimeout, context_.names.get_inode(credentials, inode_id_));
   if (current && *current) attributes_ = (*current)->attributes;
@@ -177,7 +193,8 @@ Task<> FileWriter::discard_buffers(Error error) {
   const auto operation_count = static_cast<ptrdiff_t>(queue_.size());
   absl::btree_set<uint64_t> removed_caller_ids;
   for (const auto& [caller_id, unreported] : unreported_writes_) {
-    if (!caller_ids_.contains(caller_id)) removed_caller_ids.insert(caller_id);
+    if (caller_id == kMappingCallerId ? mapping_reporter_ids_.empty() : !caller_ids_.contains(caller_id))
+      removed_caller_ids.insert(caller_id);
   }
   for (const uint64_t caller_id : removed_caller_ids) mark_unsaved_bytes(caller_id);
   // The marks take the position of the failed change, so that a flush waits for them.
@@ -187,6 +204,12 @@ Task<> FileWriter::discard_buffers(Error error) {
 }
 
 void FileWriter::mark_unsaved_bytes(uint64_t caller_id) {
+  const bool is_last_reporter = mapping_reporter_ids_.erase(caller_id) > 0 && mapping_reporter_ids_.empty();
+  mark_unreported_writes(caller_id);
+  if (is_last_reporter) mark_unreported_writes(kMappingCallerId);
+}
+
+void FileWriter::mark_unreported_writes(uint64_t caller_id) {
   while (auto entry = unreported_writes_.extract(caller_id)) {
     auto& [credentials, write] = entry.mapped();
     const bool has_bytes = !write.ranges.empty() || write.appended_byte_count > 0;
@@ -201,7 +224,8 @@ void FileWriter::mark_unsaved_bytes(uint64_t caller_id) {
 }
 
 void FileWriter::mark_unsaved_bytes() {
-  while (!unreported_writes_.empty()) mark_unsaved_bytes(unreported_writes_.begin()->first);
+  mapping_reporter_ids_.clear();
+  while (!unreported_writes_.empty()) mark_unreported_writes(unreported_writes_.begin()->first);
 }
 
 Task<Result<ChangeContentsReply>> FileWriter::send_unsaved_write(Credentials credentials,

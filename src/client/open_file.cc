@@ -242,6 +242,10 @@ Task<> OpenFile::mark_unsaved_bytes() {
   co_await handle_->writer->flush();
 }
 
+void OpenFile::record_mapping() {
+  if (is_writable() && (handle_->access & kReadAccess) != 0) handle_->writer->record_mapping(handle_->caller);
+}
+
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
 
 Status OpenFile::report_failure() { return handle_->writer->report_failure(handle_->caller); }

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
 // The messages of a larger file cost little beside its bytes.
 constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
+constexpr Duration kMappingSearchTimeout = 2s;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
@@ -20,6 +21,10 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   request.mark_as_repeatable();
   const auto handle = get_handle(request, info.fh);
   // Only direct reads have a lock owner.
+  if (info.lock_owner == 0) {
+    handle->file.record_mapping();
+    handle->faulting_thread_id = request.get_thread_id();
+  }
   auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
                                    : request.get_context().page_cache.read_pages(
                                          handle->file, {offset, offset + size}, request.get_thread_id());
@@ -76,12 +81,52 @@ Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status
   co_return status;
 }
 
+void record_writer(MountContext& context, uint64_t owner_id, uint64_t handle_id,
+                   const std::shared_ptr<FileHandle>& handle) {
+  handle->writer_owner_ids.insert(owner_id);
+  context.unflushed_handles[owner_id].try_emplace(handle_id, handle);
+}
+
+void record_copy(const Request& request, uint64_t destination_id) {
+  if (const pid_t process_id = read_process_id(request.get_thread_id()); process_id != 0)
+    request.get_context().copy_destinations.emplace(process_id, destination_id);
+  else
+    record_writer(request.get_context(), kUnknownOwnerId, destination_id,
+                  get_handle(request, destination_id));
+}
+
+// Counts the copies of the request's process as writes of its descriptor table, `owner_id`.
+void assign_copies_to_owner(const Request& request, uint64_t owner_id) {
+  auto& destinations = request.get_context().copy_destinations;
+  if (destinations.empty()) return;
+  const pid_t process_id = read_process_id(request.get_thread_id());
+  for (auto entry = destinations.lower_bound({process_id, 0});
+       entry != destinations.end() && entry->first == process_id; entry = destinations.erase(entry))
+    record_writer(request.get_context(), owner_id, entry->second, get_handle(request, entry->second));
+}
+
+Task<> record_mapped_handles(MountContext& context, InodeId inode_id, std::shared_ptr<Event> finished) {
+  std::vector<std::shared_ptr<FileHandle>> handles;
+  for (const auto& [handle_id, handle] : context.files.get_entries()) {
+    if (handle->file.get_inode_id() == inode_id && handle->file.is_writable()) handles.push_back(handle);
+  }
+  for (const auto& handle : handles) {
+    const auto is_mapped = std::bind_front(has_writable_shared_mapping, handle->opening_thread_id, inode_id);
+    if (co_await context.notification_threads.run(is_mapped)) handle->file.record_mapping();
+  }
+  finished->set();
+}
+
 // A drop of the pages waits for this request, so it must not wait for one.
 Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
-  handle->file.set_lock_fences(request.list_lock_fences(handle->opening_thread_id));
+  record_writer(request.get_context(), kUnknownOwnerId, handle_id, handle);
+  std::vector<SessionFence> fences = request.list_lock_fences(handle->opening_thread_id);
+  // A mapping can outlive the thread that opened its file.
+  if (fences.empty()) fences = request.list_lock_fences(handle->faulting_thread_id);
+  handle->file.set_lock_fences(std::move(fences));
   RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
   request.reply(fuse_reply_write, size);
   co_return {};
@@ -127,8 +172,7 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
     std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
   request.count_written_bytes(size);
-  handle->writer_owner_ids.insert(info.lock_owner);
-  request.get_context().unflushed_handles[info.lock_owner].try_emplace(info.fh, handle);
+  record_writer(request.get_context(), info.lock_owner, info.fh, handle);
   const Status status = co_await report_save(
       request, *handle, write_bytes(request, *handle, info.flags, is_append, offset, std::move(data)));
   RIDGE_CO_TRY(status);
@@ -147,6 +191,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
                          uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
+  record_copy(request, destination_id);
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
@@ -171,12 +216,15 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
   }
   if (!data.empty()) {
-    RIDGE_CO_TRY(co_await page_cache.run_write(
+    auto change = page_cache.run_write(
         destination_handle->leased_inode_id, range,
-        request.run_until_abandoned(destination_handle->file.write(destination_offset, data))));
+        request.run_until_abandoned(destination_handle->file.write(destination_offset, data)));
+    RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
-  if (destination_handle->is_synchronous)
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(destination_handle->file.sync()));
+  if (destination_handle->is_synchronous) {
+    auto save = request.run_until_abandoned(destination_handle->file.sync());
+    RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
+  }
   co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
   request.reply(fuse_reply_write, data.size());
   co_return {};
@@ -222,6 +270,8 @@ Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
+  assign_copies_to_owner(request, owner_id);
+  extend_lock_fences(request, *handle, handle_id, owner_id);
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
@@ -244,10 +294,13 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
   const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
   handle->file.stop_reporting();
+  absl::erase_if(request.get_context().copy_destinations,
+                 [handle_id](const auto& entry) { return entry.second == handle_id; });
+  co_await release_handle_locks(request.get_context(), *handle, handle_id);
+  const Status status = co_await handle->file.close();
   for (const uint64_t owner_id : handle->writer_owner_ids)
     forget_unflushed_handle(request.get_context(), owner_id, handle_id);
-  co_await release_handle_locks(request.get_context(), *handle, handle_id);
-  co_return co_await handle->file.close();
+  co_return status;
 }
 
 // Blobs are immutable, so space is checked, but cannot be reserved for later writes.
@@ -287,6 +340,14 @@ Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset,
 }
 
 }  // namespace
+
+// The client may outlive `context`, so only a task of `context` uses it after a suspension.
+Task<> search_mappings(MountContext& context, InodeId inode_id) {
+  if (!context.page_cache.has_written_pages(inode_id)) co_return;
+  const auto finished = std::make_shared<Event>();
+  context.background_tasks.spawn(record_mapped_handles(context, inode_id, finished));
+  co_await finished->wait_until(get_time() + kMappingSearchTimeout);
+}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,

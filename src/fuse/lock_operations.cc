@@ -19,6 +19,17 @@ Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
   co_return co_await file.sync_without_report();
 }
 
+// A process that exits ends its mappings and then closes its descriptors in ascending order, so the release
+// of a lock can precede the save of a data file.
+Task<> save_unflushed_handles(MountContext& context, uint64_t owner_id) {
+  const auto entry = context.unflushed_handles.find(owner_id);
+  if (entry == context.unflushed_handles.end()) co_return;
+  for (const auto references = entry->second; const auto& [handle_id, reference] : references) {
+    if (const std::shared_ptr<FileHandle> handle = reference.lock())
+      std::ignore = co_await handle->file.sync_without_report();
+  }
+}
+
 // The lock is released even if the save fails.
 Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
   const Status save_status = co_await finish_guarded_changes(context, file);
@@ -107,6 +118,16 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
+void extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
+                        uint64_t owner_id) {
+  LockTable& locks = request.get_context().locks;
+  const InodeId inode_id = handle.file.get_inode_id();
+  if (!locks.has_fences() || !locks.has_other_holder(inode_id, handle_id, owner_id)) return;
+  const std::vector<pid_t> child_ids = read_child_ids(request.get_thread_id());
+  if (!child_ids.empty())
+    locks.extend_fences(inode_id, handle_id, read_lineage(request.get_thread_id()), child_ids);
+}
+
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
   const FileLock lock{.owner_id = owner_id};
   const InodeId inode_id = handle.file.get_inode_id();
@@ -115,14 +136,8 @@ Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint
     context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
     co_return {};
   }
-  // A process that exits closes its descriptors in ascending order, so a lock file can precede its data
-  // files.
-  if (const auto entry = context.unflushed_handles.extract(owner_id); !entry.empty()) {
-    for (const auto& [handle_id, reference] : entry.mapped()) {
-      if (const std::shared_ptr<FileHandle> written_handle = reference.lock())
-        std::ignore = co_await written_handle->file.sync_without_report();
-    }
-  }
+  co_await save_unflushed_handles(context, owner_id);
+  co_await save_unflushed_handles(context, kUnknownOwnerId);
   co_return co_await save_and_unlock(context, handle.file, lock);
 }
 
@@ -141,6 +156,8 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };
+  if (context.locks.has_other_holder(inode_id, handle_id, kUnknownOwnerId))
+    co_await save_unflushed_handles(context, kUnknownOwnerId);
   // A failed save is marked.
   std::ignore = co_await finish_guarded_changes(context, handle.file);
   const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);

@@ -1,5 +1,7 @@
 #include "fuse/lock_table.h"
 
+#include <unistd.h>
+
 namespace ridge {
 namespace {
 
@@ -31,14 +33,13 @@ class LockTable::OwnerReference {
   ~OwnerReference() {
     Owner& owner = entry_->second;
     if (owner.exclusive_ranges.empty()) {
-      for (const ProcessFence& fence : std::exchange(owner.fences, {})) {
-        if (--table_.fence_counts_[fence] == 0) table_.fence_counts_.erase(fence);
-      }
+      while (!owner.fences.empty()) table_.remove_fence(owner, *owner.fences.begin());
     }
     if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
   }
 
   const OwnerKey& get_key() const { return entry_->first; }
+  Owner& operator*() const { return entry_->second; }
   Owner* operator->() const { return &entry_->second; }
 
  private:
@@ -75,10 +76,8 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
     if (lock.mode != LockMode::kExclusive) co_return {};
     owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
-    for (const pid_t process_id : process_ids) {
-      const ProcessFence fence{process_id, names_.get_lock_fence(inode_id)};
-      if (owner->fences.insert(fence).second) ++fence_counts_[fence];
-    }
+    for (const pid_t process_id : process_ids)
+      add_fence(*owner, {process_id, names_.get_lock_fence(inode_id)});
     co_return {};
   }
   if (!status && !is_shard_outage(status.error().code)) {
@@ -142,6 +141,29 @@ bool LockTable::has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t 
     return key != OwnerKey(inode_id, {.owner_id = owner_id}) &&
            !owners_.at(key).ranges_by_handle.at(handle_id).empty();
   });
+}
+
+void LockTable::add_fence(Owner& owner, const ProcessFence& fence) {
+  if (owner.fences.insert(fence).second) ++fence_counts_[fence];
+}
+
+void LockTable::remove_fence(Owner& owner, ProcessFence fence) {
+  owner.fences.erase(fence);
+  if (--fence_counts_[fence] == 0) fence_counts_.erase(fence);
+}
+
+void LockTable::extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
+                              std::span<const pid_t> child_ids) {
+  for (const OwnerKey& key : list_owners(inode_id, handle_id)) {
+    Owner& owner = owners_.at(key);
+    for (const auto fences = owner.fences; const auto& [process_id, fence] : fences) {
+      if (std::ranges::count(ancestor_ids, process_id) > 0) {
+        for (const pid_t child_id : child_ids) add_fence(owner, {child_id, fence});
+      } else if (::getpgid(process_id) < 0) {
+        remove_fence(owner, {process_id, fence});
+      }
+    }
+  }
 }
 
 std::vector<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids) const {

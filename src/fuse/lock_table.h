@@ -39,6 +39,10 @@ class LockTable {
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
 
+  // Copies to `child_ids` the fences that the locks of the handle have for `ancestor_ids`. The fences of
+  // processes that have ended are dropped, because their ids can be reused.
+  void extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
+                     std::span<const pid_t> child_ids);
   bool has_fences() const { return !fence_counts_.empty(); }
   // Returns the distinct fences of the exclusive locks of the processes.
   std::vector<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
@@ -72,6 +76,8 @@ class LockTable {
   class OwnerReference;
 
   std::vector<OwnerKey> list_owners(InodeId inode_id, uint64_t handle_id) const;
+  void add_fence(Owner& owner, const ProcessFence& fence);
+  void remove_fence(Owner& owner, ProcessFence fence);
   // The caller holds the owner's mutex.
   Task<Status> send_pending_releases(const OwnerReference& owner);
   Task<> retry_pending_releases(OwnerKey key);

@@ -65,6 +65,8 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
   if (context.has_default_permissions) context.directory_nodes.make_all_nodes_movable();
   context.defers_creates = options.client.defers_creates;
+  client.set_mapping_search(std::bind_front(search_mappings, std::ref(context)));
+  const absl::Cleanup clear_mapping_search = [&client] { client.set_mapping_search(nullptr); };
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;

@@ -30,6 +30,9 @@ class FuseSession;
 // For an open by the InodeRefresher. HandleTable starts at 1.
 inline constexpr uint64_t kNoHandleId = 0;
 
+// Stands for the descriptor table of a request that names none, as a write-back does.
+inline constexpr uint64_t kUnknownOwnerId = 0;
+
 // The open files or directories of the kernel. A request that outlives the release shares its handle.
 template <typename Handle>
 class HandleTable {
@@ -40,6 +43,7 @@ class HandleTable {
   }
   std::shared_ptr<Handle> get(uint64_t id) const { return handles_.at(id); }
   std::shared_ptr<Handle> remove(uint64_t id) { return std::move(handles_.extract(id).mapped()); }
+  const auto& get_entries() const { return handles_; }
 
  private:
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
@@ -51,6 +55,7 @@ struct FileHandle {
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
   pid_t opening_thread_id = 0;
+  pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
   // The descriptor tables that have written through this handle.
   absl::btree_set<uint64_t> writer_owner_ids;
   InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
@@ -116,8 +121,12 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace()};
-  // For each descriptor table, the handles that it has written and not closed since, by their ids.
+  // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
+  // kUnknownOwnerId stay until their release has saved them.
   absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;
+  // A copy names no descriptor table, but the next close of its process does. These are the destinations
+  // until then, as pairs of a process id and a handle id.
+  absl::btree_set<std::pair<pid_t, uint64_t>> copy_destinations;
   // One for each change that is still running although its caller was killed. It is set when the change ends.
   std::vector<std::shared_ptr<Event>> abandoned_changes;
   // The files whose locks a close is releasing.

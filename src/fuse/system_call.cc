@@ -192,6 +192,34 @@ std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
   return process_ids;
 }
 
+pid_t read_process_id(pid_t thread_id) {
+  const std::vector<pid_t> process_ids = read_lineage(thread_id, 1);
+  return process_ids.empty() ? 0 : process_ids.front();
+}
+
+// The format is that of proc_tid_children(5).
+std::vector<pid_t> read_child_ids(pid_t thread_id) {
+  std::vector<pid_t> child_ids;
+  for (const std::filesystem::path& path : list_proc_directory(fmt::format("/proc/{}/task", thread_id))) {
+    std::ifstream file(path / "children");
+    for (pid_t child_id = 0; file >> child_id;) child_ids.push_back(child_id);
+  }
+  return child_ids;
+}
+
+// The format is that of proc_pid_maps(5).
+bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id) {
+  std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(file, line);) {
+    std::string ignored_field;
+    std::string permissions;
+    uint64_t number = 0;
+    std::istringstream(line) >> ignored_field >> permissions >> ignored_field >> ignored_field >> number;
+    if (InodeId{number} == inode_id && permissions.ends_with('s') && permissions[1] == 'w') return true;
+  }
+  return false;
+}
+
 bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
   return ::access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
 }

@@ -45,6 +45,14 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 // thread has ended or is outside the mount's PID namespace.
 std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count = 64);
 
+// Returns zero if the thread has ended or is outside the mount's PID namespace.
+pid_t read_process_id(pid_t thread_id);
+// Returns the child processes of all threads of the thread's process.
+std::vector<pid_t> read_child_ids(pid_t thread_id);
+
+// False also if the mount may not inspect the thread. It blocks while the process changes its mappings.
+bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id);
+
 // False also if one of the threads has ended or is outside the mount's PID namespace.
 bool is_same_process(pid_t thread_id, pid_t other_thread_id);
 

@@ -13,9 +13,8 @@ from mount_support import (PYTHON, expect_error, mount_in_foreground, requires_r
                            start_python, wait_for_blocked_request)
 
 OLD_CONTENTS = b"o" * 4096
-# Each script has overwritten the file's first bytes, and extended it past its quota.
-SCRIPT_PREFIX = """
-import errno, os, subprocess, sys
+SCRIPT_FUNCTIONS = """
+import errno, mmap, os, subprocess, sys
 def expect_failure(function, *arguments):
     try:
         function(*arguments)
@@ -32,6 +31,9 @@ def run_child(function, *arguments):
     os.wait()
 def wait_for_failure():
     run_child(os.getpid)
+"""
+# Each script has overwritten the file's first bytes, and extended it past its quota.
+SCRIPT_PREFIX = SCRIPT_FUNCTIONS + """
 descriptor = os.open(sys.argv[1], os.O_RDWR)
 os.pwrite(descriptor, b"n" * 500_000, 4096)
 os.pwrite(descriptor, b"n" * 100, 0)
@@ -57,6 +59,31 @@ os.read(reader, 1)
 expect_failure(os.fsync, descriptor)
 """,
 }
+# The kernel writes the store back through the handle of the idle process, which has mapped the file last.
+MAPPING_SCRIPT_PREFIX = SCRIPT_FUNCTIONS + """
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 4096)
+idle_process = subprocess.Popen([sys.executable, "-uc", '''
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4096)
+print(mapping[0] if sys.argv[2] == "True" else 0)
+sys.stdin.read()
+os._exit(0)
+''', sys.argv[1], sys.argv[2]], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+idle_process.stdout.readline()
+mapping[:3] = b"new"
+def exceed_quota():
+    os.pwrite(descriptor, b"n" * 500_000, 4096)
+"""
+UNMAPPING_SCRIPT = """
+import ctypes
+# Unlike mapping.close(), this closes no descriptor first.
+assert ctypes.CDLL(None).munmap(ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(4096)) == 0
+exceed_quota()
+expect_failure(os.close, descriptor)
+idle_process.communicate()
+os._exit(0)
+"""
 
 
 @pytest.fixture
@@ -89,6 +116,56 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
     process = mount_in_foreground(cluster, mount_point)
     run_writer(mount_point, REPORTING_SCRIPTS[name])
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
+def test_close_after_a_copy_to_an_inherited_descriptor_reports(cluster: Cluster, mount_point: Path) -> None:
+    process = mount_in_foreground(cluster, mount_point)
+    cluster.write_file("/source", b"n" * 500_000)
+    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+if os.fork() == 0:
+    assert os.copy_file_range(os.open(sys.argv[2], os.O_RDONLY), descriptor, 500_000) == 500_000
+    expect_failure(os.close, descriptor)
+    os._exit(0)
+os._exit(os.wait()[1] != 0)
+""", mount_point / "limited/file", mount_point / "source")
+    assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
+@pytest.mark.parametrize(("does_idle_process_read", "source"), [
+    pytest.param(True, "exceed_quota(); expect_failure(os.fsync, descriptor); idle_process.communicate()",
+                 id="fsync"),
+    pytest.param(True, "exceed_quota(); idle_process.communicate(); expect_failure(os.fsync, descriptor)",
+                 id="fsync after the exit"),
+    pytest.param(False, "exceed_quota(); expect_failure(mapping.flush); idle_process.communicate()",
+                 id="msync"),
+    pytest.param(False, UNMAPPING_SCRIPT, id="munmap"),
+    pytest.param(True, UNMAPPING_SCRIPT, id="munmap of a page that the idle process read",
+                 marks=pytest.mark.xfail(reason="Known issue: the mount never sees this mapping",
+                                         strict=False)),
+])
+def test_idle_mapping_does_not_mark_a_reported_failure(cluster: Cluster, mount_point: Path, source: str,
+                                                       does_idle_process_read: bool) -> None:
+    process = mount_in_foreground(cluster, mount_point)
+    run_program(PYTHON, "-c", MAPPING_SCRIPT_PREFIX + source, mount_point / "limited/file",
+                does_idle_process_read)
+    assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
+def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster: Cluster) -> None:
+    path = cluster.mount() / "limited/file"
+    descriptor = os.open(path, os.O_RDWR)
+    with expect_error(errno.EDQUOT):
+        try:
+            run_program(PYTHON, "-c", MAPPING_SCRIPT_PREFIX + "exceed_quota(); os._exit(0)", path, True)
+        finally:
+            os.close(descriptor)
+
+    def is_first_page_marked() -> bool:
+        return cluster.run("cat", "ridge:/limited/file", exit_code=None).stdout[:1] == b""
+
+    wait_for_mark(cluster)
+    wait_until(is_first_page_marked, "the first page is lost")
 
 
 def test_close_of_a_child_does_not_report_the_failure_of_its_parent(cluster: Cluster) -> None:

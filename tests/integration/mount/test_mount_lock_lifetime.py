@@ -32,6 +32,28 @@ except KeyboardInterrupt:
     print("interrupted")
 input()
 """
+# Arguments: the directory, the kind of lock, and "copy" or "store". The mapping has no descriptor.
+COPY_OR_STORE_SCRIPT = SCRIPT_PREFIX + """
+import ctypes, mmap
+take_lock(os.open(sys.argv[1] + "/lock", os.O_RDWR | os.O_CREAT), sys.argv[2])
+descriptor = os.open(sys.argv[1] + "/data", os.O_RDWR)
+source = os.open(sys.argv[1] + "/source", os.O_RDONLY)
+if sys.argv[3] == "store":
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
+                        descriptor, ctypes.c_long(0))
+    assert ctypes.string_at(address, 3) == b"old"
+    os.close(descriptor)
+print("locked")
+input()
+if sys.argv[3] == "store":
+    ctypes.memmove(address, b"new", 3)
+else:
+    assert os.copy_file_range(source, descriptor, 3, 0, 0) == 3
+print("written")
+os._exit(0)
+"""
 
 
 def continue_script(process: subprocess.Popen[str]) -> None:
@@ -161,6 +183,26 @@ def test_exit_saves_a_data_file_before_it_releases_the_lock_file(start_cluster: 
         with open_descriptor(second / "lock", OPEN_FLAGS) as descriptor:
             take_lock(descriptor, "posix")
             assert (second / "data").read_bytes() == b"dead"
+
+
+@pytest.mark.parametrize(("kind", "method"), [("posix", "copy"), ("posix", "store"), ("flock", "store")])
+def test_exit_saves_copies_and_stores_before_it_unlocks(start_cluster: StartCluster, kind: str,
+                                                        method: str) -> None:
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    (first / "data").write_bytes(b"old")
+    with (open_descriptor(first / "source", OPEN_FLAGS) as source,
+          start_python(COPY_OR_STORE_SCRIPT, first, kind, method) as writer):
+        assert writer.stdout.readline() == "locked\n"
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            os.write(source, b"new")  # The copy reads it from the write buffer.
+            continue_script(writer)
+            assert writer.stdout.readline() == "written\n"
+            time.sleep(1)
+            assert is_locked(second / "lock", kind)
+        with open_descriptor(second / "lock", OPEN_FLAGS) as descriptor:
+            take_lock(descriptor, kind)
+            assert (second / "data").read_bytes() == b"new"
 
 
 @pytest.mark.slow

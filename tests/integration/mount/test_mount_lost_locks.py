@@ -52,6 +52,32 @@ expect_refusal(os.close, lock_descriptor)
 os.mkdir(f"{path}/recovered")
 print("refused")
 """
+# Arguments: the path prefix, the kind of lock, and the variant. Two parents exit in turn, as in daemon(7).
+DAEMON_SCRIPT = SCRIPT_PREFIX + """
+import errno, mmap, threading, time
+take_lock(os.open(sys.argv[1] + ".lock", os.O_RDWR | os.O_CREAT), sys.argv[2])
+if sys.argv[3] == "mapping":
+    mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4)
+for _ in range(2):
+    parent_id = os.getpid()
+    if os.fork() != 0:
+        for _ in range(16 if sys.argv[3] == "threads" else 0):
+            threading.Thread(target=signal.pause).start()
+        os._exit(0)
+    while os.getppid() == parent_id:
+        time.sleep(0.01)
+print("ready")
+input()
+try:
+    if sys.argv[3] == "mapping":
+        mapping[:] = b"late"
+        mapping.flush()
+    else:
+        with open(sys.argv[1], "w") as file:
+            file.write("late")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
 ROW_COUNT = 200
 
 
@@ -103,6 +129,27 @@ def test_process_that_lost_a_lock_changes_no_file(start_cluster: Callable[..., C
         (mount_point / "other-process").write_bytes(b"saved")
         assert owner.communicate("\n")[0] == "refused\n"
     assert all((directory / name / "data").read_bytes() == b"next" for name in names)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("kind", "variant"), [
+    ("flock", "write"), ("ofd", "write"), ("flock", "mapping"),
+    pytest.param("flock", "threads", marks=pytest.mark.xfail(
+        reason="Known issue: a parent with several threads can lose its children before its last close",
+        strict=False))])
+def test_daemon_that_lost_an_inherited_lock_is_fenced(start_cluster: Callable[..., Cluster], kind: str,
+                                                      variant: str, mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    (directory / "data").write_bytes(b"init")
+    with start_python(DAEMON_SCRIPT, mount_point / "data", kind, variant) as daemon:
+        assert daemon.stdout.readline() == "ready\n"
+        daemon.wait()  # For the first parent, which stays in /proc until then.
+        with pause_processes(mount_process.pid), open(directory / "data.lock", "w") as lock_file:
+            take_lock(lock_file.fileno(), kind)
+            (directory / "data").write_bytes(b"next")
+        assert daemon.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
 
 
 @pytest.mark.slow
