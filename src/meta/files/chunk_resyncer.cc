@@ -332,6 +332,8 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
     Attempt attempt = co_await run_plan(task, std::move(*snapshot), std::move(plan), outcome);
     ++(attempt.failure ? state_.statistics.failed_task_count : state_.statistics.completed_task_count);
     if (outcome.is_file_dequeued && !attempt.failure) break;
+    // An attempt can fail without a suspension, and each plan visits all ranges of the chunk.
+    if (attempt.failure) co_await yield_now();
     snapshot = read_snapshot(task.inode_id, task.index);
     if (!snapshot) break;
     // Later writes are the work of a later call.
