@@ -305,7 +305,7 @@ Object close_file(PyObject* file, PyObject* /*arguments*/) {
 
 Object connect_client(PyObject* /*module*/, PyObject* arguments) {
   ridge_options options{};
-  parse_tuple(arguments, "yKKK", options.config_path, options.unavailable_timeout_ms, options.disables_leases,
+  parse_tuple(arguments, "yKKK", options.config_path, options.unavailable_timeout_ms, options.enables_leases,
               options.cache_bytes);
   return Class<SharedClient>::create_instance(
       call_interruptibly([options, path = std::string(options.config_path)]() mutable {

@@ -39,9 +39,11 @@ typedef struct ridge_options {
   uint64_t write_buffer_bytes;      // Default: 256 MiB. At least 1 MiB.
   uint64_t read_ahead_bytes;        // Default: 128 MiB.
   uint64_t unavailable_timeout_ms;  // How long a read waits for a server to return. Default: 30,000.
-  uint64_t disables_leases;         // If not zero, every read asks the metadata service.
+  uint64_t disables_leases;         // If not zero, it overrides `enables_leases`.
   uint64_t cache_bytes;  // For data that was read. Default: 512 MiB. Less than 1 MiB disables the cache.
-  uint64_t reserved[2];  // Must be zero.
+  // If not zero, repeated reads do not ask the metadata service. They can be old if this host's clocks stop.
+  uint64_t enables_leases;
+  uint64_t reserved[1];  // Must be zero.
 } ridge_options;
 
 // `options` may be NULL.

@@ -47,5 +47,5 @@ class Client:
     def open_unnamed(self, path: bytes, /) -> File: ...
 
 def connect(
-    config_path: bytes, unavailable_timeout_ms: int, disables_leases: bool, cache_bytes: int, /
+    config_path: bytes, unavailable_timeout_ms: int, enables_leases: bool, cache_bytes: int, /
 ) -> Client: ...

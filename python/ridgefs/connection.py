@@ -72,7 +72,7 @@ def get_client(settings: Settings) -> _binding.Client:
             try:
                 _clients[settings] = _binding.connect(
                     os.fsencode(settings.config_path), settings.unavailable_timeout_ms,
-                    not settings.uses_leases, settings.cache_bytes)
+                    settings.uses_leases, settings.cache_bytes)
             except OSError as error:
                 raise ConnectError(error.strerror) from error
         return _clients[settings]

@@ -59,8 +59,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     Calls on many files run as one batch. With `auto_mkdir`, writing a file creates its
     missing parent directories. A read waits `unavailable_timeout_s` for a server with its bytes to return.
-    With `use_leases=False`, every read asks the metadata service. `cache_bytes` bounds the cache of file
-    contents, which never returns old bytes.
+    With `use_leases`, repeated reads do not ask the metadata service, and can be old if this host's clocks
+    stop. `cache_bytes` bounds the cache of file contents, which never returns old bytes.
     An instance may be pickled, shared by threads, and used after a fork.
     """
 
@@ -68,7 +68,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     root_marker = "/"
 
     def __init__(self, config: Path | None = None, auto_mkdir: bool = True,
-                 unavailable_timeout_s: float = 30, use_leases: bool = True, cache_bytes: int = 512 << 20,
+                 unavailable_timeout_s: float = 30, use_leases: bool = False, cache_bytes: int = 512 << 20,
                  **options: Any) -> None:
         # By process id, because a forked child is outside its parent's transaction.
         self._transactions: dict[int, RidgeTransaction] = {}

@@ -42,7 +42,7 @@ Result<ClientOptions> load_options(const ridge_options& given) {
   }
   ClientOptions options{.cache_bytes = kDefaultCacheBytes,
                         .unavailable_timeout = kDefaultUnavailableTimeout,
-                        .uses_leases = given.disables_leases == 0};
+                        .uses_leases = given.enables_leases != 0 && given.disables_leases == 0};
   RIDGE_ASSIGN(options.connection, load_client_config(given.config_path == nullptr ? "" : given.config_path));
   if (given.write_buffer_bytes != 0) options.write_buffer_bytes = given.write_buffer_bytes;
   if (given.read_ahead_bytes != 0) options.read_ahead_bytes = given.read_ahead_bytes;

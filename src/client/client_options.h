@@ -26,8 +26,9 @@ struct ClientOptions {
   Duration write_back_delay = 1600ms;
   // How long a read waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
-  // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). The mount and the
-  // C library turn it on. A client that visits each file once, like a CLI command, gains nothing from it.
+  // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). It is off because
+  // a client whose clocks have stopped then reads old data (journal/bug-m2-frozen-lease-holder.md). Turn it
+  // on for repeated reads on hosts that are never frozen, where it tripled the rate of small reads.
   bool uses_leases = false;
   // Takes exclusive leases for Client::defer_create(), which saves a new file one of its three durable steps
   // (journal/333-exclusive-directory-leases.md). It is off because a create is then not durable when it

@@ -86,7 +86,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
   const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
   bool allows_other_users = ::geteuid() == 0 && can_assert_users;
-  options.client.uses_leases = true;
+  options.client.uses_leases = std::ranges::count(names, "deferred_creates") > 0;
   options.client.connection.load_owner.reset();  // LoadRecorder counts for the calling processes instead.
   for (const std::string& name : names) {
     if (name == "allow_other" || name == "noallow_other") {

@@ -215,7 +215,7 @@ class ClientPool:
         if not client.startswith(MOUNTING_ROLES):
             return LibraryClient(self._deployment)
         (self._mount_directory / client).mkdir(exist_ok=True)
-        options = (f"-o{option}" for option in self._options.mount_options)
+        options = (f"-o{option}" for option in ["leases", *self._options.mount_options])
         return MountClient(self._deployment, self._mount_directory / client, *options)
 
     def _make_step(

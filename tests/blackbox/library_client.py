@@ -20,7 +20,8 @@ class _Options(ctypes.Structure):
         ("unavailable_timeout_ms", c_uint64),
         ("disables_leases", c_uint64),
         ("cache_bytes", c_uint64),
-        ("reserved", c_uint64 * 2),
+        ("enables_leases", c_uint64),
+        ("reserved", c_uint64),
     ]
 
 
@@ -66,7 +67,7 @@ class LibraryClient:
             function.restype, function.argtypes = result_type, argument_types
         self._client = c_void_p()
         options = _Options(os.fsencode(deployment.config_path), 0, 0, UNAVAILABLE_TIMEOUT_MS,
-                           cache_bytes=0 if uses_cache else 1)
+                           cache_bytes=0 if uses_cache else 1, enables_leases=1)
         self._call("connect", byref(options), byref(self._client))
 
     def _call(self, name: str, *arguments: object) -> int:

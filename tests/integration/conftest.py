@@ -81,5 +81,5 @@ def store_directory(shared_cluster: Cluster) -> str:
 
 @pytest.fixture(scope="session")
 def shared_mounts(shared_cluster: Cluster) -> tuple[Path, Path]:
-    """Two mounts of `shared_cluster`."""
-    return shared_cluster.mount(), shared_cluster.mount()
+    """Two mounts of `shared_cluster`. The second uses leases."""
+    return shared_cluster.mount(), shared_cluster.mount("-o", "leases")

@@ -17,7 +17,7 @@ from file_trees import MIB
 
 @pytest.fixture
 def fs(shared_cluster):
-    return connect_file_system(shared_cluster, skip_instance_cache=True)
+    return connect_file_system(shared_cluster, skip_instance_cache=True, use_leases=True)
 
 
 @pytest.fixture

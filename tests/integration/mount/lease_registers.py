@@ -22,8 +22,8 @@ class MountReader:
 
 
 class LibraryReader:
-    def __init__(self, config_path: Path) -> None:
-        file_system = ridgefs.RidgeFileSystem(config=str(config_path))
+    def __init__(self, config_path: Path, **options: object) -> None:
+        file_system = ridgefs.RidgeFileSystem(config=str(config_path), **options)
         self.read_file = file_system.cat_file
         self.get_attributes = file_system.info
 
@@ -121,4 +121,4 @@ connect_library = functools.cache(LibraryReader)
 
 def read_register_with_library(config_path: Path, name: str) -> int:
     """Uses one connection for all calls of the process."""
-    return read_register(connect_library(config_path), name)
+    return read_register(connect_library(config_path, use_leases=True), name)

@@ -7,12 +7,13 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
 from harness import Cluster
-from lease_registers import REGISTERS, MountReader, read_register, read_register_with_library
-from mount_support import mount_in_foreground, pause_processes
+from lease_registers import REGISTERS, MountReader, connect_library, read_register, read_register_with_library
+from mount_support import mount_in_foreground, open_descriptor, pause_processes
 
 # A recalled lease is not granted again for 2 s.
 LEASE_ACQUISITION_S = 2.5
@@ -90,16 +91,16 @@ def find_busiest_leader(cluster: Cluster) -> str:
 def test_leased_reads_are_current_during_faults(start_cluster: Callable[..., Cluster],
                                                 mount_point: Path) -> None:
     cluster = start_cluster(storage_count=3, meta_count=3)
-    mount_pid = mount_in_foreground(cluster, mount_point).pid
+    mount_pid = mount_in_foreground(cluster, mount_point, "-o", "leases").pid
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as library_process:
         library_pid = library_process.submit(os.getpid).result()
 
         def read_with_library(name: str) -> int:
             return library_process.submit(read_register_with_library, cluster.config_path, name).result()
 
-        workload = RegisterWorkload(cluster.mount(), {
+        workload = RegisterWorkload(cluster.mount("-o", "leases"), {
             "mount": functools.partial(read_register, MountReader(mount_point)),
-            "second mount": functools.partial(read_register, MountReader(cluster.mount())),
+            "second mount": functools.partial(read_register, MountReader(cluster.mount("-o", "leases"))),
             "library": read_with_library,
         })
         # The names are removed in odd rounds and created in even rounds.
@@ -119,3 +120,22 @@ def test_save_is_newer_than_a_leased_stat_of_the_old_state(directories):
         is_saved = other_path.stat().st_size > 0
     status = other_path.stat()
     assert is_saved or min(status.st_mtime_ns, status.st_ctime_ns) > read_time_ns
+
+
+@pytest.mark.parametrize("interface", ["mount", "library"])
+def test_default_client_answers_no_read_without_the_metadata_service(start_cluster: Callable[..., Cluster],
+                                                                     interface: str) -> None:
+    """A client that was frozen with its clocks has the same view, and may have missed any change."""
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"saved")
+    meta_pid = cluster.list_nodes()["meta-0"]["pid"]
+    with open_descriptor(cluster.mount() / "file", os.O_RDONLY) as descriptor:
+        read_size = {"mount": lambda: os.fstat(descriptor).st_size,
+                     "library": lambda: connect_library(cluster.config_path).get_attributes("file")["size"]}
+        deadline = time.monotonic() + LEASE_ACQUISITION_S
+        while time.monotonic() < deadline:
+            read_size[interface]()
+        with ThreadPoolExecutor(1) as pool, pause_processes(meta_pid):
+            read = pool.submit(read_size[interface])
+            assert not wait([read], timeout=1).done
+        assert read.result() == len(b"saved")

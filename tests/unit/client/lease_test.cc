@@ -106,7 +106,7 @@ SIMULATION_TEST_F(Leases, EndWhenTheWallClockShowsASuspension) {
   EXPECT_FALSE(co_await is_lookup_cached(in_root("a")));
 }
 
-// A known issue. CMakeLists.txt runs it, and expects its failure.
+// A known issue of `uses_leases`, which is off by default. CMakeLists.txt runs it, and expects its failure.
 SIMULATION_TEST_F(Leases, DISABLED_EndWhenTheHostWasFrozen) {
   CO_ASSERT_OK(co_await start_with_file());
   CO_ASSERT_OK(co_await lease_name(in_root("a")));
