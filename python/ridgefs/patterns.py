@@ -45,6 +45,7 @@ def _find_matches(fs: RidgeFileSystem, path: str, requires_wildcard: bool,
     while glob.has_magic(directory) and not fs.lexists(directory):
         directory = directory.rpartition("/")[0]
     pattern = path[len(directory):]
+    directory = directory.rstrip("/")
     if not (_WILDCARD.search(pattern) or ("[" in name and not requires_wildcard)):
         return None
     if "[!" in pattern and not _SUPPORTS_NEGATED_SETS:

@@ -62,7 +62,10 @@ Generation mark_copy(ChunkCopy& copy, const ChunkCopy& reference, Generation pad
 }  // namespace
 
 void mark_omitted_bytes(Chunk& chunk) {
-  if (RIDGE_IS_BUG_PLANTED("append-pieces-share-a-chunk") || RIDGE_IS_BUG_PLANTED("patch-on-stale-copy"))
+  // This check would mask the planted bugs that make a copy omit bytes.
+  if (RIDGE_IS_BUG_PLANTED("append-pieces-share-a-chunk") || RIDGE_IS_BUG_PLANTED("patch-on-stale-copy") ||
+      RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes") ||
+      RIDGE_IS_BUG_PLANTED("writer-resync-ignores-later-writes"))
     return;
   const Generation padded_generation = chunk.padded_generation;
   for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "runtime/runtime.h"
@@ -87,8 +88,12 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 }
 
 Task<Status> TargetDirectory::check_presence() const {
-  const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
-  if (!lock_file.has_error_code(ErrorCode::kNotFound)) co_return {};
+  // The deletion of one of them does no harm.
+  const std::array paths{get_lock_path(path_), get_superblock_path()};
+  for (const std::string& path : paths) {
+    const auto file = co_await get_file_system().open(path, {});
+    if (!file.has_error_code(ErrorCode::kNotFound)) co_return {};
+  }
   co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or erased", path_);
 }
 

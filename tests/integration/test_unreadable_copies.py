@@ -93,3 +93,15 @@ def test_absent_target_directory_does_not_count_and_stays_empty(start_cluster, t
     cluster.run_local("kill", "storage-1")
     cluster.run("cp", "-r", "ridge:/files", tmp_path / "download")
     assert read_files(tmp_path / "download") == files
+
+
+def test_deleted_lock_file_does_not_close_the_target(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    (cluster.directory / "storage-0/target-0/lock").unlink()
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    # The first write creates a segment, and the scrub rewrites the superblock.
+    cluster.write_file("/file", make_bytes(100_000))
+    cluster.run("scrub", "start")
+    cluster.run("scrub", "wait", "--timeout", "1m")
+    assert cluster.get_layout("/file")["fault_tolerance"] == 1
+    assert not any(cluster.get_status()[key] for key in FAILURE_KEYS)

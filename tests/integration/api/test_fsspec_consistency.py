@@ -249,3 +249,9 @@ def test_transaction_omits_the_file_of_a_failed_call(fs, path, method, monkeypat
             calls[method]()
         fs.pipe(f"{path}-other", b"new")
     assert [fs.cat(path), fs.cat(f"{path}-other")] == [b"old", b"new"]
+
+
+def test_pattern_after_a_double_slash_matches(fs, store_directory):
+    fs.pipe({f"{store_directory}/a.nc": b"a", f"{store_directory}/b.txt": b"b"})
+    contents = fs.cat([f"{store_directory}//*.nc", f"{store_directory}/b.txt"])
+    assert list(contents.values()) == [b"a", b"b"]

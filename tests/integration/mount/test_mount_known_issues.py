@@ -129,7 +129,6 @@ def test_lost_lock_fences_a_process_outside_the_pid_namespace(start_cluster, tmp
         check_lost_lock_guards_file(mount_pid, tmp_path / "mount", cluster.mount(), fcntl.LOCK_EX)
 
 
-@mark_known_issue("a save keeps the time of the write", is_deterministic=False)
 def test_incremental_backup_sees_a_later_save(directories):
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(b"old")
