@@ -190,3 +190,63 @@ def test_server_starts_beside_a_hung_disk(start_cluster, tmp_path):
             tracer.kill()
     assert cluster.read_file("/file") == b"contents"
     check_outcome((result.stdout, result.stderr), (b"contents", b""))
+
+
+@mark_known_issue("the blobs of deleted segment files count as good", is_deterministic=False)
+def test_deleted_segments_do_not_count_as_copies(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    cluster.write_file("/file", make_bytes(100_000))
+    cluster.wait_for_resync()
+    segment_paths = list(cluster.directory.glob("storage-0/*/*.segment"))
+    assert segment_paths
+    for path in segment_paths:
+        path.unlink()
+    time.sleep(10)  # Two probes of the disk.
+    check_outcome(cluster.get_layout("/file")["fault_tolerance"], 0)
+
+
+@mark_known_issue("the status does not name the only disk of a running server")
+def test_status_names_the_only_disk_of_a_server(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    (cluster.directory / "storage-0/target-0").rename(tmp_path / "unmounted")
+    wait_until(lambda: any(map(cluster.get_status().get, ("failed_disks", "down_servers"))),
+               "the status shows the failure")
+    check_outcome(len(cluster.get_status()["failed_disks"]), 1)
+
+
+@mark_known_issue("cp does not resolve a relative link from its destination")
+def test_copied_link_does_not_replace_its_new_referent(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    cluster.run("mkdir", "-p", "ridge:/source/links", "ridge:/destination/data")
+    cluster.write_file("/destination/data/file", b"contents")
+    (cluster.mount() / "source/links/file").symlink_to("../data/file")
+    cluster.run("cp", "-r", "ridge:/source/links/file", "ridge:/destination/data/file", exit_code=None)
+    check_outcome(cluster.run("cat", "ridge:/destination/data/file", exit_code=None).stdout, b"contents")
+
+
+@mark_known_issue("mv does not follow a relative link above the mount point")
+def test_link_that_leaves_the_mount_does_not_replace_its_referent(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    cluster.write_file("/file", b"contents")
+    mount_point = cluster.mount()
+    (mount_point / "link").symlink_to(f"../{mount_point.name}/file")
+    assert (mount_point / "link").read_bytes() == b"contents"
+    cluster.run("mv", "ridge:/link", "ridge:/file", exit_code=None)
+    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).stdout, b"contents")
+
+
+@mark_known_issue("the shard checks the mode for each read of a user key")
+def test_user_key_reads_an_open_file_after_it_loses_permission(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    key_path = tmp_path / "key.toml"
+    cluster.run("key", "create", "--config", cluster.directory / "node.toml", "--role", "user",
+                "--uid", 54321, "--gid", 54321, key_path)
+    cluster.write_file("/file", b"contents")
+    owner_path = cluster.mount() / "file"
+    owner_path.chmod(0o644)
+    contents = None
+    with open(cluster.mount("--config", key_path) / "file", "rb", buffering=0) as file:
+        owner_path.chmod(0o600)
+        with contextlib.suppress(PermissionError):
+            contents = file.read(8)
+    check_outcome(contents, b"contents")
