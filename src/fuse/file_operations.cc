@@ -32,11 +32,14 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   MountContext& context = request.get_context();
   if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
   if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
-      info.lock_owner != 0 && !data.empty() && !mapped_ids.empty() && request.ignore_interrupts()) {
-    auto fill =
-        fill_mapped_buffer({request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
-                           std::vector(mapped_ids.begin(), mapped_ids.end()), context.notification_threads);
-    RIDGE_CO_TRY(co_await fill);
+      info.lock_owner != 0 && !mapped_ids.empty() && request.ignore_interrupts()) {
+    if (!data.empty()) {
+      auto fill =
+          fill_mapped_buffer({request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
+                             std::vector(mapped_ids.begin(), mapped_ids.end()), context.notification_threads);
+      RIDGE_CO_TRY(co_await fill);
+    }
+    // The kernel locks the pages of the buffer for an empty reply too.
     co_await request.reply_on_helper_thread(std::move(data));
     co_return {};
   }
