@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include "api/mount_table.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -20,6 +21,20 @@ bool is_mounted_inode(const std::string& path, InodeId inode_id) {
   struct statfs file_system{};
   return ::stat(path.c_str(), &status) == 0 && InodeId{status.st_ino} == inode_id &&
          (::statfs(path.c_str(), &file_system) != 0 || file_system.f_type == FUSE_SUPER_MAGIC);
+}
+
+// The kernel leaves a mount at the ".." of its root, which for a bind mount is any directory. `remainder` is
+// the part of the path after that "..".
+Task<Status> add_paths_above_mounts(NamespaceClient& names, InodeId directory_id, std::string remainder,
+                                    std::vector<std::string>& local_paths) {
+  RIDGE_CO_ASSIGN(const MountTable mount_table, MountTable::load());
+  if (!mount_table.has_ridge_mount_or_automount()) co_return {};
+  const Result<std::string> store_path = co_await names.get_path(directory_id);
+  if (!store_path) co_return is_unresolvable(store_path.error()) ? Status() : store_path.error();
+  // Without the mount point's own name, the path does not enter a mount that the link does not name.
+  for (const std::string& mount_point : mount_table.list_mount_points(*store_path))
+    local_paths.push_back(mount_point.substr(0, mount_point.rfind('/') + 1) + remainder);
+  co_return {};
 }
 
 }  // namespace
@@ -42,6 +57,7 @@ Task<Result<SymlinkReferents>> find_symlink_referents(NamespaceClient& names, Cr
     if (!name.empty() && name != ".") {
       Result<InodeReply> reply;
       if (name == "..") {
+        RIDGE_CO_TRY(co_await add_paths_above_mounts(names, directory_id, target, referents.local_paths));
         reply = co_await names.get_inode(credentials, directory_id);
       } else {
         reply = co_await names.lookup(credentials, directory_id, name);

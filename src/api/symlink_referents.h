@@ -11,7 +11,8 @@
 namespace ridge {
 
 // What a symbolic link resolves to. An absolute target has two meanings: the library starts at the store's
-// root, and the kernel at the local root, from where it may enter a mount.
+// root, and the kernel at the local root, from where it may enter a mount. So has a ".." at the root of a
+// mount.
 struct SymlinkReferents {
   std::optional<InodeId> inode_id;       // In the store. Not set for a dangling link or a directory.
   std::vector<std::string> local_paths;  // For the kernel to resolve.

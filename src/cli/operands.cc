@@ -8,10 +8,10 @@
 
 #include <filesystem>
 
+#include "api/mount_table.h"
 #include "base/units.h"
 #include "cli/file_list.h"
 #include "cli/mount_query.h"
-#include "cli/mount_table.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {

@@ -214,27 +214,6 @@ def test_status_names_the_only_disk_of_a_server(start_cluster, tmp_path):
     check_outcome(len(cluster.get_status()["failed_disks"]), 1)
 
 
-@mark_known_issue("cp does not resolve a relative link from its destination")
-def test_copied_link_does_not_replace_its_new_referent(start_cluster):
-    cluster = start_cluster(storage_count=2)
-    cluster.run("mkdir", "-p", "ridge:/source/links", "ridge:/destination/data")
-    cluster.write_file("/destination/data/file", b"contents")
-    (cluster.mount() / "source/links/file").symlink_to("../data/file")
-    cluster.run("cp", "-r", "ridge:/source/links/file", "ridge:/destination/data/file", exit_code=None)
-    check_outcome(cluster.run("cat", "ridge:/destination/data/file", exit_code=None).stdout, b"contents")
-
-
-@mark_known_issue("mv does not follow a relative link above the mount point")
-def test_link_that_leaves_the_mount_does_not_replace_its_referent(start_cluster):
-    cluster = start_cluster(storage_count=2)
-    cluster.write_file("/file", b"contents")
-    mount_point = cluster.mount()
-    (mount_point / "link").symlink_to(f"../{mount_point.name}/file")
-    assert (mount_point / "link").read_bytes() == b"contents"
-    cluster.run("mv", "ridge:/link", "ridge:/file", exit_code=None)
-    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).stdout, b"contents")
-
-
 @mark_known_issue("the shard checks the mode for each read of a user key")
 def test_user_key_reads_an_open_file_after_it_loses_permission(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2)

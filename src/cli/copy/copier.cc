@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "api/mount_table.h"
 #include "api/symlink_referents.h"
 #include "cli/copy/endpoint.h"
-#include "cli/mount_table.h"
 
 namespace ridge {
 namespace {
@@ -206,9 +206,20 @@ class Copier {
         batch_.get_session().get_connection().get_map()->cluster_id;
   }
 
+  // Resolves the link from its own directory, and from that of its copy.
   Task<Status> check_symlink_keeps_referent(const CopyItem& item, const CopyNode& target) {
-    RIDGE_CO_ASSIGN(SymlinkReferents referents, co_await find_source_referents(item));
-    if (item.endpoint == local_.get()) referents.local_paths.push_back(item.source.location.path);
+    RIDGE_CO_ASSIGN(const std::string link_text, co_await item.endpoint->read_symlink(item.source));
+    RIDGE_CO_TRY(co_await check_symlink_at(item.endpoint, item.source.location.path, link_text, target));
+    co_return co_await check_symlink_at(destination_.endpoint, item.target.path, link_text, target);
+  }
+
+  // Fails if a symbolic link at `link_path` with the contents `link_text` would resolve to `target`.
+  Task<Status> check_symlink_at(Endpoint* endpoint, std::string link_path, std::string link_text,
+                                const CopyNode& target) {
+    RIDGE_CO_ASSIGN(SymlinkReferents referents, co_await find_referents(endpoint, link_path, link_text));
+    if (endpoint == local_.get())
+      referents.local_paths.push_back((link_text.starts_with('/') ? "" : get_parent_prefix(link_path)) +
+                                      link_text);
     if (co_await is_in_own_store(target))
       co_return co_await check_not_referent(std::move(referents), target.attributes.inode_id);
     for (const std::string& path : referents.local_paths) {
@@ -218,10 +229,8 @@ class Copier {
     co_return {};
   }
 
-  Task<Result<SymlinkReferents>> find_source_referents(const CopyItem& item) {
-    std::string path = item.source.location.path;
-    RIDGE_CO_ASSIGN(std::string target, co_await item.endpoint->read_symlink(item.source));
-    const Operand operand = co_await batch_.parse_operand(format_path(item.endpoint, path));
+  Task<Result<SymlinkReferents>> find_referents(Endpoint* endpoint, std::string path, std::string target) {
+    const Operand operand = co_await batch_.parse_operand(format_path(endpoint, path));
     Link link{kRootInode};
     if (batch_.check_store_operand(operand)) {
       RIDGE_CO_ASSIGN(link, co_await batch_.get_resolver().resolve_link(operand.store_path));

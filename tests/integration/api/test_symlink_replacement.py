@@ -1,10 +1,12 @@
 """`ridge cp -r`, `ridge mv` and `fs.mv` never replace a file with a symbolic link that resolves to it."""
 
 import os
+import subprocess
 
 import pytest
 
 from api_environment import connect_file_system
+from harness import RIDGE
 
 # The links in the directory "source", of which "a" resolves to "destination/a".
 LINK_SETS = {
@@ -16,6 +18,9 @@ LINK_SETS = {
     "mount_chain": {"a": "b", "b": "{mount}/source/c", "c": "{mount}/destination/a"},
     "store_directory": {"a": "b/a", "b": "{store}/destination"},
     "mount_directory": {"a": "b/a", "b": "{mount}/destination/"},
+    "above_mount": {"a": "../" * 30 + "{mount}/destination/a"},
+    "above_mount_chain": {"a": "b/a", "b": "../" * 30 + "{mount}/source/c", "c": "../destination"},
+    "from_destination": {"a": "a"},
 }
 
 
@@ -73,6 +78,29 @@ def test_download_keeps_referent(shared_cluster, store_directory, directory, tmp
     create_links(directory / "source", {"a": "b", "b": "{local}/a"}, local=tmp_path)
     shared_cluster.run("cp", "-r", f"ridge:{store_directory}/source/a", tmp_path, exit_code=3)
     assert (tmp_path / "a").read_text() == "contents"
+
+
+def test_copy_keeps_file_that_the_new_link_resolves_to(shared_cluster, store_directory, directory, tmp_path):
+    for parent in (tmp_path, directory / "source"):
+        create_links(parent, {"link": "../destination/a"})
+    (tmp_path / "destination").mkdir()
+    (tmp_path / "destination/a").write_text("contents")
+    for source, destination in ((tmp_path / "link", f"ridge:{store_directory}/destination/a"),
+                                (f"ridge:{store_directory}/source/link", tmp_path / "destination/a")):
+        assert b"same file" in shared_cluster.run("cp", "-r", source, destination, exit_code=3).stderr
+    assert (directory / "destination/a").read_text() == (tmp_path / "destination/a").read_text() == "contents"
+
+
+def test_link_above_bind_mount_keeps_referent(shared_cluster, store_directory, directory, tmp_path):
+    (tmp_path / "bound").mkdir()
+    create_links(directory / "source", {"a": "../../bound/destination/a"})
+    script = 'mount --bind "$1" "$2" && shift 2 && exec "$@"'
+    result = subprocess.run(
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh", directory, tmp_path / "bound",
+         RIDGE, "mv", "--config", shared_cluster.config_path, f"ridge:{store_directory}/source/a",
+         f"ridge:{store_directory}/destination"], capture_output=True)
+    assert b"same file" in result.stderr
+    assert (directory / "destination/a").read_text() == "contents"
 
 
 @pytest.mark.parametrize("target", ["../other", "missing", "loop", "../other/file", "/missing", "/", ".."])

@@ -1,4 +1,4 @@
-#include "cli/mount_table.h"
+#include "api/mount_table.h"
 
 #include <gtest/gtest.h>
 

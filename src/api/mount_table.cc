@@ -1,4 +1,4 @@
-#include "cli/mount_table.h"
+#include "api/mount_table.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
@@ -66,6 +66,15 @@ MountTable MountTable::parse(std::string_view text) {
 bool MountTable::has_ridge_mount_or_automount() const {
   return std::ranges::any_of(mounts_,
                              [](const Mount& mount) { return mount.is_ridge || mount.is_automount; });
+}
+
+std::vector<std::string> MountTable::list_mount_points(std::string_view store_path) const {
+  if (store_path == "/") store_path = "";
+  std::vector<std::string> mount_points;
+  for (const Mount& mount : mounts_) {
+    if (mount.is_ridge && mount.root == store_path) mount_points.push_back(mount.mount_point);
+  }
+  return mount_points;
 }
 
 const MountTable::Mount* MountTable::find_mount(std::string_view canonical_path) const {
