@@ -67,8 +67,7 @@ class MovedFileLister {
   Task<Status> add_tree(InodeId directory_id) {
     Status status;
     const auto report_error = [&](const std::string& /*path*/, const Error& error) {
-      if (error.code != ErrorCode::kStaleHandle && error.code != ErrorCode::kNotFound)
-        status = add_context(error, "cannot list a renamed directory");
+      if (!is_removal_error(error)) status = add_context(error, "cannot list a renamed directory");
     };
     co_await walk_tree(
         names_, credentials_, directory_id, "",

@@ -291,6 +291,8 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
           },
       .report_error =
           [&](const std::string& path, const Error& error) {
+            // A subdirectory that was removed during the walk has no entries.
+            if (is_removal_error(error) && path != root.path) return;
             report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
           },
       .should_include_attributes = selection.needs_attributes || selection.should_visit_inode_once,

@@ -1,5 +1,9 @@
 #include "cli/mounted_files.h"
 
+#include <fcntl.h>
+
+#include "client/namespace/tree_walk.h"
+
 namespace ridge {
 namespace {
 
@@ -24,6 +28,17 @@ Result<std::vector<NamedType>> read_directory_page(
   }
   if (error) return make_system_error(error.value(), "cannot list the directory");
   return entries;
+}
+
+Result<std::shared_ptr<UniqueDescriptor>> open_directory(const std::string& path) {
+  const int descriptor = ::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_system_error(errno, "cannot open the directory");
+  return std::make_shared<UniqueDescriptor>(descriptor);
+}
+
+// Like a listing, a walk omits an entry that is removed or renamed during it.
+bool was_removed_during_walk(const Operand& entry, const Error& error) {
+  return !entry.descriptor_path.empty() && is_removal_error(error);
 }
 
 }  // namespace
@@ -63,31 +78,48 @@ Task<Status> MountedFiles::visit_operand(Operand operand) {
     RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(operand, kProbeQuery));
     probes_[operand.mount_config_path] = {operand, change_count};
   }
-  co_await visit_tree(remove_trailing_slash(std::move(operand)), type);
+  SharedDescriptor descriptor;
+  if (is_directory && selection_.is_recursive) {
+    RIDGE_CO_ASSIGN(descriptor, co_await threads_.run(std::bind_front(open_directory, operand.text)));
+  }
+  co_await visit_tree(remove_trailing_slash(std::move(operand)), type, descriptor);
   co_return {};
 }
 
-Task<> MountedFiles::visit_tree(Operand root, file_type type) {
+Task<> MountedFiles::visit_tree(Operand root, file_type type, SharedDescriptor operand_descriptor) {
   if (type == selected_type_) {
     co_await visits_.join(kMaxConcurrentCallCount - 1);
-    visits_.spawn(visit_entry(root));
+    visits_.spawn(visit_entry(root, operand_descriptor));
   }
   if (type != file_type::directory || !selection_.is_recursive) co_return;
-  const auto read_page = [path = root.text,
+  const std::string path = root.descriptor_path.empty()
+                               ? fmt::format("/proc/self/fd/{}", operand_descriptor->get())
+                               : root.descriptor_path;
+  const auto read_page = [path,
                           iterator = std::make_shared<std::optional<std::filesystem::directory_iterator>>()] {
     return read_directory_page(path, *iterator);
   };
   while (!batch_.is_stopping()) {
     const Result<std::vector<NamedType>> page = co_await threads_.run(read_page);
-    if (!page) batch_.get_report().add_failure(get_file_name(root), page.error());
+    if (!page && !was_removed_during_walk(root, page.error()))
+      batch_.get_report().add_failure(get_file_name(root), page.error());
     if (!page || page->empty()) co_return;
-    for (const auto& [name, entry_type] : *page)
-      co_await visit_tree({join_path(root.text, name), join_path(root.store_path, name)}, entry_type);
+    for (const auto& [name, entry_type] : *page) {
+      Operand entry{.text = join_path(root.text, name),
+                    .store_path = join_path(root.store_path, name),
+                    .descriptor_path = join_path(path, name)};
+      co_await visit_tree(std::move(entry), entry_type, operand_descriptor);
+    }
   }
 }
 
-Task<> MountedFiles::visit_entry(Operand entry) {
-  co_await batch_.run_job(get_file_name(entry), visitor_(*this, entry));
+Task<> MountedFiles::visit_entry(Operand entry, SharedDescriptor /*operand_descriptor*/) {
+  co_await batch_.run_job(get_file_name(entry), call_visitor(entry));
+}
+
+Task<Status> MountedFiles::call_visitor(const Operand& entry) {
+  const Status status = co_await visitor_(*this, entry);
+  co_return !status && was_removed_during_walk(entry, status.error()) ? Status() : status;
 }
 
 Task<Result<bool>> MountedFiles::have_servers_changed() {

@@ -6,6 +6,7 @@
 
 #include "cli/file_batch.h"
 #include "cli/mount_query.h"
+#include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
 
@@ -27,20 +28,24 @@ class MountedFiles {
   Task<Result<bool>> have_servers_changed();
 
   template <typename Value>
-  Task<Result<Value>> query(Operand file, std::string name) {
+  Task<Result<Value>> query(const Operand& file, std::string name) {
     return threads_.run(
-        [path = std::move(file.text), name = std::move(name)] { return query_mount<Value>(path, name); });
+        [path = file.get_local_path(), name = std::move(name)] { return query_mount<Value>(path, name); });
   }
 
  private:
+  using SharedDescriptor = std::shared_ptr<UniqueDescriptor>;
+
   struct Probe {
     Operand file;
     uint64_t change_count = 0;
   };
 
   Task<Status> visit_operand(Operand operand);
-  Task<> visit_tree(Operand root, std::filesystem::file_type type);
-  Task<> visit_entry(Operand entry);
+  // `operand_descriptor` keeps Operand::descriptor_path valid. It is null for an operand that is not walked.
+  Task<> visit_tree(Operand root, std::filesystem::file_type type, SharedDescriptor operand_descriptor);
+  Task<> visit_entry(Operand entry, SharedDescriptor operand_descriptor);
+  Task<Status> call_visitor(const Operand& entry);
   Task<> report_operand(Operand operand);
 
   FileBatch& batch_;

@@ -32,7 +32,11 @@ struct Operand {
   // `text` is a symbolic link outside the mounts, and the two paths are those of its target.
   bool is_local_symlink = false;
   std::optional<Error> error;  // Why the kernel cannot resolve `text`.
+  // Set for an entry that MountedFiles found. It starts at a descriptor of the walked directory, so that a
+  // rename of that directory or of an ancestor does not affect it.
+  std::string descriptor_path;
 
+  const std::string& get_local_path() const { return descriptor_path.empty() ? text : descriptor_path; }
   bool has_store_prefix() const { return text.starts_with(kStorePrefix); }
 };
 

@@ -10,6 +10,11 @@
 
 namespace ridge {
 
+// Whether a call on an entry that a listing returned has failed because that entry no longer exists.
+inline bool is_removal_error(const Error& error) {
+  return error.code == ErrorCode::kStaleHandle || error.code == ErrorCode::kNotFound;
+}
+
 struct TreeEntry {
   std::string path;  // The walk's `root_path`, then the names below it.
   InodeId directory_id{};

@@ -1,4 +1,4 @@
-"""`resync wait DIRECTORY` while entries of that directory are renamed."""
+"""`resync wait DIRECTORY` while entries of that directory are renamed or removed."""
 
 import itertools
 import threading
@@ -39,3 +39,31 @@ def test_wait_does_not_miss_a_renamed_stale_file(start_cluster, tmp_path, has_ke
         renames.result()
     cluster.run("resync", "resume")
     assert run_wait("4m") == 0
+
+
+@pytest.mark.parametrize("has_key", [True, False])
+def test_wait_succeeds_while_entries_are_removed(start_cluster, tmp_path, has_key):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("mkdir", "ridge:/run")
+    cluster.write_file("/run/checkpoint", b"contents")
+    waited_directory, changed_directory = (cluster.mount() / "run" for _ in range(2))
+    config_path = cluster.config_path if has_key else tmp_path / "absent.toml"
+    stop_event = threading.Event()
+
+    def create_and_remove_entries(directory):
+        while not stop_event.is_set():
+            directory.mkdir()
+            (directory / "file").touch()
+            (directory / "file").unlink()
+            directory.rmdir()
+
+    with ThreadPoolExecutor(8) as executor:
+        changes = [executor.submit(create_and_remove_entries, changed_directory / str(index))
+                   for index in range(8)]
+        try:
+            for _ in range(30):
+                run_ridge("resync", "wait", waited_directory, config_path=config_path)
+        finally:
+            stop_event.set()
+        for change in changes:
+            change.result()
