@@ -424,6 +424,7 @@ void LeaseCache::request_renewal(ShardLeases& shard) {
 Task<> LeaseCache::renew_leases(ShardLeases& shard) {
   while (true) {
     while (!std::exchange(shard.is_renewal_requested, false)) co_await shard.renewal_requested.wait();
+    if (shard.holder_id == 0 && RIDGE_IS_BUG_PLANTED("lost-grant-never-polled")) continue;
     RequestStamp stamp = stamp_request(shard.shard_id);
     stamp.valid_holder_id = 0;
     const Result<LeaseGrant> grant = co_await caller_.get_connection().call_shard(

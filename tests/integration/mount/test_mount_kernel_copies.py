@@ -104,8 +104,9 @@ print(bytes(values))
 
 
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["other-mount", "same-mount"])
-def test_splice_during_resizes_returns_only_written_bytes(directories: Directories,
-                                                          writer_index: int) -> None:
+@pytest.mark.parametrize("write_count,should_truncate", [(150, False), (60, True)])
+def test_splice_during_resizes_returns_only_written_bytes(directories: Directories, writer_index: int,
+                                                          write_count: int, should_truncate: bool) -> None:
     with contextlib.ExitStack() as stack:
         writer = stack.enter_context(
             open_descriptor(directories[writer_index] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC))
@@ -113,9 +114,9 @@ def test_splice_during_resizes_returns_only_written_bytes(directories: Directori
                    for mode in ("stat", "splice", "splice")]
         for reader in readers:
             reader.stdout.readline()
-        for index in range(60):
+        for index in range(write_count):
             os.write(writer, b"x" * 10)
-            if index % 3 == 0:
+            if should_truncate and index % 3 == 0:
                 os.ftruncate(writer, os.lseek(writer, 5, os.SEEK_SET))
         assert [reader.communicate("\n")[0].strip() for reader in readers] == ["b'x'"] * len(readers)
 

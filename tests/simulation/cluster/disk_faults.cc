@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/cluster_admin.h"
+#include "admin/cluster_view.h"
 #include "cluster/health.h"
 #include "cluster/operator_command.h"
 #include "node/meta_directory.h"
@@ -37,6 +38,13 @@ Task<bool> have_meta_nodes_joined(SimulatedCluster& cluster) {
   co_return std::ranges::all_of(cluster.get_meta_names(), [&](const std::string& name) {
     return std::ranges::count(connection.get_map()->meta_nodes, name, &MetaNodeInfo::name) > 0;
   });
+}
+
+// The root group still reports a server as up that has just restarted, and is about to refuse its disk.
+Task<Status> probe_targets(ClusterConnection& connection) {
+  RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(connection));
+  if (view.unreachable_target_ids.empty()) co_return {};
+  co_return make_error(ErrorCode::kUnreachable, "target {} does not answer", view.unreachable_target_ids[0]);
 }
 
 }  // namespace
@@ -386,13 +394,12 @@ Task<Status> FaultInjector::recover_cluster() {
         host, [&] { return replace_corrupt_targets(host.get_disk(), cluster_.get_storage_options(name)); });
     cluster_.start_node(name);
   }
-  // The root group still reports a server as up that has just restarted, and is about to refuse its disk.
-  co_await sleep_for(200ms);
   for (const TimePoint deadline = get_time() + kRecoveryTimeout;; co_await sleep_for(200ms)) {
     for (const auto* names : {&cluster_.get_meta_names(), &cluster_.get_storage_names()}) {
       for (const std::string& name : *names) restart_exited_node(name);
     }
-    const Status status = co_await cluster_.wait_until_ready(0s);
+    Status status = co_await cluster_.wait_until_ready(0s);
+    if (status) status = co_await probe_targets(cluster_.get_connection());
     if (status) co_return co_await check_operator_actions_undone();
     if (get_time() >= deadline || testing::Test::HasFailure()) co_return status;
   }

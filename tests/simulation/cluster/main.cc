@@ -15,6 +15,7 @@
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/lost_grant_check.h"
 
 namespace ridge {
 namespace {
@@ -89,6 +90,8 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
   if (scenario.should_log_changes && faults.get_damaged_domain_count() < kChangeLogCopyCount &&
       !testing::Test::HasFailure())
     co_await backup.check_restore();
+  if (!get_hooks().has_injected_fault && !scenario.should_delete_all_files)
+    co_await check_lost_grant(cluster, *client);
   increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
 }
 

@@ -27,6 +27,14 @@ class WriterResync : public ClientFixture {
     co_return attributes ? attributes->inode_id : InodeId{};
   }
 
+  Task<Result<InodeId>> write_stream() {
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file(root_user, "/stream", O_WRONLY | O_CREAT));
+    for (uint64_t offset = 0; offset < 2 * kChunkSize; offset += data.size())
+      RIDGE_CO_TRY(co_await file.write(offset, to_chain(data)));
+    RIDGE_CO_TRY(co_await file.close());
+    co_return file.get_inode_id();
+  }
+
   // A client's first copy starts after its first put, so it is still being stored when this returns.
   Task<InodeId> put_claimed_file() {
     set_disk_latency(3ms);
@@ -64,11 +72,8 @@ SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
     for (const Policy& policy : {kTwoMirrors, kParity, Policy{.data_mirror_count = 2, .geometry = {2, 1}}})
       inode_ids.push_back(co_await put_data(std::to_string(inode_ids.size()), policy));
   }
-  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, "/stream", O_WRONLY | O_CREAT));
-  for (uint64_t offset = 0; offset < 2 * kChunkSize; offset += data.size())
-    CO_ASSERT_OK(co_await file.write(offset, to_chain(data)));
-  CO_ASSERT_OK(co_await file.close());
-  inode_ids.push_back(file.get_inode_id());
+  CO_ASSERT_ASSIGN(const InodeId stream_id, co_await write_stream());
+  inode_ids.push_back(stream_id);
 
   co_await sleep_for(1s);
   for (const InodeId inode_id : inode_ids) co_await check_mirrors(inode_id);
@@ -78,6 +83,20 @@ SIMULATION_TEST_F(WriterResync, ProtectsPutsAndOpenFilesWithoutServerTasks) {
   CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(cluster.get_connection()));
   const auto& counts = status.statistics.exposure.counts;
   EXPECT_GE(std::reduce(counts.begin(), counts.end()), inode_ids.size());
+}
+
+SIMULATION_TEST_F(WriterResync, ProtectsAStreamWithWideParityOnceItsWindowHasGrown) {
+  CO_ASSERT_OK(co_await start(kParity));
+  // The window grows by a quarter of each put but the first, which then covers the parity of one more chunk.
+  for (int index = 0; index < 3; ++index) {
+    CO_ASSERT_OK(co_await client->put_file(root_user, in_root(std::to_string(index)),
+                                           to_chain(make_random_data(kChunkSize))));
+    CO_ASSERT_OK(co_await wait_until_protected());
+  }
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await write_stream());
+  co_await sleep_for(1s);
+  co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
 }
 
 SIMULATION_TEST_F(WriterResync, FinishesAfterTheSaveHasReturned) {
