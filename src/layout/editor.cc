@@ -35,7 +35,7 @@ std::optional<Chunk> LayoutEditor::load_chunk(ChunkIndex index, Chunk& normalize
   return stored_chunk;
 }
 
-void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
+bool LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
   if (old_chunk != nullptr) account_chunk(layout_, *old_chunk, -1);
   if (!chunk.candidate_copies.empty() && estimate_record_size(chunk) > kMaxStoredRecordBytes) {
     chunk.candidate_copies.clear();
@@ -44,12 +44,14 @@ void LayoutEditor::store_chunk(const Chunk* old_chunk, Chunk chunk) {
   }
   if (!has_blobs(chunk)) {
     if (old_chunk != nullptr) store_.replace_chunk(old_chunk, nullptr);
-    return;
+    return old_chunk != nullptr;
   }
   mark_omitted_bytes(chunk);
   chunk.flags = derive_chunk_flags(layout_, chunk, map_);
   account_chunk(layout_, chunk, 1);
-  if (old_chunk == nullptr || *old_chunk != chunk) store_.replace_chunk(old_chunk, &chunk);
+  if (old_chunk != nullptr && *old_chunk == chunk) return false;
+  store_.replace_chunk(old_chunk, &chunk);
+  return true;
 }
 
 void LayoutEditor::finish_edit() {

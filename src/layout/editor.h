@@ -152,7 +152,8 @@ class LayoutEditor {
 
  private:
   std::optional<Chunk> load_chunk(ChunkIndex index, Chunk& normalized_chunk);
-  void store_chunk(const Chunk* old_chunk, Chunk chunk);
+  // Returns false if the stored chunk stays as it is.
+  bool store_chunk(const Chunk* old_chunk, Chunk chunk);
   void finish_edit();
   Generation get_next_generation() const { return std::max(layout_.data_generation + 1, minimum_version_); }
   Status check_targets(const Layer& layer) const;

@@ -236,10 +236,7 @@ void LayoutEditor::recheck_chunk(ChunkIndex index, std::span<const BlobId> missi
   set_missing_flags(chunk, present_blob_ids, false);
   set_missing_flags(chunk, missing_blob_ids, true);
   if (!missing_blob_ids.empty()) RIDGE_RECORD_BRANCH("reconciliation found a missing blob");
-  chunk.flags = derive_chunk_flags(layout_, chunk, map_);
-  if (chunk == *old_chunk) return;
-  store_chunk(&*old_chunk, std::move(chunk));
-  finish_edit();
+  if (store_chunk(&*old_chunk, std::move(chunk))) finish_edit();
 }
 
 }  // namespace ridge

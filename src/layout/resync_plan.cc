@@ -219,7 +219,7 @@ void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFl
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
 bool is_exposed(const FileLayout& layout, const Chunk& chunk, const ChunkFlags& flags,
                 const ClusterMap& map) {
-  if (flags.is_degraded) return assess_chunk(layout, chunk, map).fault_tolerance == 0;
+  if (flags.is_degraded) return flags.is_lost || assess_chunk(layout, chunk, map).fault_tolerance == 0;
   return flags.current_mirror_ids.size() < 2 && has_redundancy(layout) &&
          !get_current_copy(chunk).layers.empty();
 }
