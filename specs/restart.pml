@@ -4,7 +4,8 @@
  *
  * Each action is atomic, but a vote or an acknowledgement stays with its receiver, who may act on it at any
  * later time, also after the sender has restarted. Handshake replies arrive one at a time. One disk may
- * become old, once. Membership changes are not modelled. Each BUG_ macro removes one part of the rule.
+ * become old, once. Of five voters a handshake may omit any one, although the source omits only one that has
+ * lost its log. Membership changes are not modelled. Each BUG_ macro removes one part of the rule.
  */
 
 #ifndef NODE_COUNT

@@ -76,6 +76,8 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
   }
   // The root group takes a known address as proof that the node which had it is gone.
   RIDGE_CO_TRY(co_await listen_for_thread(options.node, 0));
+  TaskGroup tasks;
+  tasks.spawn(announce_lost_log(options, 0));
   spdlog::info("{} is empty, so {} joins the running cluster as a new node", options.data_directory,
                options.node.name);
   RIDGE_CO_ASSIGN(const auto connection, co_await connect_as_server(options.node));
@@ -131,6 +133,13 @@ Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options) 
   }
   RIDGE_CO_TRY(validate_meta_address(options.node.address, directory.identity.thread_count));
   co_return directory;
+}
+
+Task<> announce_lost_log(const MetaNodeOptions& options, uint32_t thread_index) {
+  auto listener = co_await listen_for_thread(options.node, thread_index);
+  if (!listener) co_return spdlog::warn("{}", listener.error().message);
+  RpcServer server(std::move(*listener), options.node.cluster_secret, options.node.transport);
+  co_await serve_without_log(server);
 }
 
 Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOptions& options,

@@ -36,6 +36,9 @@ Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat
 // registers with the running cluster for a new id.
 Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options);
 
+// Runs serve_without_log() at the thread's address.
+Task<> announce_lost_log(const MetaNodeOptions& options, uint32_t thread_index);
+
 // Creates the directory of the thread if it is missing, and opens its store.
 Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOptions& options,
                                                                uint32_t thread_index,

@@ -97,6 +97,8 @@ Task<Result<bool>> try_replace_data(const MetaNodeOptions& options, uint32_t thr
                directory);
   const auto logs = co_await LogFile(log_directory).replay({});
   if (logs.has_error_code(ErrorCode::kCorrupt)) {
+    TaskGroup tasks;
+    tasks.spawn(announce_lost_log(options, thread_index));
     RIDGE_CO_TRY(co_await discard_data(options, thread_index, {store_directory, log_directory}, marker_path));
     co_return has_damaged_store;
   }

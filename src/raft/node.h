@@ -122,7 +122,7 @@ class Node {
   static constexpr uint64_t kTransferTimeoutTicks = 15;
   // How long the preferred leader must be healthy before it is handed the leadership.
   static constexpr uint64_t kTransferDelayTicks = 20;
-  // How long a restart proof waits for all voters before it assumes that at most one disk is old.
+  // How long a restart proof needs a log from every voter, even after an override.
   static constexpr uint64_t kAllVotersTicks = 20;
   static constexpr uint64_t kSpareSelectionTicks = 10;
 

@@ -47,7 +47,8 @@ void Node::receive_handshake(const Member& sender, const Message& message) {
 }
 
 void Node::receive_handshake_reply(const Member& sender, Message message) {
-  if (!restart_proof_ || message.nonce != options_.nonce || message.configurations.empty()) return;
+  if (!restart_proof_ || message.nonce != options_.nonce) return;
+  if (message.configurations.empty()) return restart_proof_->add_lost_log(sender.id);
   if (message.leader_id != MetaNodeId{} && message.leader_id != options_.self.id) {
     leader_report_tick_count_ = kLeaderReportTicks;
   }
@@ -65,7 +66,9 @@ void Node::advance_restart_proof() {
   using enum RestartProof::Quorum;
   const bool was_recovering = is_recovering();
   const bool has_waited = recovery_tick_count_ >= kAllVotersTicks;
-  restart_proof_->evaluate(!has_waited ? kAllVoters : is_recovery_overridden_ ? kAnyVoters : kOneOldDisk);
+  restart_proof_->evaluate(!has_waited               ? kAllVoters
+                           : is_recovery_overridden_ ? kAnyVoters
+                                                     : kAllIntactVoters);
   if (!has_fence_term && restart_proof_->get_fence_term()) {
     fence_term_ = *restart_proof_->get_fence_term();
     RIDGE_RECORD_BRANCH("restarted replica adopted a fence term");

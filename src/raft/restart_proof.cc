@@ -11,6 +11,12 @@ void RestartProof::add_report(MetaNodeId member_id, Report report) {
   // A restored backup holds no entry that a leader has committed since.
   if (is_restored_position(report.last_position)) report.last_position = {};
   reports_[member_id] = std::move(report);
+  lost_member_ids_.erase(member_id);
+}
+
+void RestartProof::add_lost_log(MetaNodeId member_id) {
+  reports_.erase(member_id);
+  lost_member_ids_.insert(member_id);
 }
 
 void RestartProof::evaluate(Quorum quorum) {
@@ -71,9 +77,12 @@ bool RestartProof::has_quorum(Quorum quorum) const {
     const auto voter_count = std::ssize(configuration.voters);
     const auto report_count = std::ranges::count_if(
         configuration.voters, [this](const Member& voter) { return has_current_report(voter.id); });
+    const auto lost_count = std::ranges::count_if(
+        configuration.voters, [this](const Member& voter) { return lost_member_ids_.contains(voter.id); });
     const auto majority = voter_count / 2 + 1;
     return report_count == voter_count ||
-           (quorum == Quorum::kOneOldDisk && report_count + majority >= voter_count + 2);
+           (quorum == Quorum::kAllIntactVoters && report_count + lost_count == voter_count &&
+            report_count + majority >= voter_count + 2);
   });
 }
 

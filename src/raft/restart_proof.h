@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 #include <vector>
@@ -20,8 +21,10 @@ class RestartProof {
   // How many voters of each configuration form a quorum.
   enum class Quorum : uint8_t {
     kAllVoters,
-    kOneOldDisk,  // Enough to meet every majority in two members, or else all.
-    kAnyVoters,   // The operator's override.
+    // All that have not lost their logs, if they meet every majority in two members. A silent voter is
+    // awaited, because it may have committed entries with only a minority whose disks are old.
+    kAllIntactVoters,
+    kAnyVoters,  // The operator's override.
   };
 
   struct Report {
@@ -32,6 +35,8 @@ class RestartProof {
 
   // Replaces the member's earlier report. The replica reports on itself too.
   void add_report(MetaNodeId member_id, Report report);
+  // Records the member's answer that it has lost its log, until its next report.
+  void add_lost_log(MetaNodeId member_id);
   // Fixes the fence term if it can, and updates the vote floor.
   void evaluate(Quorum quorum);
 
@@ -48,6 +53,7 @@ class RestartProof {
   bool has_quorum(Quorum quorum) const;
 
   absl::btree_map<MetaNodeId, Report> reports_;
+  absl::btree_set<MetaNodeId> lost_member_ids_;
   std::optional<uint64_t> fence_term_;
   std::optional<Position> vote_floor_;
 };

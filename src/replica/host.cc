@@ -20,7 +20,27 @@ constexpr uint64_t kWaitWarningTicks = 100;
 // Entries that the receiver of a snapshot will need may raise the retained log to this multiple of its bound.
 constexpr uint64_t kPinnedLogFactor = 8;
 
+void answer_without_log(const GroupMessage& request, RaftMessagesRequest::Reply& reply) {
+  if (request.message.type != raft::MessageType::kHandshake) return;
+  reply.messages.push_back(
+      {request.shard_id, {.type = raft::MessageType::kHandshakeReply, .nonce = request.message.nonce}});
+}
+
+Task<Result<RaftMessagesRequest::Reply>> report_lost_logs(const Identity& /*caller*/,
+                                                          RaftMessagesRequest request) {
+  RaftMessagesRequest::Reply reply;
+  for (const GroupMessage& message : request.messages) answer_without_log(message, reply);
+  if (!reply.messages.empty()) co_return reply;
+  co_return make_error(ErrorCode::kUnreachable, "metadata node {} has lost its log", request.receiver_id);
+}
+
 }  // namespace
+
+Task<> serve_without_log(RpcServer& server) {
+  RpcService service(server, kReplicaRoute);
+  service.add_handler<RaftMessagesRequest>(report_lost_logs);
+  co_await sleep_until(TimePoint::max());
+}
 
 Task<Status> format_groups(KeyValueStore& store, std::vector<GroupDefinition> groups) {
   RIDGE_CO_ASSIGN(const auto records, GroupStore::load_records(store));
@@ -114,6 +134,15 @@ class ReplicaHost::Implementation {
                       receiver_id, context_.options.self.id);
   }
 
+  // False for a replica that has moved, because its successor may hold the log.
+  bool is_replica_missing(ShardId shard_id) const {
+    Replica* replica = find_replica(shard_id);
+    if (replica != nullptr && replica->get_node().has_state()) return false;
+    const auto desired = desired_configurations_.find(shard_id);
+    return desired != desired_configurations_.end() &&
+           raft::find_member(desired->second.voters, context_.options.self.id) != nullptr;
+  }
+
   Replica* add_replica(ShardId shard_id, GroupStore::Record record, raft::LogRecord saved) {
     request_processing(shard_id);
     replicas_[shard_id] = std::make_unique<Replica>(context_, shard_id, std::move(record), std::move(saved));
@@ -154,9 +183,13 @@ class ReplicaHost::Implementation {
     for (const auto& [shard_id, replica] : replicas_) replica->get_node().report_unreachable(peer_id);
   }
 
-  Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& /*caller*/,
+  Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& caller,
                                                                 RaftMessagesRequest request) {
-    RIDGE_CO_TRY(check_receiver(request.receiver_id));
+    if (!check_receiver(request.receiver_id)) co_return co_await report_lost_logs(caller, std::move(request));
+    RaftMessagesRequest::Reply reply;
+    for (const GroupMessage& message : request.messages) {
+      if (is_replica_missing(message.shard_id)) answer_without_log(message, reply);
+    }
     std::vector<ShardId> heartbeat_shards;
     bool has_entries = false;
     for (const auto& [shard_id, message] : request.messages) {
@@ -166,7 +199,6 @@ class ReplicaHost::Implementation {
       }
     }
     receive_messages(request.sender, std::move(request.messages));
-    RaftMessagesRequest::Reply reply;
     for (const ShardId shard_id : heartbeat_shards) {
       Replica* replica = find_replica(shard_id);
       if (replica == nullptr) continue;

@@ -77,6 +77,10 @@ struct ReplicaHostOptions {
   Duration max_digest_interval = 24h;
 };
 
+// Tells restarted replicas that this thread has lost its log, so that they need not wait for it. Runs until
+// it is cancelled.
+Task<> serve_without_log(RpcServer& server);
+
 // Runs the replicas of one thread of a metadata node. It creates a replica when a leader adds this node to a
 // group, and deletes it when the group has removed this node.
 class ReplicaHost {

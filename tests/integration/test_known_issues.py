@@ -60,32 +60,6 @@ def delay_metadata_reads(cluster, delay_us):
             tracer.terminate()
 
 
-@mark_known_issue("two old metadata disks of five lose changes while a third node is down",
-                  is_deterministic=False)
-@pytest.mark.slow
-def test_two_old_metadata_disks_lose_no_acknowledged_change(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=1, meta_count=5)
-    old_nodes, lagging_nodes = ["meta-0", "meta-1"], ["meta-3", "meta-4"]
-    cluster.run("metadata", "wait")
-    cluster.run_local("kill", *old_nodes)
-    for name in old_nodes:
-        subprocess.run(["cp", "-a", cluster.directory / name, tmp_path], check=True)
-    cluster.run_local("start", *old_nodes)
-    cluster.run("metadata", "wait")
-    cluster.run_local("kill", *lagging_nodes)
-    cluster.run("mkdir", "ridge:/acknowledged")
-    cluster.run_local("kill", *old_nodes, "meta-2")
-    for name in old_nodes:
-        shutil.rmtree(cluster.directory / name)
-        shutil.move(tmp_path / name, cluster.directory)
-    cluster.run_local("start", *old_nodes, *lagging_nodes)
-    # A correct cluster waits for meta-2 here.
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        cluster.spawn("mkdir", "ridge:/later").wait(20)
-    cluster.run_local("start", "meta-2")
-    check_outcome(b"acknowledged" in cluster.run("ls", "ridge:/").stdout, True)
-
-
 @mark_known_issue("a restarted server forgets corruption that no shard has recorded", is_deterministic=False)
 def test_detected_corruption_survives_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)

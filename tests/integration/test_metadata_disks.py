@@ -1,5 +1,6 @@
 """Damaged and full disks of metadata nodes, with the real store."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -115,3 +116,38 @@ def test_full_disk_warns_refuses_files_and_allows_deletion(
                    "space is free")
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.slow
+def test_two_old_metadata_disks_lose_no_acknowledged_change(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=5)
+    old_nodes, lagging_nodes = ["meta-0", "meta-1"], ["meta-3", "meta-4"]
+    cluster.run("metadata", "wait")
+    cluster.run_local("kill", *old_nodes)
+    for name in old_nodes:
+        subprocess.run(["cp", "-a", cluster.directory / name, tmp_path], check=True)
+    cluster.run_local("start", *old_nodes)
+    cluster.run("metadata", "wait")
+    cluster.run_local("kill", *lagging_nodes)
+    cluster.run("mkdir", "ridge:/acknowledged")
+    cluster.run_local("kill", *old_nodes, "meta-2")
+    for name in old_nodes:
+        shutil.rmtree(cluster.directory / name)
+        shutil.move(tmp_path / name, cluster.directory)
+    cluster.run_local("start", *old_nodes, *lagging_nodes)
+    # The cluster waits for meta-2 here.
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        cluster.spawn("mkdir", "ridge:/later").wait(20)
+    cluster.run_local("start", "meta-2")
+    assert b"acknowledged" in cluster.run("ls", "ridge:/").stdout
+
+
+def test_five_nodes_restart_with_one_empty_disk(start_cluster):
+    cluster = start_cluster(storage_count=1, meta_count=5)
+    names = [f"meta-{index}" for index in range(5)]
+    cluster.write_file("/file", b"contents")
+    cluster.run_local("kill", *names)
+    cluster.run_local("wipe", "meta-0")
+    cluster.run_local("start", *names)
+    cluster.run("metadata", "wait")
+    assert cluster.read_file("/file") == b"contents"

@@ -216,15 +216,48 @@ TEST(RaftNode, DeadLearnerDoesNotDelayThePromotionOfAnother) {
   EXPECT_GT(commit_entry(group), index);
 }
 
-TEST(RaftNode, FourOfFiveStartButThreeDoNot) {
-  for (const uint32_t missing_count : {1, 2}) {
+TEST(RaftNode, TwoOldDisksOfFiveWaitForTheMemberThatHoldsTheEntry) {
+  TestGroup group = start_group(5);
+  const std::array old_disks{group.get_disk(2), group.get_disk(3)};
+  group.paused_nodes = {4, 5};
+  const uint64_t index = commit_entry(group);
+  for (const uint32_t number : {2, 3}) {
+    group.get_disk(number) = old_disks.at(number - 2);
+    group.restart_node(number);
+  }
+  group.packets.clear();
+  group.paused_nodes = {1};
+  group.run_ticks(100);
+  EXPECT_THAT(group.get_node(2).list_awaited_members(), ElementsAre(TestGroup::make_member(1)));
+  group.paused_nodes = {};
+  group.run_ticks(60);
+  EXPECT_GT(commit_entry(group), index);
+}
+
+TEST(RaftNode, FiveVotersSurviveOneLossBesideOneRestartAndThenASecondLoss) {
+  TestGroup group = start_group(5);
+  group.paused_nodes = {1};
+  group.restart_node(2);
+  group.run_ticks(50);
+  EXPECT_FALSE(group.get_node(2).is_recovering());
+  group.paused_nodes = {1, 3};
+  group.run_ticks(50);
+  commit_entry(group);
+}
+
+TEST(RaftNode, FullRestartOfFiveNeedsAllVotersOrAnOverride) {
+  for (const uint32_t missing_count : {0, 1, 2}) {
     TestGroup group = start_group(5);
     commit_entry(group);
     for (uint32_t number = 1; number <= 5; ++number) group.restart_node(number);
     for (uint32_t number = 1; number <= missing_count; ++number) group.paused_nodes.insert(number);
     group.packets.clear();
     group.run_ticks(50);
-    EXPECT_EQ(group.find_leader() != 0, missing_count == 1);
+    EXPECT_EQ(group.find_leader() != 0, missing_count == 0);
+    for (uint32_t number = missing_count + 1; number <= 5; ++number)
+      group.get_node(number).override_recovery();
+    group.run_ticks(50);
+    commit_entry(group);
   }
 }
 

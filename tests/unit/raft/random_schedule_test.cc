@@ -97,16 +97,17 @@ class RandomSchedule {
     }
   }
 
-  // At most one disk is old at a time. It is current again once it holds an entry committed since.
+  // A minority of the disks is old at a time. One is current again once it holds an entry committed since.
   void restore_old_disk(uint32_t number) {
-    if (old_node_ != 0 && old_node_ != number &&
-        group_.get_disk(old_node_).log.commit_index <= old_node_commit_count_ + 50) {
+    absl::erase_if(rollback_commit_counts_, [&](const auto& entry) {
+      return group_.get_disk(entry.first).log.commit_index > entry.second + 50;
+    });
+    const size_t max_old_disk_count = should_change_members_ ? 1 : voter_count_ / 2;
+    if (!rollback_commit_counts_.contains(number) && rollback_commit_counts_.size() == max_old_disk_count)
       return;
-    }
     // A group cannot restart without a member whose disk does not know the group.
     if (disk_images_[number].snapshot.position.index == 0) return;
-    old_node_ = number;
-    old_node_commit_count_ = group_.get_committed_count();
+    rollback_commit_counts_[number] = group_.get_committed_count();
     group_.get_disk(number) = disk_images_[number];
     group_.restart_node(number);
   }
@@ -129,8 +130,7 @@ class RandomSchedule {
   std::vector<TestGroup::Packet> held_packets_;
   std::array<uint64_t, 8> blocked_links_{};  // For each sender, a bit for each receiver.
   absl::btree_map<uint32_t, TestGroup::Disk> disk_images_;
-  uint32_t old_node_ = 0;
-  uint64_t old_node_commit_count_ = 0;
+  absl::btree_map<uint32_t, uint64_t> rollback_commit_counts_;  // By node with an old disk.
 };
 
 TEST(RaftRandomSchedule, StaysSafeAndConverges) {
