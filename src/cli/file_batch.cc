@@ -188,6 +188,26 @@ Status FileBatch::check_store_operand(const Operand& operand) {
                     operand.mount_config_path);
 }
 
+Task<Operand> FileBatch::parse_operand(std::string text) {
+  co_return co_await confirm_directory(co_await operands_.parse_operand(std::move(text)));
+}
+
+Task<Operand> FileBatch::confirm_directory(Operand operand) {
+  const std::optional<NamedDirectory> directory = std::exchange(operand.unconfirmed_directory, std::nullopt);
+  if (!directory || !resolver_ ||
+      operand.mount_cluster_id != session_->get_connection().get_map()->cluster_id)
+    co_return operand;
+  const Result<Link> link = co_await resolver_->resolve_link(join_path(directory->store_path, "entry"));
+  if (!link) {
+    operand.error = link.error();
+  } else if (link->directory_id != directory->inode_id) {
+    operand.error =
+        make_error(ErrorCode::kConflict, "the mounted directory was moved from ridge:{}; use its new path",
+                   directory->store_path);
+  }
+  co_return operand;
+}
+
 Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode symlink_mode) {
   operand.is_local_symlink = false;
   RIDGE_CO_TRY(check_store_operand(operand));
@@ -197,7 +217,7 @@ Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode syml
     RIDGE_CO_ASSIGN(StoreEntry entry, co_await resolver_->resolve_entry(
                                           remove_trailing_slash(operand).store_path, SymlinkMode::kNoFollow));
     if (entry.attributes.type == FileType::kSymlink) {
-      operand = co_await operands_.follow_symlink(operand.text);
+      operand = co_await confirm_directory(co_await operands_.follow_symlink(operand.text));
       RIDGE_CO_TRY(check_store_operand(operand));
     } else if (!has_slash) {
       co_return entry;
@@ -229,7 +249,7 @@ Task<Status> FileBatch::visit_operands(OperandVisitor visitor, size_t max_concur
       stop(operand.error());
     }
     if (!operand || !*operand) break;
-    tasks.spawn(visitor(std::move(**operand)));
+    tasks.spawn(visitor(co_await confirm_directory(std::move(**operand))));
     co_await tasks.join(max_concurrent_count - 1);
   }
   co_await tasks.join();

@@ -89,7 +89,7 @@ class FileBatch {
   // Runs `task` as a Job and reports its error, unless the command is stopping.
   Task<> run_job(FileName name, Task<Status> task);
 
-  Task<Operand> parse_operand(std::string text) { return operands_.parse_operand(std::move(text)); }
+  Task<Operand> parse_operand(std::string text);
   // Fails unless the operand names a path of the connected cluster.
   Status check_store_operand(const Operand& operand);
   // A symbolic link outside the mounts is followed in either mode. `text` of the result is empty.
@@ -117,6 +117,8 @@ class FileBatch {
   Task<ExitCode> finish();
   Task<> visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor);
   Task<> visit_entry(StoreEntry entry, const EntryVisitor& visitor);
+  // Sets Operand::error unless Operand::unconfirmed_directory still has that path in the store.
+  Task<Operand> confirm_directory(Operand operand);
   Task<> walk_directory(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor);
 
   const GlobalOptions& global_;

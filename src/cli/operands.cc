@@ -38,6 +38,7 @@ struct PathLocation {
   std::string store_path;
   std::string config_path;
   uint64_t cluster_id = 0;
+  std::optional<NamedDirectory> unconfirmed_directory;
 };
 
 Error make_resolution_error(int error_number) {
@@ -51,6 +52,7 @@ Operand make_local_operand(std::string text, const Result<PathLocation>& locatio
   operand.store_path = normalize_store_path(location->store_path + (operand.text.ends_with('/') ? "/" : ""));
   operand.mount_config_path = location->config_path;
   operand.mount_cluster_id = location->cluster_id;
+  operand.unconfirmed_directory = location->unconfirmed_directory;
   return operand;
 }
 
@@ -158,10 +160,11 @@ class OperandReader::BlockingReader {
     const std::optional<std::string> config_path = mount_table_->find_config_path(status.st_dev);
     if (!config_path) return PathLocation();
     RIDGE_ASSIGN(DirectoryLocation location, query_mount<DirectoryLocation>(directory, kLocationQuery));
-    if (location.store_path.empty()) {
-      RIDGE_ASSIGN(location.store_path, translate_kernel_path(directory));
-    }
-    return PathLocation{std::move(location.store_path), *config_path, location.cluster_id};
+    if (!location.store_path.empty())
+      return PathLocation{std::move(location.store_path), *config_path, location.cluster_id};
+    RIDGE_ASSIGN(const std::string store_path, translate_kernel_path(directory));
+    return PathLocation{store_path, *config_path, location.cluster_id,
+                        NamedDirectory{store_path, InodeId{status.st_ino}}};
   }
 
   // `prefix` is a result of get_parent_prefix(). Its last components may be missing, as for `mkdir -p`, but

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "report/text.h"
 #include "runtime/real/thread_pool.h"
@@ -23,6 +24,11 @@ struct FileArguments {
   bool is_verbose = false;
 };
 
+struct NamedDirectory {
+  std::string store_path;
+  InodeId inode_id{};
+};
+
 // One PATH of a command.
 struct Operand {
   std::string text;               // As the user wrote it.
@@ -32,6 +38,8 @@ struct Operand {
   // `text` is a symbolic link outside the mounts, and the two paths are those of its target.
   bool is_local_symlink = false;
   std::optional<Error> error;  // Why the kernel cannot resolve `text`.
+  // Set if `store_path` begins with the kernel's name of a directory, which may be outdated.
+  std::optional<NamedDirectory> unconfirmed_directory;
   // Set for an entry that MountedFiles found. It starts at a descriptor of the walked directory, so that a
   // rename of that directory or of an ancestor does not affect it.
   std::string descriptor_path;

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import run_ridge
+from harness import RIDGE, run_ridge
 
 
 @pytest.fixture
@@ -46,6 +46,26 @@ def test_relative_path_after_rename_of_working_directory(start_cluster, tmp_path
     else:
         assert cluster.run_json("rm", "file")[0]["path"] == "/previous/file"
     assert cluster.read_file("/current/file") == b"new"
+
+
+@pytest.mark.parametrize("should_rename", [False, True])
+def test_path_in_bind_mount_of_a_user_key(start_cluster, tmp_path, should_rename):
+    cluster = start_cluster(storage_count=2)
+    config_path = tmp_path / "user.toml"
+    cluster.run("key", "create", config_path, "--role", "user", "--uid", 1001, "--gid", 1001,
+                "--config", cluster.directory / "node.toml")
+    for name in ("current", "next"):
+        cluster.run("mkdir", f"ridge:/{name}")
+        cluster.write_file(f"/{name}/file", name.encode())
+    (tmp_path / "bound").mkdir()
+    rename = '"$0" mv ridge:/current ridge:/previous; "$0" mv ridge:/next ridge:/current;' * should_rename
+    result = subprocess.run(
+        ["unshare", "--map-root-user", "--mount", "sh", "-ec",
+         f'mount --bind "$1" "$2"; {rename} "$0" rm "$2/file"', RIDGE,
+         cluster.mount("--config", config_path) / "current", tmp_path / "bound"],
+        env={**os.environ, "RIDGE_CONFIG": cluster.config_path}, capture_output=True)
+    assert (result.returncode, b"was moved" in result.stderr) == (3 * should_rename, should_rename)
+    assert cluster.run("cat", "ridge:/current/file", exit_code=None).stdout == b"next" * should_rename
 
 
 @pytest.mark.parametrize("has_store_prefix", [False, True])
