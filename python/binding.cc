@@ -370,7 +370,7 @@ Object create_module() {
                                        make_method<get_file_attributes>("get_attributes"),
                                        make_method<call_file_method<&File::sync>>("sync"),
                                        make_method<call_file_method<&File::stop_reporting>>("stop_reporting"),
-                                       make_method<call_file_method<&File::publish>>("publish"),
+                                       make_method<call_file_method<&File::put_unnamed>>("put_unnamed"),
                                        make_method<close_file>("close"),
                                        {}};
   static PyStructSequence_Field fields[] = {{"modification_time_ns"},

@@ -136,6 +136,7 @@ class File {
   }
   void sync() { internal::check_status(ridge_sync(file_.get())); }
   void publish() { internal::check_status(ridge_publish(file_.get())); }
+  void put_unnamed() { internal::check_status(ridge_put_unnamed(file_.get())); }
   void stop_reporting() { internal::check_status(ridge_stop_reporting(file_.get())); }
   void close() { internal::check_status(ridge_close(file_.release())); }
 

@@ -194,9 +194,9 @@ class RawFile(io.RawIOBase):
             self.discard()
 
     def commit(self) -> None:
-        """Names an unnamed file."""
+        """Names an unnamed file, or replaces the contents of the file that has its name."""
         if self._is_open and self._is_unnamed:
-            self._file.publish()
+            self._file.put_unnamed()
         self.discard()
 
     def discard(self) -> None:

@@ -382,6 +382,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         request = Request(operation, source, flags, new_path=self._encode_path(destination))
         raise_first_error(self._execute_requests([request]))
 
+    def write_text(self, path: Path, value: str, encoding: str | None = None, errors: str | None = None,
+                   newline: str | None = None, **options: Any) -> Any:
+        # A nested transaction discards the file after an error.
+        with self.transaction if self._intrans else contextlib.nullcontext():
+            return super().write_text(path, value, encoding, errors, newline, **options)
+
     def put_file(self, lpath: Path, rpath: Path, callback: Any = None, mode: str = "overwrite",
                  **options: Any) -> None:
         """Stores a local file of any size as `pipe` does."""

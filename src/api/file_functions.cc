@@ -9,6 +9,7 @@ using namespace ridge;
 struct ridge_file {
   const std::shared_ptr<ClientThread> thread;
   const bool is_appending = false;
+  const std::string path;
   std::optional<OpenFile> handle;  // For the loop thread only.
 };
 
@@ -37,9 +38,9 @@ int create_file(ridge_client* client, const char* path, bool is_appending, ridge
   return call_with_object(client, [&] {
     if (path == nullptr || file == nullptr) return report_null_argument("path or file");
     *file = nullptr;
-    auto new_file = std::make_unique<ridge_file>(client->thread, is_appending);
+    auto new_file = std::make_unique<ridge_file>(client->thread, is_appending, parse_path(path));
     const Status status =
-        client->thread->run_task([&] { return store_handle(*new_file, open(parse_path(path))); });
+        client->thread->run_task([&] { return store_handle(*new_file, open(new_file->path)); });
     if (status) *file = new_file.release();
     return report_status(status);
   });
@@ -58,6 +59,16 @@ Task<Result<Attributes>> fetch_attributes(ridge_file& file) {
   co_await client.wait_for_concurrent_commit(reply.attributes);
   client.apply_buffered_writes(reply.attributes);
   co_return reply.attributes;
+}
+
+Task<Result<Attributes>> put_unnamed_file(ridge_file& file) {
+  OpenFile& handle = *file.handle;
+  const Result<Attributes> published = co_await handle.publish(CreateMode::kExclusive);
+  if (!published.has_error_code(ErrorCode::kAlreadyExists)) co_return published;
+  RIDGE_CO_ASSIGN(const Attributes source, co_await fetch_attributes(file));
+  const auto read_range = [&](ByteRange range) { return handle.read(range.begin, range.size()); };
+  co_return co_await file.thread->get_client().put_file(
+      file.thread->get_credentials(), file.path, FileSource{source.size, read_range}, {.mode = source.mode});
 }
 
 Task<Status> stop_reporting(ridge_file& file) {
@@ -93,7 +104,14 @@ int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ri
 
 int ridge_publish(ridge_file* file) {
   return call_with_object(file, [&] {
-    const Result<Attributes> attributes = call_method(*file, &OpenFile::publish);
+    const Result<Attributes> attributes = call_method(*file, &OpenFile::publish, CreateMode::kReplace);
+    return attributes ? 0 : report_failure(attributes.error());
+  });
+}
+
+int ridge_put_unnamed(ridge_file* file) {
+  return call_with_object(file, [&] {
+    const Result<Attributes> attributes = file->thread->run_task([&] { return put_unnamed_file(*file); });
     return attributes ? 0 : report_failure(attributes.error());
   });
 }

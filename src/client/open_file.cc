@@ -263,7 +263,7 @@ Task<Status> OpenFile::close() {
   co_return status;
 }
 
-Task<Result<Attributes>> OpenFile::publish() {
+Task<Result<Attributes>> OpenFile::publish(std::optional<CreateMode> create_mode) {
   Handle& handle = *handle_;
   if (!handle.destination) co_return Error{ErrorCode::kInvalidArgument, "the file already has a name"};
   RIDGE_CO_TRY(co_await sync());
@@ -272,7 +272,7 @@ Task<Result<Attributes>> OpenFile::publish() {
     RIDGE_CO_TRY(
         co_await handle.writer->set_attributes(credentials, {.modification_time = TimeChange{time}}));
   }
-  const bool should_replace = handle.put_options.create_mode != CreateMode::kExclusive;
+  const bool should_replace = create_mode.value_or(handle.put_options.create_mode) != CreateMode::kExclusive;
   const Link link = *handle.destination;
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await handle.context.names.link(credentials, get_inode_id(), link.directory_id,

@@ -93,7 +93,8 @@ class OpenFile {
 
   // Syncs a file from Client::create_unnamed_file() and gives it its name, with the options that it was
   // created with. Unless they say kExclusive, it replaces the inode that has the name.
-  Task<Result<Attributes>> publish();
+  // `create_mode` overrides that of its PutOptions.
+  Task<Result<Attributes>> publish(std::optional<CreateMode> create_mode = {});
 
  private:
   std::unique_ptr<Handle> handle_;

@@ -124,6 +124,22 @@ def test_failed_transaction_ends(fs, shared_cluster, store_directory, path):
     assert shared_cluster.read_file(path) == b"later"
 
 
+@pytest.mark.parametrize("name,size", [("file", 0), ("file", 9 * MIB), ("symlink", 3)])
+def test_transaction_keeps_the_inode_of_an_existing_file(fs, shared_cluster, shared_mounts, path, name, size):
+    fs.pipe(path, b"old")
+    shared_cluster.run("mirror", "extend", "-N", 1, f"ridge:{path}")
+    mounted_path = shared_mounts[0] / path[1:]
+    mounted_path.chmod(0o600)
+    mounted_path.with_name("symlink").symlink_to("file")
+    inode = mounted_path.stat().st_ino
+    contents = random.randbytes(size)
+    with fs.transaction:
+        fs.pipe(f"{os.path.dirname(path)}/{name}", contents)
+        assert mounted_path.read_bytes() == b"old"
+    assert (mounted_path.stat().st_ino, mounted_path.stat().st_mode) == (inode, 0o100600)
+    assert mounted_path.read_bytes() == contents
+
+
 def test_nested_transaction_commits_with_outer_one(fs, path):
     with fs.transaction:
         fs.pipe(f"{path}-outer", b"")
@@ -233,7 +249,7 @@ def test_transaction_commits_the_buffers_of_an_open_text_file(fs, path, compress
         assert file.read() == "new".encode("utf-16-le")
 
 
-@pytest.mark.parametrize("method", ["pipe", "cp_file", "put_file", "open"])
+@pytest.mark.parametrize("method", ["pipe", "cp_file", "put_file", "open", "write_text"])
 def test_transaction_omits_the_file_of_a_failed_call(fs, path, method, monkeypatch):
     def raise_read_error(*arguments):
         raise OSError(errno.EIO, "injected read error")
@@ -242,6 +258,7 @@ def test_transaction_omits_the_file_of_a_failed_call(fs, path, method, monkeypat
     calls = {"pipe": lambda: fs.pipe(path, "not bytes"),
              "cp_file": lambda: fs.cp_file(f"{path}-source", path),
              "put_file": lambda: fs.put_file("/proc/self/mem", path),  # A read at offset 0 gives EIO.
+             "write_text": lambda: fs.write_text(path, b"not text"),
              "open": lambda: fs.open(path, "w", encoding="unknown")}
     fs.pipe({path: b"old", f"{path}-source": b"source"})
     with fs.transaction:
