@@ -175,6 +175,13 @@ std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& 
         colocated_units.push_back(location);
     });
   }
+  if (colocated_units.empty()) return {};
+  // A worker also avoids the domains of stale copies and of those with nosync.
+  for (const ChunkCopy& copy : chunk.copies) {
+    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
+      used_domains.emplace(location.layer->generation, domain_id);
+    });
+  }
   std::vector<BlobId> blob_ids;
   for (const UnitLocation& unit : colocated_units) {
     for (const TargetInfo& target : map.targets) {

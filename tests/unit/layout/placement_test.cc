@@ -84,5 +84,39 @@ TEST(Placement, PrefersTheDomainsOfOtherLayersToThoseOfTheSameBytes) {
   EXPECT_EQ(matches->front()->domain_id, DomainId{2});
 }
 
+// The only domain that the other mirrors do not use holds the same bytes in the mirror with nosync.
+TEST(Placement, MirrorWithNosyncOccupiesItsDomain) {
+  FakeDisks disks(5, 1);
+  FakeFile file(disks, {.data_mirror_count = 1});
+  ASSERT_TRUE(file.write(make_cells(1)));
+  for (const Geometry geometry : {Geometry{2, 2}, Geometry{}}) {
+    ASSERT_TRUE(file.edit().add_data_mirrors(1, geometry));
+    file.resync();
+  }
+  ASSERT_TRUE(is_file_protected(file.layout));
+  ASSERT_TRUE(file.edit().set_mirror_flags(MirrorId{1}, {.is_nosync = true}));
+  file.resync();
+  EXPECT_TRUE(is_file_protected(file.layout));
+}
+
+TEST(Placement, DrainMovesTheBlobsOfBothSnapshots) {
+  FakeDisks disks(8, 1);
+  FakeFile file(disks, {.data_mirror_count = 2});
+  ASSERT_TRUE(file.write(make_cells(1)));
+  file.resync();
+  ASSERT_TRUE(file.write(make_cells(2)));
+  file.is_resync_running = true;
+  ASSERT_TRUE(file.write(make_cells(3)));
+  const Chunk& chunk = file.store.chunks.at(0);
+  visit_blobs(chunk, [&](const BlobRef& blob) {
+    disks.map.targets[to_integer(blob.target_id) - 1].is_draining = true;
+  });
+  file.edit().recheck_chunk(0);
+  file.resync({.is_repair_only = true});
+  EXPECT_FALSE(chunk.retained_copies.empty() || chunk.candidate_copies.empty());
+  EXPECT_FALSE(has_blob(
+      chunk, [&](const BlobRef& blob) { return disks.map.find_target(blob.target_id)->is_draining; }));
+}
+
 }  // namespace
 }  // namespace ridge
