@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "admin/cluster_view.h"
-#include "admin/conversion.h"
+#include "admin/converter.h"
 #include "admin/mirror_reader.h"
 #include "client/namespace/namespace_client.h"
 #include "layout/health.h"
@@ -16,29 +16,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMaxViewAge = 1s;
-constexpr Duration kFirstWriteHoldTime = 2s;
-constexpr int kConsecutiveHoldCount = 6;
-// An undisturbed conversion takes at most half as many.
-constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
 constexpr uint64_t kMaxConcurrentChangeCount = 1024;
-
-// Resyncs the file and applies `removal`. Returns kConflict if the file's mirrors are not the expected ones.
-Task<Result<ChangeMirrorsReply>> remove_converted_mirror(FileAdmin& admin, const LayoutFetcher& fetcher,
-                                                         InodeId inode_id, MirrorChange removal) {
-  RIDGE_CO_TRY(co_await admin.resync_mirrors(inode_id));
-  Result<ChangeMirrorsReply> reply = co_await admin.change_mirrors(inode_id, removal);
-  // Each hold lets resync gain on the writers. Only the first and every few later ones follow a resync
-  // without a hold, which reports why a file cannot be resynced, but lets the writers get ahead again.
-  for (int hold_count = 0; reply.has_error_code(ErrorCode::kConflict); ++hold_count) {
-    RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher.fetch_layout(inode_id));
-    if (get_mirror_set(layout) != removal.expected_mirrors) break;
-    if (hold_count % kConsecutiveHoldCount == 0) RIDGE_CO_TRY(co_await admin.resync_mirrors(inode_id));
-    removal.write_hold_time = std::clamp(2 * removal.write_hold_time, kFirstWriteHoldTime, kMaxWriteHoldTime);
-    reply = co_await admin.change_mirrors(inode_id, removal);
-  }
-  co_return reply;
-}
 
 // Accumulates the health of a file over the pages of its chunks.
 class ReportBuilder {
@@ -207,37 +186,7 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, Mir
 Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
   RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
-  // Each step is planned from the present mirrors, and the shard refuses it if they have changed since.
-  for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
-    RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher.fetch_layout(inode_id));
-    if (options.should_keep_sync_mode) policy.sync_mode = layout.sync_mode;
-    RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, policy));
-    const size_t change_count = plan.additions.size() + plan.removals.size();
-    if (change_count == 0) {
-      if (step_count > 0) RIDGE_CO_TRY(co_await resync_mirrors(inode_id));
-      co_return step_count > 0;
-    }
-    if (options.is_dry_run) {
-      for (MirrorChange& addition : plan.additions) {
-        addition.is_dry_run = true;
-        RIDGE_CO_TRY(co_await change_mirrors(inode_id, addition));
-      }
-      co_return true;
-    }
-    const bool is_removal = plan.additions.empty();
-    MirrorChange& change = is_removal ? plan.removals.front() : plan.additions.front();
-    change.expected_mirrors = get_mirror_set(layout);
-    auto step = is_removal ? remove_converted_mirror(*this, fetcher, inode_id, change)
-                           : change_mirrors(inode_id, change);
-    const Result<ChangeMirrorsReply> reply = co_await step;
-    if (reply.has_error_code(ErrorCode::kConflict)) continue;
-    RIDGE_CO_TRY(reply);
-    if (is_removal && change_count == 1) co_return true;
-  }
-  co_return make_error(
-      ErrorCode::kConflict,
-      "the conversion did not finish in {} steps, because other commands change the file's mirrors",
-      kMaxConversionStepCount);
+  co_return co_await run_conversion(*this, fetcher, inode_id, policy, options);
 }
 
 Task<Status> FileAdmin::resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids) {

@@ -255,10 +255,7 @@ void FileWriter::end_truncation(const Credentials& credentials) {
     queue_.back()->is_closing = true;
     return;
   }
-  // If this fails, the snapshot is only kept longer: until the session ends.
-  enqueue_operation(
-      bind_mutation(context_.caller, inode_id_,
-                    CommitWriteRequest{.header = make_header(credentials), .is_closing = true}));
+  enqueue_operation(std::bind_front(&FileWriter::send_truncation_end, this, credentials));
 }
 
 Task<> FileWriter::wait_for_sequence(uint64_t sequence) {

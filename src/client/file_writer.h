@@ -162,6 +162,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Result<ChangeContentsReply>> run_truncation(Operation operation);
   Task<Result<ChangeContentsReply>> run_hole_punch(Operation operation, ByteRange range);
   Task<Result<ChangeContentsReply>> send_unsaved_write(Credentials credentials, UnsavedWrite write);
+  // Until the shard has this request, it retains the contents from before O_TRUNC instead of later ones.
+  Task<Result<ChangeContentsReply>> send_truncation_end(Credentials credentials);
+  Task<> resend_truncation_end(std::shared_ptr<FileWriter> self, Credentials credentials);
   Task<> resend_unsaved_write(std::shared_ptr<FileWriter> self, Credentials credentials, UnsavedWrite write);
 
   ClientContext& context_;

@@ -189,6 +189,7 @@ Task<> FileWriter::discard_buffers(Error error) {
   open_chunks_.clear();
   open_append_.reset();
   write_back_deadline_ = TimePoint::max();
+  const bool was_closing = std::ranges::any_of(queue_, &Change::is_closing);
   std::erase_if(queue_, [](const auto& change) { return !change->operation; });
   const auto operation_count = static_cast<ptrdiff_t>(queue_.size());
   absl::btree_set<uint64_t> removed_caller_ids;
@@ -201,6 +202,31 @@ Task<> FileWriter::discard_buffers(Error error) {
   for (auto mark = queue_.begin() + operation_count; mark != queue_.end(); ++mark)
     (*mark)->sequence = failed_sequence;
   std::ranges::rotate(queue_, queue_.begin() + operation_count);
+  if (was_closing) context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), credentials));
+}
+
+Task<Result<ChangeContentsReply>> FileWriter::send_truncation_end(Credentials credentials) {
+  // It changes no contents, so a lost lock does not forbid it.
+  credentials.lock_fences.clear();
+  Result<ChangeContentsReply> reply = co_await context_.caller.call_mutation(
+      get_shard_id(inode_id_),
+      CommitWriteRequest{.header = make_header(credentials), .inode_id = inode_id_, .is_closing = true});
+  if (!reply && is_shard_outage(reply.error().code))
+    context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), std::move(credentials)));
+  co_return reply;
+}
+
+// The request joins the queue once the shard answers, so that it cannot overtake a mark or a later
+// truncation.
+Task<> FileWriter::resend_truncation_end([[maybe_unused]] std::shared_ptr<FileWriter> self,
+                                         Credentials credentials) {
+  for (Backoff backoff(1ms, kResendDelay);; co_await backoff.wait()) {
+    if (!unreported_writes_.empty()) continue;
+    const auto reply = co_await context_.names.get_inode(credentials, inode_id_);
+    if (reply || !is_shard_outage(reply.error().code)) break;
+  }
+  if (truncating_handle_count_ == 0)
+    enqueue_operation(std::bind_front(&FileWriter::send_truncation_end, this, std::move(credentials)));
 }
 
 void FileWriter::mark_unsaved_bytes(uint64_t caller_id) {

@@ -196,6 +196,10 @@ class LayoutEditor {
   uint64_t swept_record_bytes_ = 0;  // At kStepRecordBytes, the sweeps continue in a later edit.
 };
 
+// Returns kConflict if a conversion cannot remove the mirror until a writer that opened the file with O_TRUNC
+// has closed it. Resync does not give new mirrors the earlier contents, so those need the old ones.
+Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id);
+
 // Checks every invariant that links a layout and all of its stored chunks. For fsck and tests.
 Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> chunks,
                                const ClusterMap& map);

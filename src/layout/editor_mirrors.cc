@@ -45,7 +45,34 @@ Status check_placement_without_parity(FileLayout layout, const Mirror& parity, c
                     parity.id, required_count, domain_count, parity.source_mirror_id);
 }
 
+// Refuses the removal of a mirror that holds or protects the contents from before an open with O_TRUNC, if
+// fewer than `min_copy_count` data mirrors would hold them.
+Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, size_t min_copy_count) {
+  const Mirror* mirror = find_mirror(layout, mirror_id);
+  if (mirror == nullptr || !layout.retained_snapshot || layout.truncating_session_id == SessionId{})
+    return {};
+  const std::vector<MirrorId>& holder_ids = layout.retained_snapshot->mirror_ids;
+  const bool is_data = mirror->kind == MirrorKind::kData;
+  if (std::ranges::count(holder_ids, is_data ? mirror_id : mirror->source_mirror_id) == 0 ||
+      holder_ids.size() - is_data >= min_copy_count)
+    return {};
+  return make_error(
+      ErrorCode::kRefused,
+      "mirror {} protects generation {}, which is retained while a writer has the file open after "
+      "O_TRUNC; repeat the command after its close",
+      mirror_id, layout.retained_snapshot->generation);
+}
+
 }  // namespace
+
+Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id) {
+  FileLayout new_layout = layout;
+  std::erase_if(new_layout.mirrors, [&](const Mirror& mirror) {
+    return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
+  });
+  const Status status = check_retained_copy_count(layout, mirror_id, has_redundancy(new_layout) ? 2 : 1);
+  return status ? status : Error{ErrorCode::kConflict, status.error().message};
+}
 
 Result<const Mirror*> LayoutEditor::require_mirror(MirrorId mirror_id) const {
   if (const Mirror* mirror = find_mirror(layout_, mirror_id)) return mirror;
@@ -163,7 +190,8 @@ Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
                                           std::span<const MirrorId> unconfirmed_mirror_ids) const {
   RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
   Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
-  if (mirror->kind == MirrorKind::kData) return status;
+  if (mirror->kind == MirrorKind::kData)
+    return status ? check_retained_copy_count(layout_, mirror_id, 1) : status;
   if (status) return check_placement_without_parity(layout_, *mirror, map_);
   return make_error(ErrorCode::kRefused,
                     "parity mirror {} may be needed to read the file, because the blobs of no in-sync data "
@@ -197,7 +225,7 @@ Status LayoutEditor::check_mirror_split(MirrorId mirror_id,
         "mirror {} is a parity mirror, which can be deleted but not split off; split its data mirror {}",
         mirror_id, mirror->source_mirror_id);
   }
-  RIDGE_TRY(check_remaining_copy(mirror_id, unconfirmed_mirror_ids));
+  RIDGE_TRY(check_mirror_removal(mirror_id, unconfirmed_mirror_ids));
   if (mirror->newest_chunk_generation > mirror->generation &&
       !RIDGE_IS_BUG_PLANTED("split-of-mixed-generations")) {
     return make_error(

@@ -57,6 +57,9 @@ struct MirrorChange {
   Duration write_hold_time{};
   // If set, the change fails with kConflict unless the file has exactly these mirrors.
   std::optional<MirrorSet> expected_mirrors;
+  // kDelete only, for a mirror that a failed conversion added. If it has blobs, all remaining mirrors must be
+  // readable. Otherwise none has to be.
+  bool is_rollback = false;
 };
 
 struct ChangeMirrorsReply {

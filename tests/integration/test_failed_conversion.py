@@ -1,9 +1,6 @@
 """What a `mirror convert` that fails leaves behind."""
 
-import pytest
 
-
-@pytest.mark.xfail(reason="Known issue: a failed conversion keeps the mirrors that it added", strict=False)
 def test_failed_conversion_keeps_the_old_mirrors_only(start_cluster):
     cluster = start_cluster(storage_count=5)
     cluster.run("policy", "set", "ridge:/", "-N", 1)

@@ -186,7 +186,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
-  RIDGE_TRY(state_.write_holds.check_write(inode.id));
+  RIDGE_TRY(state_.write_holds.check_write(inode, options.should_keep_snapshot));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;
     return status;
@@ -234,7 +234,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
 
 Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                                      SessionId truncating_session_id) {
-  RIDGE_TRY(state_.write_holds.check_write(inode.id));
+  RIDGE_TRY(state_.write_holds.check_write(inode, truncating_session_id != SessionId{}));
   if (size <= kMaxFileSize) RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, size));
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
@@ -350,7 +350,7 @@ Result<ChangeContentsReply> ContentService::apply_change(
     RequestContext& context, InodeId inode_id,
     absl::FunctionRef<Status(LayoutEditor&, InodeContents&)> change) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
-  RIDGE_TRY(state_.write_holds.check_write(inode.id));
+  RIDGE_TRY(state_.write_holds.check_write(inode));
   FileEdit edit(state_, context.transaction, inode);
   RIDGE_TRY(change(edit.get_editor(), inode.contents));
   edit.finish(get_write_queue_update(inode));

@@ -19,6 +19,7 @@ constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
 constexpr Duration kConfirmationWaitTime = 2s;
 // A confirmation ends if its request is not repeated for this long.
 constexpr Duration kConfirmationIdleTimeout = 30s;
+constexpr Duration kClosePollInterval = 20ms;
 
 // Reads a file's chunks and discards changes, for a dry run.
 class ReadOnlyChunkStore final : public ChunkStore {
@@ -48,8 +49,8 @@ bool removes_mirror(const MirrorChange& change) {
 bool needs_confirmation(const FileLayout& layout, const MirrorChange& change, MirrorId mirror_id) {
   const Mirror* mirror = find_mirror(layout, mirror_id);
   if (mirror == nullptr || mirror_id == change.mirror_id) return false;
-  return mirror->kind == MirrorKind::kData ||
-         (change.should_require_synchronized && mirror->source_mirror_id != change.mirror_id);
+  return mirror->kind == MirrorKind::kData || ((change.should_require_synchronized || change.is_rollback) &&
+                                               mirror->source_mirror_id != change.mirror_id);
 }
 
 // A blob that a write, fold or move has replaced meanwhile may have been deleted, and does not count.
@@ -83,7 +84,8 @@ Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
            get_mirror_state(layout, mirror) == MirrorState::kStale;
   });
   if (!has_stale_other && layout.chunk_counts.needing_resync == 0 && layout.sweeps.empty()) return {};
-  return make_error(ErrorCode::kConflict, "mirror {} was kept, because the file is not synchronized",
+  return make_error(ErrorCode::kConflict,
+                    "mirror {} was kept, because writers change the file faster than resync follows them",
                     mirror_id);
 }
 
@@ -109,9 +111,11 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
       return editor.set_mirror_flags(change.mirror_id, change.flags);
     case MirrorAction::kDelete:
       if (change.should_require_synchronized) {
+        RIDGE_TRY(check_retained_redundancy(layout, change.mirror_id));
         RIDGE_TRY(check_others_synchronized(layout, change.mirror_id));
-        RIDGE_TRY(check_others_confirmed(layout, change.mirror_id, unconfirmed_mirror_ids));
       }
+      if (change.should_require_synchronized || change.is_rollback)
+        RIDGE_TRY(check_others_confirmed(layout, change.mirror_id, unconfirmed_mirror_ids));
       return editor.delete_mirror(change.mirror_id, unconfirmed_mirror_ids);
     case MirrorAction::kSplit:
       return editor.check_mirror_split(change.mirror_id, unconfirmed_mirror_ids);
@@ -259,6 +263,10 @@ Result<std::vector<MirrorId>> MirrorService::list_unconfirmed_mirrors(const Conf
   if (!confirmation.is_complete || confirmation.restore_count != restore_count_) {
     return make_error(ErrorCode::kBusy, "the file changed while its blobs were being confirmed");
   }
+  if (change.is_rollback && !confirmation.blobs->get_mirrors().contains(change.mirror_id) &&
+      !(layout.retained_snapshot &&
+        std::ranges::count(layout.retained_snapshot->mirror_ids, change.mirror_id) > 0))
+    return std::vector<MirrorId>();
   const auto is_up = [&](TargetId target_id) {
     const TargetInfo* target = state_.shard.get_map().find_target(target_id);
     return target != nullptr && target->state == TargetState::kUp;
@@ -333,6 +341,12 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   return reply;
 }
 
+bool MirrorService::is_close_required(const ChangeMirrorsRequest& request) {
+  const std::optional<Inode> inode =
+      state_.find_file(*BackgroundTransaction(state_.leadership), request.inode_id);
+  return inode && !check_retained_redundancy(inode->contents.layout, request.change.mirror_id);
+}
+
 Task<> MirrorService::synchronize_file(InodeId inode_id, TimePoint deadline) {
   RIDGE_RECORD_BRANCH("writers held for a conversion");
   const PassOptions options{.deadline = deadline};
@@ -379,7 +393,9 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
   // A confirmation is complete only for the file's owner.
   if (change.write_hold_time > 0s && confirmation.is_complete) {
     const TimePoint deadline = get_time() + std::min(change.write_hold_time, kMaxWriteHoldTime);
-    hold.emplace(state_.write_holds, request.inode_id, deadline);
+    hold.emplace(state_.write_holds, request.inode_id,
+                 WriteHolds::Entry{deadline, is_close_required(request)});
+    while (get_time() < deadline && is_close_required(request)) co_await sleep_for(kClosePollInterval);
     co_await synchronize_file(request.inode_id, deadline);
   }
   if (change.action == MirrorAction::kSplit && change.is_dry_run)

@@ -31,6 +31,9 @@ class MirrorService {
                                                          const FileLayout& layout,
                                                          const MirrorChange& change) const;
   Result<Inode> load_owned_file(Transaction& transaction, const Caller& caller, InodeId inode_id);
+  // True if the removal of a conversion must wait for the close of a writer that opened the file with
+  // O_TRUNC.
+  bool is_close_required(const ChangeMirrorsRequest& request);
   // The decision that follows reports a failure.
   Task<> synchronize_file(InodeId inode_id, TimePoint deadline);
   // `new_inode` is set for a split that is not a dry run.

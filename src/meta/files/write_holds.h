@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "base/ids.h"
 #include "base/result.h"
+#include "meta/inode.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -11,30 +11,38 @@ namespace ridge {
 // The files whose writers wait, so that resync can catch up with them. No invariant depends on a hold.
 class WriteHolds {
  public:
-  // Lasts until its destruction or `deadline`, whichever is first.
+  struct Entry {
+    TimePoint deadline;
+    // While the file is open after O_TRUNC, only another such open waits.
+    bool awaits_close = false;
+  };
+
+  // Lasts until its destruction or `entry.deadline`, whichever is first.
   class Hold {
    public:
-    Hold(WriteHolds& owner, InodeId inode_id, TimePoint deadline)
-        : owner_(owner), entry_(owner.deadlines_.emplace(inode_id, deadline)) {}
+    Hold(WriteHolds& owner, InodeId inode_id, Entry entry)
+        : owner_(owner), entry_(owner.entries_.emplace(inode_id, entry)) {}
     Hold(const Hold&) = delete;
-    ~Hold() { owner_.deadlines_.erase(entry_); }
+    ~Hold() { owner_.entries_.erase(entry_); }
 
    private:
     WriteHolds& owner_;
-    std::multimap<InodeId, TimePoint>::iterator entry_;
+    std::multimap<InodeId, Entry>::iterator entry_;
   };
 
   // Returns kBusy, which clients retry, while the file has a hold.
-  Status check_write(InodeId inode_id) const {
-    for (auto [entry, end] = deadlines_.equal_range(inode_id); entry != end; ++entry) {
-      if (get_time() < entry->second)
-        return make_error(ErrorCode::kBusy, "the mirrors of inode {} are being converted", inode_id);
+  Status check_write(const Inode& inode, bool is_truncating_open = false) const {
+    const bool precedes_close =
+        inode.contents.layout.truncating_session_id != SessionId{} && !is_truncating_open;
+    for (auto [entry, end] = entries_.equal_range(inode.id); entry != end; ++entry) {
+      if (get_time() < entry->second.deadline && !(entry->second.awaits_close && precedes_close))
+        return make_error(ErrorCode::kBusy, "the mirrors of inode {} are being converted", inode.id);
     }
     return {};
   }
 
  private:
-  std::multimap<InodeId, TimePoint> deadlines_;
+  std::multimap<InodeId, Entry> entries_;
 };
 
 }  // namespace ridge

@@ -50,5 +50,35 @@ SIMULATION_TEST_F(Conversion, KeepsParityWithNosync) {
   EXPECT_EQ(co_await get_states(file), "in-sync no-sync in-sync");
 }
 
+SIMULATION_TEST_F(Conversion, RemovesItsMirrorsIfTheyDoNotFit) {
+  co_await start_cluster({.storage_count = 3, .target = {.capacity_bytes = 8 * kMiB}});
+  file = co_await put_file("file", 5 * kMiB, kOneMirror);
+  co_await put_file("other", 5 * kMiB, kOneMirror);
+  EXPECT_ERROR(
+      co_await admin->convert_mirrors(file.id, {.data_mirror_count = 3, .sync_mode = SyncMode::kImmediate}),
+      ErrorCode::kNoSpace);
+  EXPECT_EQ(co_await get_states(file), "in-sync");
+  EXPECT_EQ((co_await describe_layout(file)).layout.sync_mode, SyncMode::kDelayed);
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(Conversion, RemovesItsEmptyMirrorsFromALostFile) {
+  co_await start_cluster({.storage_count = 8});
+  file = co_await put_file("file", 1000, kOneMirror);
+  co_await destroy_server(co_await get_server(file, 1));
+  EXPECT_ERROR(co_await admin->convert_mirrors(file.id, kTwoMirrorsWithParity), ErrorCode::kDataUnavailable);
+  EXPECT_EQ(co_await get_states(file), "in-sync");
+}
+
+SIMULATION_TEST_F(Conversion, KeepsItsParityIfAnOldMirrorIsUnreadable) {
+  co_await start_cluster({.storage_count = 8});
+  file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  cluster->get_host(co_await get_server(file, 1)).kill();
+  const Result<bool> result = co_await admin->convert_mirrors(file.id, kParityPolicy);
+  CO_ASSERT_TRUE(result.has_error());
+  EXPECT_THAT(result.error().message, testing::HasSubstr("added mirror 3"));
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync in-sync");
+}
+
 }  // namespace
 }  // namespace ridge

@@ -1,0 +1,155 @@
+#include "admin/converter.h"
+
+#include <algorithm>
+
+#include "admin/conversion.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kFirstWriteHoldTime = 2s;
+constexpr int kConsecutiveHoldCount = 6;
+// A removal fails after this many holds that have not lowered the number of stale chunks,
+constexpr int kMaxStalledHoldCount = 2 * kConsecutiveHoldCount;
+// or after this many during which one open with O_TRUNC has lasted.
+constexpr int kMaxUnclosedHoldCount = 3;
+// An undisturbed conversion takes at most half as many.
+constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
+
+// False for the errors of a shard that does not answer, or of a file that is gone.
+bool should_roll_back(ErrorCode code) {
+  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kDataUnavailable;
+}
+
+class Converter {
+ public:
+  Converter(FileAdmin& admin, const LayoutFetcher& fetcher, InodeId inode_id)
+      : admin_(admin), fetcher_(fetcher), inode_id_(inode_id) {}
+
+  Task<Result<bool>> convert_file(Policy policy, ConversionOptions options) {
+    const Result<bool> result = co_await run_steps(policy, options);
+    if (result || !rollback_ || !should_roll_back(result.error().code)) co_return result;
+    const Status status = co_await roll_back(*rollback_);
+    if (status) co_return result;
+    co_return make_error(result.error().code, "{}; {}", result.error().message, status.error().message);
+  }
+
+ private:
+  // The additions since the last removal, or since another command changed the mirrors.
+  struct Rollback {
+    SyncMode initial_sync_mode = SyncMode::kDelayed;
+    bool has_changed_sync_mode = false;
+    size_t added_mirror_count = 0;
+    MirrorSet mirrors;  // After the additions, which are its last ids.
+  };
+
+  Task<Result<bool>> run_steps(Policy policy, ConversionOptions options) {
+    // Each step is planned from the present mirrors, and the shard refuses it if they have changed since.
+    for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
+      RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
+      if (rollback_ && rollback_->mirrors != get_mirror_set(layout)) rollback_.reset();
+      if (options.should_keep_sync_mode) policy.sync_mode = layout.sync_mode;
+      RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, policy));
+      const size_t change_count = plan.additions.size() + plan.removals.size();
+      if (change_count == 0) {
+        if (step_count > 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+        co_return step_count > 0;
+      }
+      if (options.is_dry_run) {
+        for (MirrorChange& addition : plan.additions) {
+          addition.is_dry_run = true;
+          RIDGE_CO_TRY(co_await admin_.change_mirrors(inode_id_, addition));
+        }
+        co_return true;
+      }
+      const bool is_removal = plan.additions.empty();
+      MirrorChange& change = is_removal ? plan.removals.front() : plan.additions.front();
+      change.expected_mirrors = get_mirror_set(layout);
+      Task<Status> step = is_removal ? apply_removal(change) : apply_addition(change);
+      const Status status = co_await step;
+      if (status.has_error_code(ErrorCode::kConflict)) continue;
+      RIDGE_CO_TRY(status);
+      if (is_removal && change_count == 1) co_return true;
+    }
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the conversion did not finish in {} steps, because other commands change the file's mirrors",
+        kMaxConversionStepCount);
+  }
+
+  Task<Status> apply_addition(MirrorChange addition) {
+    RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply, co_await admin_.change_mirrors(inode_id_, addition));
+    if (!rollback_) {
+      rollback_ = {.initial_sync_mode = reply.previous_layout.sync_mode,
+                   .mirrors = get_mirror_set(reply.previous_layout)};
+    }
+    rollback_->has_changed_sync_mode |= addition.action == MirrorAction::kSetSyncMode;
+    rollback_->added_mirror_count += reply.added_mirror_ids.size();
+    std::ranges::copy(reply.added_mirror_ids, std::back_inserter(rollback_->mirrors.mirror_ids));
+    co_return {};
+  }
+
+  // Resyncs the file and applies `removal`. Returns kConflict if the file's mirrors are not the expected
+  // ones.
+  Task<Status> apply_removal(MirrorChange removal) {
+    RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+    Result<ChangeMirrorsReply> reply = co_await admin_.change_mirrors(inode_id_, removal);
+    uint64_t min_stale_count = UINT64_MAX;
+    std::optional<Generation> truncation_generation;
+    int stalled_count = 0;
+    int unclosed_count = 0;
+    // Each hold lets resync gain on the writers. Only the first and every few later ones follow a resync
+    // without a hold, which reports why a file cannot be resynced, but lets the writers get ahead again.
+    for (int hold_count = 0; reply.has_error_code(ErrorCode::kConflict); ++hold_count) {
+      RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
+      if (get_mirror_set(layout) != removal.expected_mirrors) break;
+      stalled_count = layout.chunk_counts.needing_resync < min_stale_count ? 0 : stalled_count + 1;
+      min_stale_count = std::min(min_stale_count, layout.chunk_counts.needing_resync);
+      const bool is_same_open =
+          std::exchange(truncation_generation, layout.truncation_generation) == layout.truncation_generation;
+      unclosed_count =
+          is_same_open && !check_retained_redundancy(layout, removal.mirror_id) ? unclosed_count + 1 : 0;
+      if (stalled_count == kMaxStalledHoldCount || unclosed_count == kMaxUnclosedHoldCount)
+        co_return Error{ErrorCode::kRefused, reply.error().message};
+      if (hold_count % kConsecutiveHoldCount == 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+      removal.write_hold_time =
+          std::clamp(2 * removal.write_hold_time, kFirstWriteHoldTime, kMaxWriteHoldTime);
+      reply = co_await admin_.change_mirrors(inode_id_, removal);
+    }
+    RIDGE_CO_TRY(reply);
+    co_return {};
+  }
+
+  Task<Status> roll_back(Rollback rollback) {
+    if (rollback.has_changed_sync_mode) {
+      const auto reply = co_await admin_.change_mirrors(inode_id_, {.action = MirrorAction::kSetSyncMode,
+                                                                    .sync_mode = rollback.initial_sync_mode,
+                                                                    .expected_mirrors = rollback.mirrors});
+      if (!reply) co_return add_context(reply.error(), "the new sync mode and any added mirrors stay");
+    }
+    for (; rollback.added_mirror_count > 0; --rollback.added_mirror_count) {
+      const MirrorId mirror_id = rollback.mirrors.mirror_ids.back();
+      const auto reply = co_await admin_.change_mirrors(inode_id_, {.action = MirrorAction::kDelete,
+                                                                    .mirror_id = mirror_id,
+                                                                    .expected_mirrors = rollback.mirrors,
+                                                                    .is_rollback = true});
+      if (!reply) co_return add_context(reply.error(), fmt::format("the added mirror {} stays", mirror_id));
+      rollback.mirrors.mirror_ids.pop_back();
+    }
+    co_return {};
+  }
+
+  FileAdmin& admin_;
+  const LayoutFetcher& fetcher_;
+  InodeId inode_id_;
+  std::optional<Rollback> rollback_;
+};
+
+}  // namespace
+
+Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, InodeId inode_id,
+                                  Policy policy, ConversionOptions options) {
+  co_return co_await Converter(admin, fetcher, inode_id).convert_file(policy, options);
+}
+
+}  // namespace ridge

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "admin/file_admin.h"
+#include "admin/layout_fetcher.h"
+
+namespace ridge {
+
+// FileAdmin::convert_mirrors() for a valid `policy`.
+Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, InodeId inode_id,
+                                  Policy policy, ConversionOptions options);
+
+}  // namespace ridge
