@@ -24,6 +24,8 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   if (info.lock_owner == 0) {
     handle->file.record_mapping();
     handle->faulting_thread_id = request.get_thread_id();
+  } else {
+    request.mark_as_direct_read();
   }
   auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
                                    : request.get_context().page_cache.read_pages(

@@ -24,6 +24,7 @@ constexpr auto kFuseOptions =
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
+constexpr Duration kWriteBackTimeout = 60s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
 
@@ -76,6 +77,9 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   co_await stopped.wait();
   // The mount still reads requests, because a page invalidation can wait for a write-back.
   co_await with_timeout(kDrainTimeout, context.requests.join());
+  if (!status && !co_await with_timeout(kWriteBackTimeout, context.page_cache.write_back_all_pages()))
+    status = Error{ErrorCode::kTimeout, "the write-back of shared mappings timed out, so stores may be lost"};
+  context.requests.cancel_all();
   co_await session.stop_page_invalidations();
   tasks.cancel_all();
   co_return status.value_or(Status());

@@ -152,6 +152,12 @@ Task<> PageCache::write_back_pages(InodeId inode_id) {
   if (file && file->has_writable_handle) co_await drop_pages(inode_id);
 }
 
+Task<> PageCache::write_back_all_pages() {
+  TaskGroup write_backs;
+  for (const auto& [inode_id, file] : files_) write_backs.spawn(write_back_pages(inode_id));
+  co_await write_backs.join();
+}
+
 // The kernel invalidates the range before it sends a write, and after it has the reply to the previous one.
 Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status> change) {
   const std::shared_ptr<File> file = find_file(inode_id);

@@ -45,6 +45,7 @@ class PageCache final : private ExternalCache {
   Task<> drop_pages(InodeId inode_id) override;
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
+  Task<> write_back_all_pages();
   // The kernel holds back the write-back of a file during its truncation, which must last until the result is
   // destroyed.
   [[nodiscard]] auto track_truncation(InodeId inode_id) {

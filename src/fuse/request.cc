@@ -78,7 +78,7 @@ Request::Request(fuse_req_t request)
 }
 
 Request::~Request() {
-  reply(fuse_reply_err, EIO);
+  reply_with_error(EIO);
   finish_abandoned_change();
   // A release has no caller, and would count as a request of root.
   if (load_caller_ != nullptr && (caller_.pid != 0 || caller_.uid != 0 || read_bytes_ + written_bytes_ > 0))
@@ -153,12 +153,26 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
 
 Task<> Request::reply_on_helper_thread(ByteChain data) {
   const std::shared_ptr<void> token = context_.session.get_invalidation_token();
-  if (token == nullptr || request_ == nullptr) co_return co_await reply_with_data(std::move(data), false);
+  if (token == nullptr || request_ == nullptr) co_return;
   read_bytes_ += data.size();
   auto send_reply = [token, bytes = data.flatten(), request = std::exchange(request_, nullptr)] {
     fuse_reply_buf(request, bytes.data(), bytes.size());
   };
   co_await context_.notification_threads.run(std::move(send_reply));
+}
+
+void Request::reply_with_error(int error_number) {
+  if (request_ == nullptr) return;
+  fuse_req_t request = std::exchange(request_, nullptr);
+  fuse_req_interrupt_func(request, nullptr, nullptr);
+  if (!is_direct_read_) {
+    fuse_reply_err(request, error_number);
+  } else if (const std::shared_ptr<void> token = context_.session.get_invalidation_token()) {
+    context_.notification_threads.run_detached(
+        [token, request, error_number] { fuse_reply_err(request, error_number); });
+  } else {
+    fuse_reply_none(request);  // The end of the connection fails the request.
+  }
 }
 
 void Request::finish(const Status& status) {
@@ -170,7 +184,7 @@ void Request::finish(const Status& status) {
     context_.next_log_time = get_time() + kLogInterval;
     spdlog::warn("a request of thread {} failed: {}", caller_.pid, status.error().message);
   }
-  reply(fuse_reply_err, error_number);
+  reply_with_error(error_number);
 }
 
 Task<Status> Request::run_until_interrupted(Task<Status> task) {
@@ -230,7 +244,7 @@ Task<> Request::abandon_after_interrupt() {
   mark_as_abandoned();
   if (kind_ == Kind::kChange)
     change_finished_ = context_.abandoned_changes.emplace_back(std::make_shared<Event>());
-  reply(fuse_reply_err, EINTR);
+  reply_with_error(EINTR);
 }
 
 }  // namespace ridge

@@ -46,8 +46,11 @@ class Request {
   }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);
-  // Replies to a read whose buffer may be a mapping of this mount. The reply to an asynchronous read locks
-  // the buffer's pages, which an invalidation keeps locked until the loop has answered their write-back.
+  // Any reply to an asynchronous read locks the buffer's pages. If those are a mapping of this mount, an
+  // invalidation keeps them locked until the loop has answered their write-back. After this call a helper
+  // thread therefore sends an error reply.
+  void mark_as_direct_read() { is_direct_read_ = true; }
+  // Replies to a direct read whose buffer may be a mapping of this mount.
   Task<> reply_on_helper_thread(ByteChain data);
   // From now on the caller waits for the handler's reply. Returns false if it has stopped waiting.
   bool ignore_interrupts();
@@ -75,6 +78,7 @@ class Request {
 
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
   Credentials get_user_credentials() const;
+  void reply_with_error(int error_number);
   void mark_as_abandoned();
   void finish_abandoned_change();
   static void handle_interrupt(fuse_req_t request, void* self);
@@ -90,6 +94,7 @@ class Request {
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   Kind kind_ = Kind::kChange;
+  bool is_direct_read_ = false;
   bool is_interrupted_ = false;
   bool is_abandoned_ = false;
   Condition state_changed_;

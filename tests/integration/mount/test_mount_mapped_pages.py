@@ -6,12 +6,15 @@ import mmap
 import os
 import random
 import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
+from harness import wait_until
 from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uring_available,
                           read_with_sendfile, run_io_uring_request, run_libaio_request)
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           expect_error, open_descriptor, pause_processes, start_python)
+                           expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python)
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -24,6 +27,14 @@ print()
 while True:
     mmap.mmap(descriptor, 1, prot=mmap.PROT_READ).close()
     time.sleep(0.002)
+"""
+# The mmap module would call fstat first.
+MAP_ONCE = """
+import ctypes, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+print()
+input()
+ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None)
 """
 STORE_LOOP = """
 import mmap, os, select, sys
@@ -97,6 +108,31 @@ def test_read_into_a_mapping_is_saved(directories, read_block):
         mapping.flush()
     is_equal = (directories[1] / "output").read_bytes() == expected
     assert is_equal
+
+
+def test_failed_read_into_a_locked_page_does_not_block_the_mount(start_cluster, mount_point, tmp_path):
+    """The page belongs to a second mount, so that its resumption ends a failed run's wait."""
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/input", bytes(range(256)) * 4096)
+    directory = cluster.mount("--log-file", tmp_path / "log", "--unavailable-timeout", "2s")
+    page_owner = mount_in_foreground(cluster, mount_point)
+    cluster.run_local("kill", "storage-0")
+
+    def lock_page_and_call_mount():
+        with ThreadPoolExecutor(1) as pool, pause_processes(page_owner.pid):
+            print(file=mapper.stdin, flush=True)
+            wait_until(lambda: "writeback" in Path(f"/proc/{mapper.pid}/wchan").read_text(),
+                       "an invalidation has locked the page")
+            wait_until(lambda: "a request of thread" in (tmp_path / "log").read_text(), "the read has failed")
+            assert pool.submit(os.listdir, directory).result(30)
+        cluster.run_local("start", "storage-0")
+
+    with (open_descriptor(directory / "input", os.O_RDONLY | os.O_DIRECT) as source,
+          map_new_file(mount_point / "output", mmap.PAGESIZE) as mapping,
+          start_python(MAP_ONCE, mount_point / "output") as mapper):
+        mapper.stdout.readline()
+        with expect_error(errno.EIO):
+            run_libaio_request(IOCB_CMD_PREAD, source, mapping, 0, after_submission=lock_page_and_call_mount)
 
 
 @pytest.mark.parametrize("call", ["pwrite", "copy_file_range", "fallocate"])

@@ -48,3 +48,16 @@ def test_sigterm_ends_a_mount_whose_dirty_page_is_recalled(start_cluster: Callab
         file.write(b"saved")
         os.fsync(file)
         assert process.wait(60) == 0
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+def test_sigterm_saves_the_stores_of_a_live_mapping(shared_cluster, directories, mount_point):
+    (directories[0] / "file").write_bytes(bytes(2))
+    process = mount_in_foreground(shared_cluster, mount_point)
+    path = mount_point / directories[0].name / "file"
+    with start_python(MAPPER_SCRIPT + "print(); input()", path) as mapper:
+        assert mapper.stdout.readline() == "stored\n"
+        mapper.stdout.readline()
+        process.terminate()
+        assert process.wait(60) == 0
+    assert (directories[0] / "file").read_bytes() == b"\1\0"
