@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -11,6 +12,7 @@
 #include <fstream>
 #include <map>
 
+#include "base/units.h"
 #include "fuse/isolated_thread.h"
 #include "fuse/system_call.h"
 #include "layout/ranges.h"
@@ -24,6 +26,8 @@ constexpr int kMaxStoreAttemptCount = 1000;
 constexpr Duration kMaxCallerCpuTime = 20ms;
 // The kernel splits a transfer after this many pages, or parts of pages.
 constexpr uint64_t kRequestPageCount = 256;
+// Of the largest submission queue of io_uring: 32,768 entries of 128 bytes.
+constexpr uint64_t kMaxRingSize = 4 * kMiB;
 
 // Ranges of the caller's addresses, in the order of the bytes that they hold.
 using AddressRanges = std::vector<ByteRange>;
@@ -66,6 +70,22 @@ std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t elem
   return read_memory<Element>(thread_id, {{address, address + element_count * sizeof(Element)}});
 }
 
+bool has_bytes(pid_t thread_id, const AddressRanges& ranges, const Bytes& data) {
+  return !ranges.empty() &&
+         std::ranges::equal(read_memory<char>(thread_id, ranges), std::string_view(data.data(), data.size()));
+}
+
+struct DescriptorMatcher {
+  bool is_transfer_file(uint32_t descriptor) {
+    const auto [entry, is_new] = inode_ids.try_emplace(descriptor);
+    if (is_new) entry->second = read_descriptor_info(transfer.thread_id, descriptor).inode_id;
+    return entry->second == transfer.inode_id;
+  }
+
+  DirectTransfer transfer;
+  std::map<uint32_t, InodeId> inode_ids;  // By descriptor.
+};
+
 // Returns those of the first IOV_MAX operations of an io_submit(2) that write to the transfer's file.
 std::vector<iocb> read_submitted_writes(const DirectTransfer& transfer, const SystemCall& call) {
   AddressRanges ranges;
@@ -73,13 +93,11 @@ std::vector<iocb> read_submitted_writes(const DirectTransfer& transfer, const Sy
   for (const uint64_t address : read_array<uint64_t>(transfer.thread_id, call.arguments[2], count))
     ranges.push_back({address, address + sizeof(iocb)});
   std::vector<iocb> operations = read_memory<iocb>(transfer.thread_id, ranges);
-  std::map<uint32_t, InodeId> inode_ids;  // By descriptor.
+  DescriptorMatcher matcher{transfer};
   std::erase_if(operations, [&](const iocb& operation) {
     if (operation.aio_lio_opcode != IOCB_CMD_PWRITE && operation.aio_lio_opcode != IOCB_CMD_PWRITEV)
       return true;
-    const auto [entry, is_new] = inode_ids.try_emplace(operation.aio_fildes);
-    if (is_new) entry->second = read_descriptor_info(transfer.thread_id, operation.aio_fildes).inode_id;
-    return entry->second != transfer.inode_id;
+    return !matcher.is_transfer_file(operation.aio_fildes);
   });
   return operations;
 }
@@ -127,8 +145,7 @@ bool is_part_of_append(const DirectTransfer& transfer, const Bytes& data, Transf
   return std::ranges::any_of(std::array{uint64_t{0}, total_size - transfer.size}, [&](uint64_t position) {
     const AddressRanges ranges =
         locate_transfer({transfer.thread_id, transfer.inode_id, position, transfer.size}, arguments);
-    return std::ranges::equal(read_memory<char>(transfer.thread_id, ranges),
-                              std::string_view(data.data(), data.size()));
+    return has_bytes(transfer.thread_id, ranges, data);
   });
 }
 
@@ -144,10 +161,16 @@ AddressRanges find_read_buffer(const DirectTransfer& transfer, const SystemCall&
                           call.arguments[2], call.number != SYS_read && call.number != SYS_pread64});
 }
 
-// Returns the writable shared mappings of the files `inode_ids`. The format is that of
-// proc_pid_maps(5).
-RangeList list_shared_mappings(pid_t thread_id, const std::vector<InodeId>& inode_ids) {
-  RangeList ranges;
+struct Mapping {
+  ByteRange addresses;
+  uint64_t offset = 0;
+  InodeId inode_id{};
+  bool is_io_uring = false;
+};
+
+// The format is that of proc_pid_maps(5).
+std::vector<Mapping> read_writable_shared_mappings(pid_t thread_id) {
+  std::vector<Mapping> mappings;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(maps, line);) {
     char* field = nullptr;
@@ -155,10 +178,63 @@ RangeList list_shared_mappings(pid_t thread_id, const std::vector<InodeId>& inod
     const uint64_t end = std::strtoull(field + 1, &field, 16);
     if (field[2] != 'w' || field[4] != 's') continue;
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (std::ranges::count(inode_ids, InodeId{std::strtoull(fields.at(4).c_str(), nullptr, 10)}) > 0)
-      append_range(ranges, {begin, end});
+    mappings.push_back({{begin, end},
+                        std::strtoull(fields.at(2).c_str(), nullptr, 16),
+                        InodeId{std::strtoull(fields.at(4).c_str(), nullptr, 10)},
+                        fields.back() == "anon_inode:[io_uring]"});
+  }
+  return mappings;
+}
+
+// Returns the writable shared mappings of the files `inode_ids`.
+RangeList list_shared_mappings(pid_t thread_id, const std::vector<InodeId>& inode_ids) {
+  RangeList ranges;
+  for (const Mapping& mapping : read_writable_shared_mappings(thread_id)) {
+    if (std::ranges::count(inode_ids, mapping.inode_id) > 0) append_range(ranges, mapping.addresses);
   }
   return ranges;
+}
+
+// Returns the writes in the submission queues of the thread's process. An entry stays there after its
+// submission and completion, until the program reuses it.
+std::vector<io_uring_sqe> read_ring_writes(pid_t thread_id) {
+  std::vector<io_uring_sqe> writes;
+  for (const Mapping& mapping : read_writable_shared_mappings(thread_id)) {
+    if (!mapping.is_io_uring || mapping.offset != IORING_OFF_SQES || mapping.addresses.size() > kMaxRingSize)
+      continue;
+    for (const io_uring_sqe& entry : read_memory<io_uring_sqe>(thread_id, {mapping.addresses})) {
+      if (entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
+          entry.opcode == IORING_OP_WRITE_FIXED)
+        writes.push_back(entry);
+    }
+    if (writes.size() * sizeof(io_uring_sqe) >= kMaxRingSize) break;
+  }
+  return writes;
+}
+
+// If entries with different flags fit the request, the write keeps its offset.
+std::optional<bool> find_ring_append_flag(const DirectTransfer& transfer, const Bytes& data,
+                                          bool is_at_possible_size) {
+  const std::vector<io_uring_sqe> entries = read_ring_writes(transfer.thread_id);
+  const auto has_flag = [](const io_uring_sqe& entry) {
+    return parse_append_flag(entry.rw_flags).has_value();
+  };
+  if (std::ranges::none_of(entries, has_flag)) return std::nullopt;
+  std::optional<bool> result;
+  DescriptorMatcher matcher{transfer};
+  for (const io_uring_sqe& entry : entries) {
+    if ((entry.flags & IOSQE_FIXED_FILE) == 0 && !matcher.is_transfer_file(entry.fd)) continue;
+    const TransferArguments arguments{entry.off, entry.addr, entry.len, entry.opcode == IORING_OP_WRITEV};
+    const std::optional<bool> flag = parse_append_flag(entry.rw_flags);
+    if (flag == true) {
+      if (!result && is_at_possible_size && is_part_of_append(transfer, data, arguments)) result = true;
+    } else if (entry.off == UINT64_MAX
+                   ? is_part_of_append(transfer, data, arguments)
+                   : has_bytes(transfer.thread_id, locate_transfer(transfer, arguments), data)) {
+      return flag;
+    }
+  }
+  return result;
 }
 
 // process_vm_writev(2) also pins the pages, so the bytes are in the file only if they can be read back.
@@ -202,7 +278,8 @@ std::optional<std::pair<uint64_t, uint64_t>> find_rename_paths(const SystemCall&
 
 }  // namespace
 
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, ThreadPool& threads) {
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
+                                           ThreadPool& threads) {
   const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
   if (call.number == SYS_pwritev2) {
     if (const std::optional<bool> flag = parse_append_flag(call.arguments[5]); flag != true) co_return flag;
@@ -213,6 +290,9 @@ Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, 
     };
     co_return co_await threads.run(inspect_call) ? std::optional(true) : std::nullopt;
   }
+  if (call.number == SYS_io_uring_enter)
+    co_return co_await threads.run(
+        std::bind_front(find_ring_append_flag, transfer, data, is_at_possible_size));
   if (call.number != SYS_io_submit) co_return std::nullopt;
   const auto inspect_operations = [transfer, data, call] {
     std::optional<bool> result;

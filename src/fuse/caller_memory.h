@@ -24,8 +24,10 @@ struct DirectTransfer {
 
 // Returns true for a write with RWF_APPEND and false for one with RWF_NOAPPEND, which FUSE does not pass on.
 // Returns nullopt without either, and if the mount may not inspect the thread. The thread may have left the
-// call, unless the write extends the kernel's size, as each append does.
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, ThreadPool& threads);
+// call, unless the write extends the kernel's size, as each append does. `is_at_possible_size` is
+// false if the write's offset rules out an append.
+Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
+                                           ThreadPool& threads);
 
 // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
 //

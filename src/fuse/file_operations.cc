@@ -75,6 +75,8 @@ Task<Status> prepare_change(Request& request, OpenFile& file) {
 Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
   co_await request.get_context().page_cache.prepare_size_reply(
       handle.leased_inode_id, std::max(end_offset, handle.file.get_cached_attributes().size));
+  request.get_context().page_cache.record_possible_sizes(handle.leased_inode_id,
+                                                         {end_offset, end_offset + 1});
   request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset,
                                                      request.get_thread_id());
 }
@@ -159,19 +161,37 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   co_return {};
 }
 
+Task<bool> is_append_request(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
+  // The write of a killed caller fails in the kernel before its handler has ended.
+  const bool is_at_possible_size =
+      context.page_cache.record_write_request(transfer.inode_id,
+                                              {transfer.offset, transfer.offset + transfer.size}) ||
+      !context.abandoned_changes.empty();
+  const std::optional<bool> flag =
+      co_await find_append_flag(transfer, std::move(data), is_at_possible_size, context.notification_threads);
+  const bool is_append = flag.value_or((open_flags & O_APPEND) != 0);
+  if (!is_append || is_at_possible_size) co_return is_append;
+  // The submitter of an asynchronous overwrite does not wait, so its flags may be missed or another call's.
+  const Result<uint64_t> kernel_size = co_await context.refresher.read_kernel_size(transfer.inode_id);
+  co_return !kernel_size || *kernel_size <= transfer.offset;
+}
+
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
+  const DirectTransfer transfer{request.get_thread_id(), handle->leased_inode_id, offset, data.size()};
+  // A failed write does not raise the kernel's size.
+  absl::Cleanup restore_sizes = [&] {
+    request.get_context().page_cache.record_possible_sizes(transfer.inode_id,
+                                                           {0, offset + transfer.size + 1});
+  };
   // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
-  std::optional<std::optional<bool>> append_flag;
+  std::optional<bool> is_append;
   TaskGroup inspection;
   inspection.spawn(
-      store_result(find_append_flag({request.get_thread_id(), handle->leased_inode_id, offset, data.size()},
-                                    data, request.get_context().notification_threads),
-                   append_flag));
+      store_result(is_append_request(request.get_context(), transfer, data, info.flags), is_append));
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
   co_await inspection.join();
-  const bool is_append = append_flag->value_or((info.flags & O_APPEND) != 0);
   RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   const size_t size = data.size();
   if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
@@ -179,10 +199,10 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   request.count_written_bytes(size);
   record_writer(request.get_context(), info.lock_owner, info.fh, handle);
   const Status status = co_await report_save(
-      request, *handle, write_bytes(request, *handle, info.flags, is_append, offset, std::move(data)));
+      request, *handle, write_bytes(request, *handle, info.flags, *is_append, offset, std::move(data)));
   RIDGE_CO_TRY(status);
   handle->has_failed_write = had_failed_write;
-  request.reply(fuse_reply_write, size);
+  if (request.reply(fuse_reply_write, size)) std::move(restore_sizes).Cancel();
   co_return {};
 }
 
@@ -328,6 +348,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
       {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
+  request.get_context().page_cache.record_possible_sizes(handle->leased_inode_id, {range.end, range.end + 1});
   co_return {};
 }
 

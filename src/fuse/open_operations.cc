@@ -121,7 +121,10 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
                                                   file.get_cached_attributes().size)) {
     co_await context.refresher.refresh_inode(inode_id);
   }
-  if (is_truncating) context.refresher.record_truncating_open(inode_id);
+  if (is_truncating) {
+    context.refresher.record_truncating_open(inode_id);
+    context.page_cache.record_possible_sizes(inode_id, {0, 1});
+  }
   register_file(request, std::move(file), lease, info);
   finish_open(context, info.fh, request.reply(fuse_reply_open, &info), lease.has_changed && is_truncating);
   co_return {};

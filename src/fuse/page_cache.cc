@@ -15,6 +15,7 @@ constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
 constexpr Duration kRefreshTimeout = 5s;
 constexpr size_t kMaxReadRangeCount = 256;
+constexpr size_t kMaxSizeRangeCount = 256;
 
 }  // namespace
 
@@ -46,7 +47,30 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   state->has_writable_handle |= is_read_write;
   if (is_read_write && state->has_pages) mapped_inode_ids_.insert(inode_id);
   state->add_thread(thread_id);
+  state->add_possible_size(file.get_cached_attributes().size);
   co_return has_changed;
+}
+
+void PageCache::File::add_possible_sizes(ByteRange sizes) {
+  possible_sizes = unite_ranges(possible_sizes, {sizes});
+  if (possible_sizes.size() > kMaxSizeRangeCount) possible_sizes = fill_gaps(possible_sizes, kMaxFileSize);
+}
+
+void PageCache::record_possible_sizes(InodeId inode_id, ByteRange sizes) {
+  if (const std::shared_ptr<File> file = find_file(inode_id)) file->add_possible_sizes(sizes);
+}
+
+// An append holds the inode's lock from the choice of its offset, so a later one starts after `range`.
+bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return true;
+  RangeList& sizes = file->possible_sizes;
+  const bool may_be_append = !intersect_ranges(sizes, {{range.begin, range.begin + 1}}).empty();
+  if (sizes.front().begin < range.end) {
+    sizes = subtract_ranges(sizes, {{0, range.end}});
+    file->add_possible_size(range.end);
+  }
+  return may_be_append;
 }
 
 void PageCache::File::add_thread(pid_t thread_id) {
@@ -102,6 +126,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
         read->max_replied_size > bounds.maximum) {
       continue;
     }
+    if (bounds.has_padded_page()) state->add_possible_size(end_offset);
     state->has_pages = true;
     if (state->has_writable_handle) mapped_inode_ids_.insert(inode_id);
     state->recently_read_ranges = state->recently_read_ranges.size() < kMaxReadRangeCount
@@ -126,6 +151,7 @@ Task<> PageCache::wait_for_kernel_size(InodeId inode_id, uint64_t size) {
 }
 
 bool PageCache::File::record_replied_size(uint64_t size) {
+  add_possible_size(size);
   for (PageRead& read : reads) {
     read.min_replied_size = std::min(read.min_replied_size, size);
     read.max_replied_size = std::max(read.max_replied_size, size);

@@ -42,6 +42,11 @@ class PageCache final : private ExternalCache {
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
+  // had since the previous write, so that it is no append.
+  bool record_write_request(InodeId inode_id, ByteRange range);
+  // For `sizes` that the kernel may take without one of the calls above.
+  void record_possible_sizes(InodeId inode_id, ByteRange sizes);
   Task<> drop_pages(InodeId inode_id) override;
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
@@ -90,6 +95,8 @@ class PageCache final : private ExternalCache {
   };
   struct File {
     void add_thread(pid_t thread_id);
+    void add_possible_sizes(ByteRange sizes);
+    void add_possible_size(uint64_t size) { add_possible_sizes({size, size + 1}); }
     // Returns true if some cached pages disagree with `size`.
     bool record_replied_size(uint64_t size);
 
@@ -101,6 +108,7 @@ class PageCache final : private ExternalCache {
     bool has_started_page_read = false;
     uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
     RangeList recently_read_ranges;  // Since the last run_write().
+    RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
     std::list<ByteRange> changing_ranges;
     uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
     Condition discard_finished;

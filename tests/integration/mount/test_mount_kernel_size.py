@@ -56,8 +56,8 @@ def test_rwf_append_follows_saved_appends(directories, write_data):
 
 @pytest.mark.parametrize("write_data", [
     write_with_pwritev2, write_with_libaio,
-    pytest.param(write_with_io_uring, marks=pytest.mark.xfail(
-        reason="Known issue: the mount cannot see RWF_APPEND in an io_uring request", strict=True))])
+    pytest.param(write_with_io_uring, marks=pytest.mark.skipif(
+        KERNEL_VERSION < (6, 10), reason="other processes can read a submission queue from Linux 6.10 on"))])
 def test_unsaved_rwf_appends_of_two_mounts_both_land(directories, write_data):
     with open_on_each_mount(directories, os.O_WRONLY) as writers:
         for writer, record in list(zip(writers, (b"a", b"b"))) * 5:
@@ -108,6 +108,26 @@ def test_rwf_noappend_writes_at_its_offset(directories):
     with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND) as writer:
         write_with_pwritev2(writer, b"X", 1, RWF_NOAPPEND)
     assert (directories[1] / "file").read_bytes() == b"aXc"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.parametrize("write_data", [write_with_libaio, write_with_io_uring])
+def test_asynchronous_rwf_noappend_writes_at_its_offset(directories, write_data):
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        os.write(writer, b"--")
+        for record_count in range(1, 11):
+            write_data(writer, b"record", 0)
+            write_data(writer, b"%02d" % record_count, 0, RWF_NOAPPEND)
+    assert (directories[1] / "file").read_bytes() == b"10" + b"record" * 10
+
+
+def test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes(directories):
+    (directories[0] / "file").write_bytes(b"....")
+    with open_descriptor(directories[0] / "file", os.O_WRONLY) as writer:
+        for _ in range(20):
+            run_libaio_request(IOCB_CMD_PWRITE, writer, bytearray(b"same"), 0,
+                               after_submission=lambda: os.pwritev(writer, [b"same"], 0, os.RWF_APPEND))
+    assert (directories[1] / "file").read_bytes() == b"same" * 21
 
 
 @pytest.mark.parametrize("write_data", [write_with_libaio, write_with_io_uring])

@@ -13,14 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import make_command, wait_until
-from kernel_reads import run_libaio_request
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
+from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range,
                            is_mounted, mount_in_foreground, open_descriptor, pause_processes, requires_root,
                            start_python)
 
-IOCB_CMD_PWRITE = 1
-RWF_NOAPPEND = 0x20
 MIB = 1 << 20
 # Arguments: the lock file, the flock operation, and the file that the lock guards.
 LOCK_HOLDER_SCRIPT = """
@@ -53,18 +50,6 @@ def mount_in_pid_namespace(cluster, mount_point):
         finally:
             subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True)
             process.kill()
-
-
-@mark_known_issue("the mount cannot see RWF_NOAPPEND in an asynchronous write", is_deterministic=False)
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
-def test_asynchronous_rwf_noappend_writes_at_its_offset(directories):
-    path = directories[0] / "file"
-    path.write_bytes(b"a" * 4096)
-    with (open_descriptor(path, os.O_WRONLY | os.O_APPEND | os.O_DIRECT) as writer,
-          mmap.mmap(-1, 4096) as buffer):
-        for _ in range(20):
-            assert run_libaio_request(IOCB_CMD_PWRITE, writer, buffer, 0, RWF_NOAPPEND) == 4096
-    check_outcome((directories[1] / "file").stat().st_size, 4096)
 
 
 @mark_known_issue("callers outside the mount's PID namespace can both win a rename", is_deterministic=False)

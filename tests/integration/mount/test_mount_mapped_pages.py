@@ -110,26 +110,28 @@ def test_read_into_a_mapping_is_saved(directories, read_block):
     assert is_equal
 
 
-def test_failed_read_into_a_locked_page_does_not_block_the_mount(start_cluster, mount_point, tmp_path):
+def test_failed_read_into_a_locked_page_does_not_block_the_mount(start_cluster, shared_cluster, directories,
+                                                                 mount_point, tmp_path):
     """The page belongs to a second mount, so that its resumption ends a failed run's wait."""
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/input", bytes(range(256)) * 4096)
     directory = cluster.mount("--log-file", tmp_path / "log", "--unavailable-timeout", "2s")
-    page_owner = mount_in_foreground(cluster, mount_point)
+    page_owner = mount_in_foreground(shared_cluster, mount_point)
+    mapped_path = mount_point / directories[0].name / "output"
     cluster.run_local("kill", "storage-0")
 
     def lock_page_and_call_mount():
         with ThreadPoolExecutor(1) as pool, pause_processes(page_owner.pid):
             print(file=mapper.stdin, flush=True)
-            wait_until(lambda: "writeback" in Path(f"/proc/{mapper.pid}/wchan").read_text(),
+            channel_path = Path(f"/proc/{mapper.pid}/wchan")
+            wait_until(lambda: channel_path.read_text().startswith(("folio_", "fuse_")),
                        "an invalidation has locked the page")
             wait_until(lambda: "a request of thread" in (tmp_path / "log").read_text(), "the read has failed")
             assert pool.submit(os.listdir, directory).result(30)
-        cluster.run_local("start", "storage-0")
 
     with (open_descriptor(directory / "input", os.O_RDONLY | os.O_DIRECT) as source,
-          map_new_file(mount_point / "output", mmap.PAGESIZE) as mapping,
-          start_python(MAP_ONCE, mount_point / "output") as mapper):
+          map_new_file(mapped_path, mmap.PAGESIZE) as mapping,
+          start_python(MAP_ONCE, mapped_path) as mapper):
         mapper.stdout.readline()
         with expect_error(errno.EIO):
             run_libaio_request(IOCB_CMD_PREAD, source, mapping, 0, after_submission=lock_page_and_call_mount)
