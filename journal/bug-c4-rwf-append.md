@@ -7,10 +7,23 @@ Found by a model that did not write the code. Two mounts appended with `pwritev2
 **Fix.** The mount reads each write's system call, and the flags of `pwritev2` and `io_submit`, including RWF_NOAPPEND.
 The content lease (C3) puts an io_uring append after all saves that have returned.
 
-Open: an io_uring append can overwrite an unsaved one. Its request equals that of a positional write at the end of the
-file, so an error would fail ordinary writers of a shared file.
+An io_uring entry stays in the program's submission queue until it is reused, so the mount looks there for an entry with the
+request's file and bytes. A matching positional entry wins over an append.
 
-**Test.** `test_rwf_append_follows_saved_appends`, `test_unsaved_rwf_appends_of_two_mounts_both_land`; the io_uring case
-of the second is expected to fail.
+The submitter of an asynchronous overwrite does not wait, so its flags cannot be read. But an append starts at the kernel's size. The
+mount keeps the set of sizes that the kernel can have had since the previous write. A write at any other offset, below the kernel's
+present size, is no append. Both conditions are required, so that a gap in that set does not turn `O_APPEND` into an overwrite.
+
+**Open.**
+
+- RWF_APPEND of a caller that the mount may not inspect. `fuse_write_flags` omits IOCB_APPEND, so the request equals that of
+  `pwrite` at the end of the file, and `fuse_dio_wr_exclusive_lock` takes the same lock for both. If another mount saves those
+  bytes first, one must move and the other must overwrite. An error would fail two ranks that write the same header of a new file.
+- An asynchronous overwrite exactly at an earlier size. That its caller does not wait proves nothing: `fuse_direct_IO` reads the size
+  a second time, so an append does not wait either if a refresh falls between the two reads.
+
+**Test.** In `test_mount_kernel_size.py`, the tests with `rwf` in their names and
+`test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes`. The README names the expected failures.
 
 **Cost.** One read of /proc for each write. A 4 KiB write took 36 to 37 us, against 28 to 37 us, at a load of 70.
+An io_uring write also reads the caller's mappings and submission queues; not measured.

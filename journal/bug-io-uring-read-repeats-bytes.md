@@ -17,8 +17,7 @@ mapping locks pages, so a helper thread sends it.
 
 **Rejected.** Keeping the flag off and answering the repeated read with zero bytes: above 1 MiB its request equals that of a program which reads the file again.
 
-**Open.** A libaio read into a shared mapping can be lost again, as in 0.3.0. An asynchronous write can miss RWF_NOAPPEND. An asynchronous overwrite can still take
-the flag of a concurrent append to the same file that has the same bytes, or three or more requests.
+**Open.** A libaio read into a shared mapping can be lost again, as in 0.3.0.
 
 **Test.** `test_asynchronous_read_returns_the_saved_bytes`, `test_append_of_several_requests_keeps_its_order`,
 `test_asynchronous_write_does_not_take_the_flags_of_the_next_call`.

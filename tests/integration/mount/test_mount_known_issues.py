@@ -13,11 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import make_command, wait_until
+from kernel_reads import IOCB_CMD_PWRITE, run_libaio_request
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range,
+from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
                            is_mounted, mount_in_foreground, open_descriptor, pause_processes, requires_root,
                            start_python)
 
+RWF_NOAPPEND = 0x20
 MIB = 1 << 20
 # Arguments: the lock file, the flock operation, and the file that the lock guards.
 LOCK_HOLDER_SCRIPT = """
@@ -112,6 +114,28 @@ def test_lost_lock_fences_a_process_outside_the_pid_namespace(start_cluster, tmp
     cluster = start_cluster(storage_count=2)
     with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount_pid:
         check_lost_lock_guards_file(mount_pid, tmp_path / "mount", cluster.mount(), fcntl.LOCK_EX)
+
+
+@mark_known_issue("an asynchronous RWF_NOAPPEND write at an earlier size is appended", is_deterministic=False)
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_asynchronous_rwf_noappend_overwrites_another_mounts_append(directories):
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        (directories[1] / "file").write_bytes(b"old")
+        run_libaio_request(IOCB_CMD_PWRITE, writer, bytearray(b"new"), 0, RWF_NOAPPEND)
+    check_outcome((directories[1] / "file").read_bytes(), b"new")
+
+
+@mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace")
+@requires_root
+def test_rwf_append_outside_the_pid_namespace_overwrites_nothing(shared_cluster, directories, tmp_path):
+    path = tmp_path / "mount" / directories[0].name / "file"
+    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount"),
+          open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer,
+          open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as other_writer):
+        for _ in range(5):
+            os.pwritev(writer, [b"a"], 0, os.RWF_APPEND)
+            os.write(other_writer, b"b")
+    check_outcome(bytes(sorted((directories[0] / "file").read_bytes())), b"aaaaabbbbb")
 
 
 def test_incremental_backup_sees_a_later_save(directories):
