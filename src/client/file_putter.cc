@@ -167,7 +167,7 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
                     co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source));
     auto commit =
         remote_inode_id
-            ? commit_by_inode(credentials, *remote_inode_id, source.size, std::move(chunks), options)
+            ? commit_by_inode(credentials, link, *remote_inode_id, source.size, std::move(chunks), options)
             : commit_by_name(credentials, link, source.size, std::move(chunks), options);
     Result<InodeReply> reply = co_await commit;
     if (reply && reply->is_written) co_return reply;
@@ -227,13 +227,14 @@ Task<Result<InodeReply>> FilePutter::commit_by_name(const Credentials& credentia
                                     std::move(chunks));
 }
 
-Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credentials, InodeId inode_id,
-                                                     uint64_t size, StoredChunks chunks,
+Task<Result<InodeReply>> FilePutter::commit_by_inode(const Credentials& credentials, const Link& link,
+                                                     InodeId inode_id, uint64_t size, StoredChunks chunks,
                                                      const PutOptions& options) {
   CommitWriteRequest request{.header = {credentials},
                              .inode_id = inode_id,
                              .write = {.should_truncate = true, .minimum_size = size},
-                             .modification_time = options.modification_time};
+                             .modification_time = options.modification_time,
+                             .required_link = link};
   RIDGE_CO_ASSIGN(ChangeContentsReply reply,
                   co_await context_.write_path.commit(std::move(request), std::move(chunks)));
   co_return InodeReply{.attributes = reply.attributes, .layout = std::move(reply.layout), .is_written = true};

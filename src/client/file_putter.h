@@ -30,8 +30,8 @@ class FilePutter {
                                           const FileSource& source);
   Task<Result<InodeReply>> commit_by_name(const Credentials& credentials, const Link& link, uint64_t size,
                                           StoredChunks chunks, const PutOptions& options);
-  Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, InodeId inode_id, uint64_t size,
-                                           StoredChunks chunks, const PutOptions& options);
+  Task<Result<InodeReply>> commit_by_inode(const Credentials& credentials, const Link& link, InodeId inode_id,
+                                           uint64_t size, StoredChunks chunks, const PutOptions& options);
   Task<Result<InodeReply>> store_and_commit(const Credentials& credentials, const Link& link,
                                             const FileSource& source, const PutOptions& options,
                                             const FileLayout& layout);

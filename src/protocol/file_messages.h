@@ -80,6 +80,7 @@ struct CommitWriteRequest {
   // When the application made a buffered write. The shard ignores a time that is far from its own, or before
   // another session's read of the file.
   std::optional<WallTime> write_time;
+  std::optional<Link> required_link;  // For a put: kStaleHandle unless the inode still has this name.
 };
 
 // Sets the times of `file`, an inode or its attributes. Both change even if the writer's clock is behind.

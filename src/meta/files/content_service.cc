@@ -312,6 +312,10 @@ Task<Result<GetGrantStatesReply>> ContentService::get_grant_states(const Identit
 Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context,
                                                          CommitWriteRequest& request) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+  if (request.required_link && std::ranges::count(inode.links, *request.required_link) == 0) {
+    return make_error(ErrorCode::kStaleHandle, "{} was renamed or removed during the put",
+                      quote_name(request.required_link->name));
+  }
   const FileLayout& layout = inode.contents.layout;
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;

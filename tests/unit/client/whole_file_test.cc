@@ -77,15 +77,40 @@ SIMULATION_TEST_F(WholeFile, ObeysCreateMode) {
   EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, link), "3"));
 }
 
+Task<Result<InodeId>> make_directory_on_other_shard(NamespaceClient& names) {
+  for (int index = 0;; ++index) {
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await names.make_directory({}, kRootInode, std::to_string(index), 0755));
+    if (get_shard_id(reply.attributes.inode_id) != get_shard_id(kRootInode))
+      co_return reply.attributes.inode_id;
+  }
+}
+
+// A put reads its source again once it knows that the inode is on another shard.
+Task<Result<ByteChain>> rename_at_second_read(NamespaceClient* names, Link link, int* read_count,
+                                              ByteRange /*range*/) {
+  if (++*read_count == 2) RIDGE_CO_TRY(co_await names->rename({}, link, {link.directory_id, "renamed"}));
+  co_return to_chain("new");
+}
+
+SIMULATION_TEST_F(WholeFile, KeepsFileOfAnotherShardThatIsRenamedDuringThePut) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = other_client->get_namespace();
+  CO_ASSERT_ASSIGN(const InodeId directory_id, co_await make_directory_on_other_shard(names));
+  const Link link{directory_id, "a"};
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
+  CO_ASSERT_OK(co_await names.rename(root_user, in_root("a"), link));
+  int read_count = 0;
+  const FileSource source{3, std::bind_front(rename_at_second_read, &names, link, &read_count)};
+  CO_ASSERT_OK(co_await client->put_file(root_user, link, source));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, link), "new"));
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, Link{directory_id, "renamed"}), "old"));
+}
+
 SIMULATION_TEST_F(WholeFile, OverwritesFileOfAnotherShard) {
   CO_ASSERT_OK(co_await start());
   NamespaceClient& names = client->get_namespace();
-  InodeId directory_id = kRootInode;
-  for (int index = 0; get_shard_id(directory_id) == get_shard_id(kRootInode); ++index) {
-    CO_ASSERT_ASSIGN(const InodeReply reply,
-                     co_await names.make_directory(root_user, kRootInode, std::to_string(index), 0755));
-    directory_id = reply.attributes.inode_id;
-  }
+  CO_ASSERT_ASSIGN(const InodeId directory_id, co_await make_directory_on_other_shard(names));
   const Link moved_link{directory_id, "a"};
   CO_ASSERT_ASSIGN(const Attributes first,
                    co_await client->put_file(root_user, in_root("a"), to_chain("the first")));
