@@ -322,6 +322,8 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
   int failed_count = 0;
   for (int attempt_count = 0; snapshot; ++attempt_count) {
     ResyncPlan plan = make_plan(task, *snapshot);
+    // Both the plan and its explanation visit all ranges of a degraded chunk once for each layer.
+    if (plan.empty() && snapshot->chunk.flags.is_degraded) co_await yield_now();
     outcome.failure = plan.empty() ? explain_empty_plan(task) : check_sources(*snapshot, plan);
     if (plan.empty() || outcome.failure) break;
     if (attempt_count == kMaxAttemptCount) {
