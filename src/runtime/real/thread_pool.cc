@@ -1,5 +1,6 @@
 #include "runtime/real/thread_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -41,8 +42,13 @@ void ThreadPool::submit(absl::AnyInvocable<void()> function, std::shared_ptr<Eve
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  threads_.emplace_back(&ThreadPool::run_jobs, this);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
+  try {
+    threads_.emplace_back(&ThreadPool::run_jobs, this);
+  } catch (const std::system_error&) {
+    std::unique_lock lock(mutex_);
+    if (threads_.empty()) run_next_job(lock);
+  }
 }
 
 void ThreadPool::poll_for_job(std::unique_lock<std::mutex>& lock) {
@@ -64,19 +70,23 @@ void ThreadPool::run_jobs() {
     poll_for_job(lock);
     job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (is_stopping_) return;
-    Job job = std::move(jobs_.front());
-    jobs_.pop_front();
-    ++running_job_count_;
-    lock.unlock();
-    job.function();
-    lock.lock();
-    --running_job_count_;
-    lock.unlock();
-    // The job moves back, so that its captures and an unclaimed result are destroyed on the loop thread.
-    if (RealRuntime* const runtime = job.runtime)
-      runtime->post([job = std::move(job)] { job.finished->set(); });
-    lock.lock();
+    run_next_job(lock);
   }
+}
+
+void ThreadPool::run_next_job(std::unique_lock<std::mutex>& lock) {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  ++running_job_count_;
+  lock.unlock();
+  job.function();
+  lock.lock();
+  --running_job_count_;
+  lock.unlock();
+  // The job moves back, so that its captures and an unclaimed result are destroyed on the loop thread.
+  if (RealRuntime* const runtime = job.runtime)
+    runtime->post([job = std::move(job)] { job.finished->set(); });
+  lock.lock();
 }
 
 }  // namespace ridge

@@ -19,7 +19,8 @@ namespace ridge {
 class RealRuntime;
 
 // Runs blocking functions for the coroutines of one RealRuntime. Threads start on demand, with all signals
-// blocked. The destructor drops the queued functions and waits for the running ones.
+// blocked. The destructor drops the queued functions and waits for the running ones. If the process cannot
+// start another thread, the existing ones run the function, or the caller if there is none.
 class ThreadPool {
  public:
   // A thread that runs out of jobs polls for `poll_time` before it sleeps, which saves the loop its wake-up.
@@ -61,6 +62,7 @@ class ThreadPool {
 
   void submit(absl::AnyInvocable<void()> function, std::shared_ptr<Event> finished);
   void run_jobs();
+  void run_next_job(std::unique_lock<std::mutex>& lock);
   void poll_for_job(std::unique_lock<std::mutex>& lock);
 
   size_t max_thread_count_;

@@ -1,0 +1,16 @@
+# A program aborted at its limit of threads or of address space
+
+**Found by:** a model that did not write the code.
+
+**Symptom:** under RLIMIT_AS, a get through the library and `ridge cp -r` ended with SIGABRT.
+
+**Cause:** thread pools start threads on demand, and nothing caught the failure.
+
+**Fix:** the pool's other threads run the job, or the caller if it has none.
+
+**Still open:** this was not enough for RLIMIT_AS. The same get now ends with `std::bad_alloc` on the event loop. No coroutine passes
+an exception on, and their state is not written to survive one, so catching it could give a wrong answer instead of a crash.
+
+**Test:** `test_resource_limits.py`. Its first test failed before, and the second is expected to fail.
+
+**Cost:** at the limit, a blocking job can delay the event loop.

@@ -1,0 +1,40 @@
+"""Commands in a process that cannot start a thread, or allocate memory."""
+
+import resource
+import subprocess
+
+import pytest
+from file_trees import CHUNK_SIZE, make_bytes, read_files, write_files
+from harness import IS_SANITIZED
+from known_issues import check_outcome, mark_known_issue
+
+
+def prevent_new_threads():
+    """A thread's stack has the size of RLIMIT_STACK, and this one exceeds the address space."""
+    resource.setrlimit(resource.RLIMIT_STACK, (1 << 60, resource.RLIM_INFINITY))
+
+
+@pytest.mark.skipif(IS_SANITIZED or resource.getrlimit(resource.RLIMIT_STACK)[1] != resource.RLIM_INFINITY,
+                    reason="RLIMIT_STACK cannot be raised")
+def test_tree_is_copied_without_helper_threads(shared_cluster, store_directory, tmp_path):
+    write_files(tmp_path / "source", 20)
+    (tmp_path / "source/large").write_bytes(make_bytes(2 * CHUNK_SIZE))
+    for paths in ((tmp_path / "source", f"ridge:{store_directory}/tree"),
+                  (f"ridge:{store_directory}/tree", tmp_path / "copy")):
+        assert shared_cluster.spawn("cp", "-r", *paths, preexec_fn=prevent_new_threads).wait() == 0
+    assert read_files(tmp_path / "copy") == read_files(tmp_path / "source")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+@mark_known_issue("an exception in a coroutine ends the process")
+def test_failed_allocation_is_an_error(shared_cluster, store_directory):
+    shared_cluster.write_file(f"{store_directory}/small", b"\n")
+    shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
+    process = shared_cluster.spawn("cat", "--files-from", "-", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                   bufsize=0)
+    process.stdin.write(f"ridge:{store_directory}/small\n".encode())
+    assert process.stdout.readline() == b"\n"
+    for limit in (resource.RLIMIT_CORE, resource.RLIMIT_AS):
+        resource.prlimit(process.pid, limit, (0, 0))
+    process.communicate(f"ridge:{store_directory}/large\n".encode())
+    check_outcome(process.returncode, 1)
