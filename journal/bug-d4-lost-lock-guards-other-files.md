@@ -7,18 +7,19 @@ and the next reader rolled back another writer's commits.
 
 **Cause.** The fence covered only the locked inode.
 
-**Fix.** The changes of a process with an exclusive lock, and of its descendants, carry that lock's session incarnation. The lock's shard
-checks it in the committing transaction. For another shard the client asks the lock's shard first, and the change requires the other shard's incarnation
-from before that answer. Fencing the whole mount would let one idle lock holder stop all its users.
+**Fix.** The changes of a process with a lock, and of its descendants, carry that lock's session incarnation. The lock's shard
+checks it in the committing transaction. Another shard asks the lock's shard, which renews the session, and uses that answer for a third of the
+session timeout. Fencing the whole mount would let one idle lock holder stop all its users. Only the callers outside the mount's PID namespace are
+fenced together, because nothing tells them apart.
 
-Not covered: holders of shared locks, callers outside the mount's PID namespace, and a change to another shard that is checked and then
-delayed until the lock's session has expired but that shard's has not.
+The first fix left out shared locks and those callers. It also had the client ask the lock's shard, so a change that was delayed after that answer
+still took effect. The check of another shard still assumes that its leader's clock does not stop for 20 s.
 
-**Test.** `test_mount_lost_locks.py`, `LockFencing.RefusesTheBufferedWritesOfTheHolderToAnotherFile`.
+**Test.** `test_mount_lost_locks.py`, `LockFencing.RefusesTheBufferedWritesOfTheHolderToAnotherFile`,
+`Sessions.DelayedChangeIsRefusedAfterTheLockOnAnotherShardIsLost`, and the planted bug `lock-fence-ignores-other-shards`.
 
-**Cost.** A lock holder that changes other files asks each shard involved once a second, and so waits while a lock's shard is down. Each exclusive
-lock reads /proc. Not measured.
+**Cost.** A lock holder's changes to other files wait while the lock's shard is down. Each lock reads /proc. A reader that has lost a shared lock
+cannot write its output either. Not measured.
 
 **A test that expected the old behaviour.** `test_paused_mount_cannot_write_after_it_lost_its_lock` expected a write to another file, made under
-the lock, to be saved after the pause. That is the write which this fix refuses. The test now makes it before the lock, and
-unlinks its open file during the pause, because an expired session [retains the files unlinked earlier](bug-m3-pause-deletes-unlinked-files.md).
+the lock, to be saved after the pause. That is the write which this fix refuses. The test now makes it before the lock.

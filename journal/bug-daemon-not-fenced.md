@@ -9,9 +9,10 @@ Found by a model that did not write the code.
 **Fix.** An exit closes the locked descriptor before the children get their new parent. That close copies the fence to them. A write-back also
 takes the fences of the last thread that read a page, because the thread that opened the file may have ended.
 
-**Open.** In a parent with several threads only the last to exit closes the descriptors, and the kernel may have reparented the children by then.
-The attempt, to read the children of all its threads, cannot find those. This race is known from reading only: the test has not hit it.
+In a parent with several threads only the last to exit closes the descriptors, and the kernel may have reparented the children by then. Reading the
+children of all its threads cannot find those. Their new parent is an ancestor, so the close also fences the ancestors' children that have the file open
+and are not older than the exiting process. No test has hit this race. The case `sibling` builds its state with `CLONE_PARENT`.
 
-**Test.** `test_daemon_that_lost_an_inherited_lock_is_fenced`, whose case `threads` may fail.
+**Test.** `test_daemon_that_lost_an_inherited_lock_is_fenced`.
 
-**Cost.** A close of a descriptor with a `flock` or OFD lock reads /proc. Not measured.
+**Cost.** A close of a descriptor with a `flock` or OFD lock reads /proc, and at an exit one file for each child of an ancestor. Not measured.

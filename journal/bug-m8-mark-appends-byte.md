@@ -10,6 +10,9 @@ It was a documented limit.
 The byte is still appended if all failed bytes lie inside such an entry. A bounded history cannot decide that case: marking the bytes could destroy a
 confirmed save, and marking nothing hides the failure.
 
-**Test.** `FailedSave.MarksItsOwnBytesAfterMany...`. `test_late_mark_keeps_the_size` is expected to fail.
+The leader also keeps the generation of each extent in its memory, for a file that is saved while another session has it open. That decides every
+mark, unless the leader has changed since, or all such files together have over 262,144 extents. Storing the extents would add an unbounded set of keys to each shared file.
 
-**Cost.** None known.
+**Test.** `FailedSave.MarksItsOwnBytesAfterMany...` and `test_late_mark_keeps_the_size`, whose case with a failover is expected to fail.
+
+**Cost.** Up to about 8 MiB of memory for each shard.

@@ -6,5 +6,4 @@ Found by a model that did not write the code. The causes are from reading it. Th
 | --- | --- | --- |
 | Deleted segment files count as good copies | The probe of a disk opens no segment | Let it open one live segment |
 | The only disk of a running server is not named when it dies | `list_failed_disks` skips a server without a target that is up | Use the server's own liveness |
-| `chmod` ends a user key's reads of an open file | The shard checks the mode for each read. Since `chmod` drops pages, mappings are affected too | Let the capability of the open authorize reads |
 | `lstat` of a symbolic link that is being replaced reports 0 links | The mount reports the last attributes of an unlinked link, where it used to give ESTALE | |

@@ -59,6 +59,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // A write-back does not say which mapping was stored into. So any caller with a mapping can report the
   // failed save of such bytes, which are marked only if none of them does.
   void record_mapping(const Caller& caller);
+  bool has_mapping(const Caller& caller) const { return mapping_caller_ids_.contains(caller.id); }
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
   bool has_unreported_failure(const Caller& caller) const;
   // Returns the last failed save since the caller was added.

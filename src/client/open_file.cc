@@ -242,8 +242,13 @@ Task<> OpenFile::mark_unsaved_bytes() {
   co_await handle_->writer->flush();
 }
 
+bool OpenFile::may_have_unrecorded_mapping() const {
+  return is_writable() && (handle_->access & kReadAccess) != 0 &&
+         !handle_->writer->has_mapping(handle_->caller);
+}
+
 void OpenFile::record_mapping() {
-  if (is_writable() && (handle_->access & kReadAccess) != 0) handle_->writer->record_mapping(handle_->caller);
+  if (may_have_unrecorded_mapping()) handle_->writer->record_mapping(handle_->caller);
 }
 
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }

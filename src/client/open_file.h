@@ -85,6 +85,8 @@ class OpenFile {
   // Declares that the handle may have a writable shared mapping, so that it can report a failed save of bytes
   // with WriteSource::kMapping, whichever handle wrote them. It has no effect without O_RDWR.
   void record_mapping();
+  // False if record_mapping() would change nothing.
+  bool may_have_unrecorded_mapping() const;
   // Declares that no later result reaches the application, so that each failed save is marked as lost.
   void stop_reporting();
   // Syncs a writable handle, and ends its O_TRUNC. Afterwards only get_inode_id() and get_cached_attributes()

@@ -176,6 +176,7 @@ class ClusterConnection::Implementation {
     RIDGE_CO_ASSIGN(GetMapReply reply, decode_message<GetMapReply>(co_await call_shard(
                                            kRootShard, GetMapRequest::kMethod, encode_message(request),
                                            max_wait + timeout, call_options)));
+    root_wall_time_s_ = reply.wall_time_s;
     // The changes since an older epoch also apply to a map that another fetch has advanced meanwhile.
     if (reply.changes.epoch <= map_->epoch && map_->epoch > 0) co_return {};
     RIDGE_CO_ASSIGN(ClusterMap map, apply_map_changes(*map_, std::move(reply.changes)));
@@ -215,6 +216,7 @@ class ClusterConnection::Implementation {
   RunningClock clock_;
   ClusterSettings settings_;
   std::vector<uint64_t> revoked_key_ids_;
+  uint64_t root_wall_time_s_ = 0;
   Condition map_changed_;
   std::vector<std::unique_ptr<LeaderLocator>> locators_;
 
@@ -255,6 +257,7 @@ const std::vector<uint64_t>& ClusterConnection::get_revoked_key_ids() const {
 bool ClusterConnection::has_root_leader() const {
   return implementation_->get_locator(kRootShard).get_leader().has_value();
 }
+uint64_t ClusterConnection::get_root_wall_time_s() const { return implementation_->root_wall_time_s_; }
 RpcClient& ClusterConnection::get_rpc_client() { return implementation_->client_; }
 Task<Status> ClusterConnection::refresh_map() { return implementation_->refresh_map(); }
 

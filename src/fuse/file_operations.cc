@@ -11,7 +11,6 @@ namespace {
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
 // The messages of a larger file cost little beside its bytes.
 constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
-constexpr Duration kMappingSearchTimeout = 2s;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
@@ -22,8 +21,8 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   const auto handle = get_handle(request, info.fh);
   // Only direct reads have a lock owner.
   if (info.lock_owner == 0) {
-    handle->file.record_mapping();
     handle->faulting_thread_id = request.get_thread_id();
+    co_await record_page_read(request, *handle);
   } else {
     request.mark_as_direct_read();
   }
@@ -110,18 +109,6 @@ void assign_copies_to_owner(const Request& request, uint64_t owner_id) {
   for (auto entry = destinations.lower_bound({process_id, 0});
        entry != destinations.end() && entry->first == process_id; entry = destinations.erase(entry))
     record_writer(request.get_context(), owner_id, entry->second, get_handle(request, entry->second));
-}
-
-Task<> record_mapped_handles(MountContext& context, InodeId inode_id, std::shared_ptr<Event> finished) {
-  std::vector<std::shared_ptr<FileHandle>> handles;
-  for (const auto& [handle_id, handle] : context.files.get_entries()) {
-    if (handle->file.get_inode_id() == inode_id && handle->file.is_writable()) handles.push_back(handle);
-  }
-  for (const auto& handle : handles) {
-    const auto is_mapped = std::bind_front(has_writable_shared_mapping, handle->opening_thread_id, inode_id);
-    if (co_await context.notification_threads.run(is_mapped)) handle->file.record_mapping();
-  }
-  finished->set();
 }
 
 // A drop of the pages waits for this request, so it must not wait for one.
@@ -296,7 +283,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
   assign_copies_to_owner(request, owner_id);
-  extend_lock_fences(request, *handle, handle_id, owner_id);
+  co_await extend_lock_fences(request, *handle, handle_id, owner_id);
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
@@ -366,14 +353,6 @@ Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset,
 }
 
 }  // namespace
-
-// The client may outlive `context`, so only a task of `context` uses it after a suspension.
-Task<> search_mappings(MountContext& context, InodeId inode_id) {
-  if (!context.page_cache.has_written_pages(inode_id)) co_return;
-  const auto finished = std::make_shared<Event>();
-  context.background_tasks.spawn(record_mapped_handles(context, inode_id, finished));
-  co_await finished->wait_until(get_time() + kMappingSearchTimeout);
-}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,

@@ -60,7 +60,6 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
 
 std::vector<pid_t> list_fenced_processes(const Request& request, const FileHandle& handle,
                                          const FileLock& lock) {
-  if (lock.mode != LockMode::kExclusive) return {};
   std::vector<pid_t> process_ids = read_lineage(request.get_thread_id(), 1);
   // `flock 9` locks the descriptor for the shell that opened it.
   if (lock.kind == LockKind::kFlock && handle.opening_thread_id != request.get_thread_id())
@@ -118,14 +117,17 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-void extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
-                        uint64_t owner_id) {
+Task<> extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
+                          uint64_t owner_id) {
   LockTable& locks = request.get_context().locks;
   const InodeId inode_id = handle.file.get_inode_id();
-  if (!locks.has_fences() || !locks.has_other_holder(inode_id, handle_id, owner_id)) return;
-  const std::vector<pid_t> child_ids = read_child_ids(request.get_thread_id());
-  if (!child_ids.empty())
-    locks.extend_fences(inode_id, handle_id, read_lineage(request.get_thread_id()), child_ids);
+  if (!locks.has_fences() || !locks.has_other_holder(inode_id, handle_id, owner_id)) co_return;
+  const pid_t thread_id = request.get_thread_id();
+  std::vector<pid_t> child_ids = read_child_ids(thread_id);
+  const std::vector<pid_t> reparented_ids =
+      co_await find_reparented_children(thread_id, inode_id, request.get_context().notification_threads);
+  child_ids.insert(child_ids.end(), reparented_ids.begin(), reparented_ids.end());
+  if (!child_ids.empty()) locks.extend_fences(inode_id, handle_id, read_lineage(thread_id), child_ids);
 }
 
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {

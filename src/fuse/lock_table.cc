@@ -32,7 +32,7 @@ class LockTable::OwnerReference {
   OwnerReference(const OwnerReference&) = delete;
   ~OwnerReference() {
     Owner& owner = entry_->second;
-    if (owner.exclusive_ranges.empty()) {
+    if (std::ranges::all_of(owner.ranges_by_handle, [](const auto& entry) { return entry.second.empty(); })) {
       while (!owner.fences.empty()) table_.remove_fence(owner, *owner.fences.begin());
     }
     if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
@@ -74,8 +74,8 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
   if (status && !is_abandoned()) {
     owner->remove_ranges(ranges);
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
-    if (lock.mode != LockMode::kExclusive) co_return {};
-    owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
+    if (lock.mode == LockMode::kExclusive)
+      owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
     for (const pid_t process_id : process_ids)
       add_fence(*owner, {process_id, names_.get_lock_fence(inode_id)});
     co_return {};

@@ -22,7 +22,7 @@ class LockTable {
 
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
-  // `process_ids` are the processes that an exclusive lock fences.
+  // `process_ids` are the processes that the lock fences.
   Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, std::vector<pid_t> process_ids,
                         std::function<bool()> is_abandoned);
   Task<Status> unlock_range(InodeId inode_id, FileLock lock);
@@ -44,7 +44,7 @@ class LockTable {
   void extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
                      std::span<const pid_t> child_ids);
   bool has_fences() const { return !fence_counts_.empty(); }
-  // Returns the distinct fences of the exclusive locks of the processes.
+  // Returns the distinct fences of the locks of the processes.
   std::vector<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
 
  private:
@@ -66,7 +66,7 @@ class LockTable {
     absl::btree_map<uint64_t, RangeList>
         ranges_by_handle;  // Disjoint. A failed request leaves an empty list.
     RangeList exclusive_ranges;
-    absl::btree_set<ProcessFence> fences;   // Cleared with the last exclusive range.
+    absl::btree_set<ProcessFence> fences;   // Cleared with the last locked range.
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
     bool is_retrying = false;
     uint32_t reference_count = 0;

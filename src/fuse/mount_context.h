@@ -116,6 +116,7 @@ struct MountContext {
   bool has_default_permissions = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
+  absl::btree_set<std::pair<InodeId, uint64_t>> read_write_handle_ids;  // Those of `files` with O_RDWR.
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.

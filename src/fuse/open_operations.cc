@@ -23,6 +23,7 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
   info.fh = context.files.add(handle);
+  if ((info.flags & O_ACCMODE) == O_RDWR) context.read_write_handle_ids.emplace(lease.inode_id, info.fh);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
 }
@@ -241,6 +242,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
 
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
+  context.read_write_handle_ids.erase({handle->leased_inode_id, handle_id});
   context.page_cache.remove_file(handle->leased_inode_id);
   return handle;
 }

@@ -20,11 +20,13 @@ std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t hand
 
 // For Client::set_mapping_search(): finds the handles whose opening processes have the file mapped.
 Task<> search_mappings(MountContext& context, InodeId inode_id);
+// The same before the kernel gets pages through `handle`, which counts as mapped unless they are spliced.
+Task<> record_page_read(const Request& request, FileHandle& handle);
 
 // For a close of a descriptor of the handle. Its locks stay with the children of the thread's process, which
 // have another parent once that process has exited.
-void extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
-                        uint64_t owner_id);
+Task<> extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
+                          uint64_t owner_id);
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients

@@ -34,7 +34,7 @@ class Request {
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
-  // Returns the fences of the exclusive locks that the thread's process and its ancestors hold on this mount.
+  // Returns the fences of the locks that the thread's process and its ancestors hold on this mount.
   std::vector<SessionFence> list_lock_fences(pid_t thread_id) const;
   // Null once the reply is sent.
   fuse_req_t get_native_handle() const { return request_; }

@@ -35,17 +35,21 @@ constexpr Duration kDescriptorSearchTimeout = 5s;
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
 
-// The format is that of proc_pid_stat(5).
-bool is_exiting(pid_t thread_id) {
-  constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
-  constexpr int kFieldCountBeforeFlags = 6;
+// `field_number` is that of proc_pid_stat(5), and above 3. Returns zero if the thread has ended.
+uint64_t read_stat_field(pid_t thread_id, int field_number) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
   std::istringstream fields(text.substr(text.rfind(')') + 1));
-  for (int index = 0; index < kFieldCountBeforeFlags; ++index) fields >> text;
-  uint64_t flags = 0;
-  fields >> flags;
-  return (flags & kExitingFlag) != 0;
+  for (int number = 3; number < field_number; ++number) fields >> text;
+  uint64_t value = 0;
+  fields >> value;
+  return value;
+}
+
+bool is_exiting(pid_t thread_id) {
+  constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
+  constexpr int kFlagsField = 9;
+  return (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
 }
 
 // `state` is a letter of proc_pid_stat(5).
@@ -181,6 +185,7 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
 // The format is that of proc_pid_status(5).
 std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
   std::vector<pid_t> process_ids;
+  const pid_t first_thread_id = thread_id;
   while (thread_id != 0 && process_ids.size() < max_count) {
     std::ifstream status(fmt::format("/proc/{}/status", std::exchange(thread_id, 0)));
     for (std::string line; std::getline(status, line);) {
@@ -189,6 +194,7 @@ std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
       if (line.starts_with("PPid:")) thread_id = parse_id();
     }
   }
+  if (process_ids.empty() && (first_thread_id == 0 || ::getpgid(first_thread_id) >= 0)) return {0};
   return process_ids;
 }
 
@@ -205,6 +211,29 @@ std::vector<pid_t> read_child_ids(pid_t thread_id) {
     for (pid_t child_id = 0; file >> child_id;) child_ids.push_back(child_id);
   }
   return child_ids;
+}
+
+Task<std::vector<pid_t>> find_reparented_children(pid_t thread_id, InodeId inode_id, ThreadPool& threads) {
+  if (!is_exiting(thread_id)) co_return std::vector<pid_t>();
+  const auto search_processes = [thread_id, inode_id] {
+    constexpr int kStartTimeField = 22;
+    const auto is_for_inode = [inode_id](const std::filesystem::path& info_path) {
+      return read_descriptor_info(info_path.string()).inode_id == inode_id;
+    };
+    const uint64_t start_time = read_stat_field(read_process_id(thread_id), kStartTimeField);
+    const std::vector<pid_t> lineage = read_lineage(thread_id);
+    std::vector<pid_t> process_ids;
+    for (size_t index = 1; index < lineage.size(); ++index) {
+      for (const pid_t child_id : read_child_ids(lineage[index])) {
+        if (child_id != lineage[index - 1] && read_stat_field(child_id, kStartTimeField) >= start_time &&
+            std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fdinfo", child_id)), is_for_inode))
+          process_ids.push_back(child_id);
+      }
+    }
+    return process_ids;
+  };
+  co_return (co_await with_timeout(kDescriptorSearchTimeout, threads.run(search_processes)))
+      .value_or(std::vector<pid_t>());
 }
 
 // The format is that of proc_pid_maps(5).

@@ -13,6 +13,7 @@ enum class KeyPrefix : uint8_t {
   kShardHeader = 'h',
   kInode = 'i',
   kReplyJournal = 'j',
+  kOpenFileList = 'k',
   kFileLock = 'l',
   kMinimumIssueTime = 'm',
   kUsage = 'n',

@@ -113,6 +113,7 @@ Status check_access(const Caller& caller, const Attributes& attributes, AccessMa
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access) {
   if (!caller.is_user_key || caller.credentials.user_id == inode.user_id) return {};
   if (access == kWriteAccess && caller.writable_inode_id == inode.id) return {};
+  if (access == kReadAccess && caller.readable_inode_id == inode.id) return {};
   return check_access(caller, inode, access);
 }
 

@@ -14,6 +14,7 @@ struct Caller {
   uint64_t key_id = 0;
   uint32_t secret_generation = 0;  // Of a user key.
   InodeId writable_inode_id{};  // The file for which the request has a valid RequestHeader::open_capability.
+  InodeId readable_inode_id{};  // The same for RequestHeader::lookup_capability.
 };
 
 Caller make_caller(const Identity& identity, const Credentials& asserted_credentials);

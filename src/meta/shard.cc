@@ -86,14 +86,14 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
   if (caller.is_user_key && subject_id != InodeId{}) {
     if (header.open_capability == capabilities_.issue_open_capability(identity, subject_id))
       caller.writable_inode_id = subject_id;
-    else
+    if (header.lookup_capability == capabilities_.issue_lookup_capability(identity, subject_id))
+      caller.readable_inode_id = subject_id;
+    if (caller.writable_inode_id != subject_id && caller.readable_inode_id != subject_id)
       precondition = co_await check_reachability(caller, subject_id);
-    // The directory of an open file may have been removed.
-    if (precondition.has_error_code(ErrorCode::kStaleHandle) &&
-        header.open_capability == capabilities_.issue_lookup_capability(identity, subject_id))
-      precondition = {};
   }
+  Status fence_status;
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
+    RIDGE_TRY(fence_status);
     RIDGE_TRY(precondition);
     return body(context);
   };
@@ -104,6 +104,8 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
   if (is_mutation) co_await leadership_.wait_for_capacity();
 
   for (std::optional<TimePoint> deadline;;) {
+    if (is_mutation && !header.credentials.lock_fences.empty())
+      fence_status = co_await fence_checker_.confirm_fences(header, caller.key_id);
     inodes_.trim_cache();
     RequestContext context{leadership_.begin_transaction(), caller, header.session_id,
                            get_runtime().get_wall_time()};

@@ -13,6 +13,7 @@
 #include "audit/audit_log.h"
 #include "cluster/connection.h"
 #include "meta/acknowledgement_gate.h"
+#include "meta/fence_checker.h"
 #include "meta/file_read_table.h"
 #include "meta/inode_table.h"
 #include "meta/open_table.h"
@@ -141,6 +142,7 @@ class Shard {
   Leadership& leadership_;
   ClusterConnection& connection_;
   ShardOptions options_;
+  FenceChecker fence_checker_{id_, connection_, options_.session_timeout};
   OpenTable opens_;
   FileReadTable file_reads_;
   LeaseTable leases_{leadership_, options_, opens_};

@@ -27,6 +27,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_incarnation);
+    service_.add_handler(this, &ShardService::handle_confirm_incarnation);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
@@ -79,6 +80,19 @@ class ShardService final : public LeaderService {
     };
     co_return co_await shard_.run_read<GetIncarnationReply>(identity, request.header, InodeId{},
                                                             get_incarnation);
+  }
+
+  Task<Result<EmptyReply>> handle_confirm_incarnation(const Identity& identity,
+                                                      ConfirmIncarnationRequest request) {
+    const auto confirm_incarnation = [&](RequestContext&) -> Result<EmptyReply> {
+      SessionTable::Session* session = shard_.get_sessions().find_active(request.session_id);
+      if (session == nullptr || session->key_id != request.key_id ||
+          session->incarnation != request.incarnation)
+        return make_lost_lock_error();
+      session->last_contact_time = get_time();
+      return EmptyReply{};
+    };
+    co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, confirm_incarnation);
   }
 
   Task<Result<EmptyReply>> handle_wait_for_invalidation(const Identity& identity,

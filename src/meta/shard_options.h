@@ -7,11 +7,11 @@
 namespace ridge {
 
 struct ShardOptions {
-  // A client that is silent for this long loses its locks and open files. It can still send requests.
+  // A client that is silent for this long loses its locks. It can still send requests.
   Duration session_timeout = 30s;
   // How long the stored results of a silent or closed session are kept. Older retries are refused.
   Duration session_retention = 24h;
-  // How long an expired session keeps the open files that were unlinked before it fell silent.
+  // How long an expired session keeps its open files from being deleted.
   Duration orphan_retention = 24h;
   // A directory is partitioned over the shards at this many entries (journal/062-directory-partitioning.md),
   uint64_t partition_entry_count = 65536;

@@ -53,8 +53,9 @@ struct InodeReply {
   InodeId first_reserved_id{};  // After CreateRequest::should_reserve_ids, if a file was created.
   bool has_no_xattrs = false;   // Set only with a lease.
   // For a user key that opens the file for writing. With it, later changes of permissions do not refuse its
-  // saves. After another open, it only keeps the file reachable once its directory is removed.
+  // saves.
   uint64_t open_capability = 0;
+  uint64_t lookup_capability = 0;  // The same for an open with read access, and its reads.
 };
 
 // A read.

@@ -32,6 +32,7 @@ struct GetMapReply {
   ClusterMap changes;  // Only the entries that changed after `known_epoch`, in the order of their ids.
   ClusterSettings settings;
   std::vector<uint64_t> revoked_key_ids;  // Those revoked after `known_epoch`. Only for servers.
+  uint64_t wall_time_s = 0;               // Of the leader.
 };
 
 // A linearizable read. Safe to retry.

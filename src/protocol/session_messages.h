@@ -13,7 +13,7 @@
 
 namespace ridge {
 
-// A client reports at this interval. It loses its locks and open files after ShardOptions::session_timeout.
+// A client reports at this interval. It loses its locks after ShardOptions::session_timeout.
 inline constexpr Duration kKeepAliveInterval = 3s;
 // A request's sequence number is less than this far above its acknowledged_sequence.
 inline constexpr uint64_t kSequenceWindow = 16384;
@@ -22,7 +22,7 @@ inline constexpr size_t kMaxOpenFileCount = 1 << 20;
 // Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
 inline constexpr Route kSessionRoute{UINT32_MAX - 2};
 
-// The incarnation of a client's session on one shard in which a process took an exclusive lock.
+// The incarnation of a client's session on one shard in which a process took a lock.
 struct SessionFence {
   ShardId shard_id{};
   uint64_t incarnation = 0;
@@ -37,7 +37,7 @@ struct Credentials {
   std::vector<uint32_t> supplementary_group_ids;
   // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
   bool is_prechecked = false;
-  // Of the calling process. ShardCaller refuses a mutation once one of these sessions has expired.
+  // Of the calling process. A shard refuses a mutation once one of these sessions has expired.
   std::vector<SessionFence> lock_fences;
 
   // Compares what decides permissions.
@@ -85,8 +85,9 @@ struct RequestHeader {
   // shard does not recall them. That ends once the shard has granted a lease to a read with a higher value.
   uint64_t change_epoch = 0;
   std::vector<ReleasedLease> released_leases;
-  // InodeReply::open_capability of the file that the request names, or zero.
+  // Those of the InodeReply that opened the file that the request names, or zero.
   uint64_t open_capability = 0;
+  uint64_t lookup_capability = 0;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.
@@ -155,6 +156,18 @@ struct GetIncarnationRequest {
   using Reply = GetIncarnationReply;
 
   RequestHeader header;
+};
+
+// Renews a client's session for another shard. It fails with kIo unless the session is active, belongs to
+// `key_id` and has `incarnation`. Safe to retry.
+struct ConfirmIncarnationRequest {
+  static constexpr MethodId kMethod = 409;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  SessionId session_id{};
+  uint64_t key_id = 0;
+  uint64_t incarnation = 0;
 };
 
 struct GetMinimumIssueTimeReply {

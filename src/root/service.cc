@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/session_messages.h"
 #include "root/format_upgrade.h"
 #include "root/key_registry.h"
 #include "root/load_registry.h"
@@ -121,6 +122,7 @@ class RootService final : public LeaderService {
       co_await state_.wait_for_new_epoch(deadline);
     GetMapReply reply{state_.get_map_changes(request.known_epoch), state_.get_header().settings};
     if (caller.role == Role::kServer) reply.revoked_key_ids = keys_.list_revocations(request.known_epoch);
+    reply.wall_time_s = get_wall_time_s();
     keys_.record_use(caller);
     co_await state_.commit();
     co_return reply;

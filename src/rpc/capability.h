@@ -24,7 +24,7 @@ class CapabilityAuthority {
   uint64_t issue_write_capability(const Identity& holder, GrantId grant_id) const;
   // It proves to a shard that the holder has opened the file for writing.
   uint64_t issue_open_capability(const Identity& holder, InodeId inode_id) const;
-  // It proves to a shard that the holder could search the directories above the file.
+  // It proves to a shard that the holder has looked up the file with read access.
   uint64_t issue_lookup_capability(const Identity& holder, InodeId inode_id) const;
 
   // These return kPermissionDenied.

@@ -186,20 +186,3 @@ def test_status_names_the_only_disk_of_a_server(start_cluster, tmp_path):
     wait_until(lambda: any(map(cluster.get_status().get, ("failed_disks", "down_servers"))),
                "the status shows the failure")
     check_outcome(len(cluster.get_status()["failed_disks"]), 1)
-
-
-@mark_known_issue("the shard checks the mode for each read of a user key")
-def test_user_key_reads_an_open_file_after_it_loses_permission(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=2)
-    key_path = tmp_path / "key.toml"
-    cluster.run("key", "create", "--config", cluster.directory / "node.toml", "--role", "user",
-                "--uid", 54321, "--gid", 54321, key_path)
-    cluster.write_file("/file", b"contents")
-    owner_path = cluster.mount() / "file"
-    owner_path.chmod(0o644)
-    contents = None
-    with open(cluster.mount("--config", key_path) / "file", "rb", buffering=0) as file:
-        owner_path.chmod(0o600)
-        with contextlib.suppress(PermissionError):
-            contents = file.read(8)
-    check_outcome(contents, b"contents")

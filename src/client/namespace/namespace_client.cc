@@ -23,7 +23,7 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
   if (!reply->layout && (open.access != 0 || open.should_keep_open)) return std::nullopt;
   if (open.should_keep_open) {
     caller_.add_open_reference(inode_id);
-    caller_.set_open_capability(inode_id, reply->open_capability, /*is_for_writing=*/false);
+    caller_.record_capabilities(*reply);
   }
   return *reply;
 }
@@ -39,8 +39,7 @@ ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const Ope
 void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOptions& open) {
   if (open.should_keep_open && reply && !reply->is_remote && reply->attributes.type == FileType::kRegular) {
     caller_.add_open_reference(reply->attributes.inode_id);
-    caller_.set_open_capability(reply->attributes.inode_id, reply->open_capability,
-                                (open.access & kWriteAccess) != 0);
+    caller_.record_capabilities(*reply);
   }
 }
 

@@ -53,12 +53,21 @@ void ShardCaller::fill_header(const ShardSession& session, uint64_t sequence, Re
   header.session_id = session_id_;
   header.sequence = sequence;
   header.acknowledged_sequence = session.acknowledged_sequence;
-  header.issue_time_s = std::max(get_wall_time_s(), session.minimum_issue_time_s);
+  header.issue_time_s =
+      std::max({get_wall_time_s(), connection_.get_root_wall_time_s(), session.minimum_issue_time_s});
 }
 
-uint64_t ShardCaller::get_open_capability(InodeId inode_id) const {
+void ShardCaller::record_capabilities(const InodeReply& reply) {
+  const InodeId inode_id = reply.attributes.inode_id;
+  if (reply.open_capability != 0) open_capabilities_[inode_id].open_capability = reply.open_capability;
+  if (reply.lookup_capability != 0) open_capabilities_[inode_id].lookup_capability = reply.lookup_capability;
+}
+
+void ShardCaller::add_capabilities(InodeId inode_id, RequestHeader& header) const {
   const auto entry = open_capabilities_.find(inode_id);
-  return entry == open_capabilities_.end() ? 0 : entry->second;
+  if (entry == open_capabilities_.end()) return;
+  header.open_capability = entry->second.open_capability;
+  header.lookup_capability = entry->second.lookup_capability;
 }
 
 Task<Result<uint64_t>> ShardCaller::fetch_incarnation(ShardId shard_id) {
@@ -77,15 +86,6 @@ Task<Status> ShardCaller::check_fences(std::vector<SessionFence> fences) {
     if (incarnation != fence.incarnation) co_return make_lost_lock_error();
   }
   co_return {};
-}
-
-Task<Result<uint64_t>> ShardCaller::prepare_fenced_mutation(ShardId shard_id,
-                                                            std::vector<SessionFence> fences) {
-  if (fences.size() == 1 && fences.front().shard_id == shard_id) co_return fences.front().incarnation;
-  // A shard knows only its own sessions. A pause or a cut-off after the check ends this one too.
-  RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await fetch_incarnation(shard_id));
-  RIDGE_CO_TRY(co_await check_fences(std::move(fences)));
-  co_return incarnation;
 }
 
 Task<> ShardCaller::update_minimum_issue_time(ShardId shard_id) {

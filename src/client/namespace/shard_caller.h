@@ -38,15 +38,15 @@ class ShardCaller {
   }
 
   // The same for a request that the caller keeps. If `is_fenced`, a request that names an inode of the shard
-  // fails once this client has lost a lock on that inode, and any request fails once a lock of
+  // fails once this client has lost a lock on that inode. Any request fails once a lock of
   // Credentials::lock_fences is lost.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
                                                       bool is_fenced = true) {
     uint64_t process_incarnation = 0;
-    if (is_fenced && !request.header.credentials.lock_fences.empty()) {
-      RIDGE_CO_ASSIGN(process_incarnation,
-                      co_await prepare_fenced_mutation(shard_id, request.header.credentials.lock_fences));
+    for (const SessionFence& fence : request.header.credentials.lock_fences) {
+      if (fence.shard_id == shard_id && (process_incarnation == 0 || fence.incarnation < process_incarnation))
+        process_incarnation = fence.incarnation;
     }
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
@@ -59,7 +59,7 @@ class ShardCaller {
       const uint64_t incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
       if (incarnation != 0 && (process_incarnation == 0 || incarnation < process_incarnation))
         request.header.required_incarnation = incarnation;
-      request.header.open_capability = get_open_capability(request.inode_id);
+      add_capabilities(request.inode_id, request.header);
     }
     auto reply = co_await connection_.call_shard(shard_id, request);
     if constexpr (requires { reply->is_pending; }) {
@@ -76,8 +76,7 @@ class ShardCaller {
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request request) {
     request.header.session_id = session_id_;
-    if constexpr (requires { request.inode_id; })
-      request.header.open_capability = get_open_capability(request.inode_id);
+    if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
     return connection_.call_shard(shard_id, request);
   }
 
@@ -95,12 +94,8 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
-  // The requests for the file carry `capability` until its last reference is removed. One for writing takes
-  // precedence.
-  void set_open_capability(InodeId inode_id, uint64_t capability, bool is_for_writing) {
-    if (capability != 0 && (is_for_writing || !open_capabilities_.contains(inode_id)))
-      open_capabilities_[inode_id] = capability;
-  }
+  // The requests for the opened file carry the reply's capabilities until its last reference is removed.
+  void record_capabilities(const InodeReply& reply);
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
@@ -132,6 +127,11 @@ class ShardCaller {
     PendingOpen new_opens = std::make_shared<char>();
   };
 
+  struct FileCapabilities {
+    uint64_t open_capability = 0;
+    uint64_t lookup_capability = 0;
+  };
+
   // Holds a sequence number, and acknowledges it when it is destroyed.
   class PendingMutation {
    public:
@@ -147,10 +147,8 @@ class ShardCaller {
 
   ShardSession& get_shard_session(ShardId shard_id);
   void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
-  uint64_t get_open_capability(InodeId inode_id) const;
+  void add_capabilities(InodeId inode_id, RequestHeader& header) const;
   Task<Result<uint64_t>> fetch_incarnation(ShardId shard_id);
-  // Returns the RequestHeader::required_incarnation for a mutation on `shard_id`.
-  Task<Result<uint64_t>> prepare_fenced_mutation(ShardId shard_id, std::vector<SessionFence> fences);
   Task<> update_minimum_issue_time(ShardId shard_id);
   Task<> close_shard_session(ShardId shard_id);
   SessionReport make_report(ShardId shard_id, ShardSession& session);
@@ -162,7 +160,7 @@ class ShardCaller {
   SessionId session_id_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
-  absl::btree_map<InodeId, uint64_t> open_capabilities_;
+  absl::btree_map<InodeId, FileCapabilities> open_capabilities_;
   LockFences lock_fences_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;

@@ -177,6 +177,12 @@ Status ContentService::check_overfull_chunk(const Inode& inode, ChunkIndex index
                     "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
 }
 
+void ContentService::record_saved_ranges(Inode& inode, SessionId session_id, const RangeList& ranges) {
+  const Generation generation = inode.contents.layout.data_generation;
+  record_save(inode.contents.save_history, session_id, generation, ranges);
+  save_tracker_.record_save(inode.id, session_id, generation, ranges);
+}
+
 Status ContentService::write_file(Transaction& transaction, Inode& inode, SessionId session_id,
                                   FileWrite write, const WriteOptions& options) {
   RIDGE_ASSIGN(const std::vector<BlobRef> blobs, list_written_blobs(write));
@@ -218,8 +224,8 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
                            [&] { return editor.apply_write(std::move(write), std::cref(check_size)); }));
   if (layout.data_generation != initial_generation) {
-    record_save(
-        inode.contents.save_history, session_id, layout.data_generation,
+    record_saved_ranges(
+        inode, session_id,
         is_append && layout.size > initial_size ? RangeList{{initial_size, layout.size}} : written_ranges);
   }
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
@@ -241,9 +247,7 @@ Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uin
   const FileLayout& layout = inode.contents.layout;
   const bool is_shrinking = size < layout.size;
   RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
-  if (is_shrinking)
-    record_save(inode.contents.save_history, truncating_session_id, layout.data_generation,
-                {{size, kMaxFileSize}});
+  if (is_shrinking) record_saved_ranges(inode, truncating_session_id, {{size, kMaxFileSize}});
   edit.finish();
   return {};
 }
@@ -351,12 +355,11 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
 }
 
 Result<ChangeContentsReply> ContentService::apply_change(
-    RequestContext& context, InodeId inode_id,
-    absl::FunctionRef<Status(LayoutEditor&, InodeContents&)> change) {
+    RequestContext& context, InodeId inode_id, absl::FunctionRef<Status(LayoutEditor&, Inode&)> change) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
   RIDGE_TRY(state_.write_holds.check_write(inode));
   FileEdit edit(state_, context.transaction, inode);
-  RIDGE_TRY(change(edit.get_editor(), inode.contents));
+  RIDGE_TRY(change(edit.get_editor(), inode));
   edit.finish(get_write_queue_update(inode));
   record_content_change(context.caller, context.now, inode);
   state_.shard.get_inodes().store(context.transaction, inode);
@@ -366,11 +369,10 @@ Result<ChangeContentsReply> ContentService::apply_change(
 
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
-  const auto change = [&](LayoutEditor& editor, InodeContents& contents) -> Status {
+  const auto change = [&](LayoutEditor& editor, Inode& inode) -> Status {
     RIDGE_TRY(editor.punch_hole(request.range));
-    const ByteRange hole = intersect_range(request.range, {0, contents.layout.size});
-    if (!hole.empty())
-      record_save(contents.save_history, request.header.session_id, contents.layout.data_generation, {hole});
+    const ByteRange hole = intersect_range(request.range, {0, inode.contents.layout.size});
+    if (!hole.empty()) record_saved_ranges(inode, request.header.session_id, {hole});
     return {};
   };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
@@ -398,14 +400,18 @@ Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& i
   };
   co_await with_timeout(kMarkReservationTimeout, quotas.reserve_for_check(check_quota));
   bool exceeds_quota = false;
-  const auto change = [&](LayoutEditor& editor, const InodeContents& contents) {
+  const auto change = [&](LayoutEditor& editor, const Inode& inode) {
+    const InodeContents& contents = inode.contents;
     UnsavedWrite write = request.write;
     if (exceeds_quota && is_valid_range_list(write.ranges)) {
       // One lost byte stands for the whole extension.
       write.ranges = subtract_ranges(write.ranges, RangeList{ByteRange{contents.layout.size, UINT64_MAX}});
       write.appended_byte_count = 1;
     }
-    return mark_unsaved_write(editor, contents.layout, contents.save_history, std::move(write));
+    SaveHistory history = contents.save_history;
+    if (auto ranges = save_tracker_.find_ranges_saved_since(inode.id, write.base_generation))
+      history = {.entries = {{.first_generation = write.base_generation + 1, .ranges = std::move(*ranges)}}};
+    return mark_unsaved_write(editor, contents.layout, history, std::move(write));
   };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,

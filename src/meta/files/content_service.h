@@ -2,6 +2,7 @@
 
 #include "meta/files/append_reservations.h"
 #include "meta/files/resync_scheduler.h"
+#include "meta/files/save_tracker.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/write_verifier.h"
 #include "protocol/file_messages.h"
@@ -36,13 +37,14 @@ class ContentService {
   // Removes background redundancy that does not match, and so leaves it to resync.
   Status verify_chunks(InodeId inode_id, FileWrite& write);
   Status check_targets(Transaction& transaction, std::span<const BlobRef> blobs, uint64_t writer_map_epoch);
+  void record_saved_ranges(Inode& inode, SessionId session_id, const RangeList& ranges);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
   Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
   // Runs a change of contents that commits no blobs.
   Result<ChangeContentsReply> apply_change(RequestContext& context, InodeId inode_id,
-                                           absl::FunctionRef<Status(LayoutEditor&, InodeContents&)> change);
+                                           absl::FunctionRef<Status(LayoutEditor&, Inode&)> change);
 
   Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
   Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);
@@ -59,6 +61,7 @@ class ContentService {
   SpaceReporter& space_reporter_;
   WriteVerifier verifier_{state_.shard.get_receipts()};
   AppendReservations append_reservations_;
+  SaveTracker save_tracker_{state_.shard.get_opens()};
   TaskGroup map_refresh_;
 };
 

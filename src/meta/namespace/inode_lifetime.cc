@@ -12,14 +12,23 @@ namespace {
 constexpr size_t kReclaimBatchSize = 256;
 // Of one session. It bounds the transaction that expires the session.
 constexpr size_t kMaxRetainedOrphanCount = 16384;
+// Of one session. It bounds an OpenFileListRecord.
+constexpr size_t kMaxStoredOpenCount = 65536;
+// The remaining time of a retention is stored this often, because the wall clocks of leaders can be wrong.
+constexpr int kRetentionCheckpointCount = 48;
 
 struct OrphanHolder {
   SessionId session_id{};
-  uint64_t retention_end_time_s = 0;  // Zero unless the session had expired.
+  uint64_t retention_end_time_s = 0;  // If not zero, the session had expired. The value is not used.
 };
 
 struct OrphanRecord {
   std::vector<OrphanHolder> holders;
+};
+
+struct OpenFileListRecord {
+  std::vector<InodeId> inode_ids;
+  Duration remaining_retention{};  // Zero unless the session had expired.
 };
 
 std::string make_orphan_key(InodeId inode_id) { return make_key(KeyPrefix::kOrphan, inode_id); }
@@ -30,20 +39,33 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
     : shard_(shard), files_(files), file_locks_(file_locks) {
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
-    scan_prefix(
-        *transaction, make_key(KeyPrefix::kOrphan), [&](std::string_view key, std::string_view value) {
-          const auto inode_id = take_key_component<InodeId>(key);
-          orphan_ids_.insert(inode_id);
-          for (const auto& [session_id, end_time_s] : decode_record<OrphanRecord>(value).holders) {
-            if (const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
-                session == nullptr || !session->keeps_files_open) {
-              if (end_time_s == 0) continue;
-              retention_end_times_s_[session_id] = std::max(retention_end_times_s_[session_id], end_time_s);
-            }
-            record_open(session_id, inode_id, TimePoint::min());
-            orphan_holders_.insert_open(inode_id, session_id);
-          }
-        });
+    const auto is_reporting = [this](SessionId session_id) {
+      const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
+      return session != nullptr && session->keeps_files_open;
+    };
+    scan_prefix(*transaction, make_key(KeyPrefix::kOrphan),
+                [&](std::string_view key, std::string_view value) {
+                  const auto inode_id = take_key_component<InodeId>(key);
+                  orphan_ids_.insert(inode_id);
+                  for (const auto& [session_id, end_time_s] : decode_record<OrphanRecord>(value).holders) {
+                    if (!is_reporting(session_id)) {
+                      if (end_time_s == 0) continue;
+                      retention_end_times_[session_id] = get_time() + shard_.get_options().orphan_retention;
+                    }
+                    record_open(session_id, inode_id, TimePoint::min());
+                    orphan_holders_.insert_open(inode_id, session_id);
+                  }
+                });
+    scan_prefix(*transaction, make_key(KeyPrefix::kOpenFileList),
+                [&](std::string_view key, std::string_view value) {
+                  const auto session_id = take_key_component<SessionId>(key);
+                  auto record = decode_record<OpenFileListRecord>(value);
+                  if (!is_reporting(session_id))
+                    retention_end_times_[session_id] = get_time() + record.remaining_retention;
+                  for (const InodeId inode_id : record.inode_ids)
+                    record_open(session_id, inode_id, TimePoint::min());
+                  stored_open_ids_[session_id] = std::move(record.inode_ids);
+                });
   }
   candidate_ids_ = orphan_ids_;
   for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
@@ -65,7 +87,7 @@ Status InodeLifetime::register_session(RequestContext& context) {
   RIDGE_ASSIGN(SessionTable::Session * session,
                sessions.activate(context.transaction, context.caller, context.session_id));
   sessions.mark_as_keeping_files_open(context.transaction, *session);
-  retention_end_times_s_.erase(context.session_id);
+  retention_end_times_.erase(context.session_id);
   const size_t open_count = open_times_[context.session_id].size();
   if (open_count < kMaxOpenFileCount) return {};
   return make_error(ErrorCode::kBusy, "the session has {} open files on shard {}; the limit is {}",
@@ -82,7 +104,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
                                              const SessionReport& report) {
   Leadership& leadership = shard_.get_leadership();
   const LeaderTimestamp now{leadership.get_term(), get_time().time_since_epoch()};
-  if (!report.open_inode_ids.empty() || retention_end_times_s_.contains(session_id)) {
+  if (!report.open_inode_ids.empty() || retention_end_times_.contains(session_id)) {
     const BackgroundTransaction transaction(leadership);
     RequestContext context{*transaction, caller, session_id, WallTime{}};
     // The key is checked below, and a session at its limit must be able to release files.
@@ -99,16 +121,20 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
   const bool is_of_this_term = complete_until.term == now.term;
   const TimePoint end_time =
       is_of_this_term ? TimePoint(std::min(complete_until.time, now.time)) : TimePoint::min();
+  std::vector<InodeId> long_open_ids;
   for (const InodeId inode_id : report.open_inode_ids) {
     // Opens under leases are not refused, so a correct client can be somewhat above the limit.
     if (open_times_[session_id].size() >= 2 * kMaxOpenFileCount) continue;
     record_open(session_id, inode_id, end_time);
+    if (open_times_[session_id][inode_id] == end_time) long_open_ids.push_back(inode_id);
     if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {
       orphan_holders_.insert_open(inode_id, session_id);
       store_orphan(*BackgroundTransaction(leadership), inode_id);
     }
   }
-  if (is_of_this_term) release_opens_before(session_id, end_time);
+  if (!is_of_this_term) return now;
+  release_opens_before(session_id, end_time);
+  update_open_files(session_id, std::move(long_open_ids));
   return now;
 }
 
@@ -132,43 +158,84 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
 
 void InodeLifetime::store_orphan(Transaction& transaction, InodeId inode_id) {
   OrphanRecord record;
-  for (const SessionId session_id : orphan_holders_.list_sessions(inode_id)) {
-    const auto retention = retention_end_times_s_.find(session_id);
-    record.holders.push_back({session_id, retention == retention_end_times_s_.end() ? 0 : retention->second});
-  }
+  for (const SessionId session_id : orphan_holders_.list_sessions(inode_id))
+    record.holders.push_back({session_id});
   transaction.put(make_orphan_key(inode_id), encode(record));
+}
+
+void InodeLifetime::update_open_files(SessionId session_id, std::vector<InodeId> inode_ids) {
+  const auto stored = stored_open_ids_.find(session_id);
+  if (stored != stored_open_ids_.end()) {
+    std::ranges::copy_if(stored->second, std::back_inserter(inode_ids),
+                         [&](InodeId inode_id) { return shard_.get_opens().has_open(inode_id, session_id); });
+  }
+  std::ranges::sort(inode_ids);
+  inode_ids.erase(std::ranges::unique(inode_ids).begin(), inode_ids.end());
+  inode_ids.resize(std::min(inode_ids.size(), kMaxStoredOpenCount));
+  if (stored == stored_open_ids_.end() ? !inode_ids.empty() : stored->second != inode_ids)
+    store_open_files(*BackgroundTransaction(shard_.get_leadership()), session_id, std::move(inode_ids));
+}
+
+void InodeLifetime::store_open_files(Transaction& transaction, SessionId session_id,
+                                     std::vector<InodeId> inode_ids) {
+  const std::string key = make_key(KeyPrefix::kOpenFileList, session_id);
+  if (inode_ids.empty()) {
+    if (stored_open_ids_.erase(session_id) > 0) transaction.erase(key);
+    return;
+  }
+  OpenFileListRecord record{inode_ids};
+  if (const auto retention = retention_end_times_.find(session_id); retention != retention_end_times_.end())
+    record.remaining_retention = retention->second - get_time();
+  transaction.put(key, encode(record));
+  stored_open_ids_[session_id] = std::move(inode_ids);
 }
 
 void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_id) {
   absl::btree_set<InodeId> inode_ids;
-  for (const auto& [inode_id, open_time] : open_times_[session_id]) {
-    if (orphan_holders_.has_open(inode_id, session_id) && orphan_ids_.contains(inode_id))
-      inode_ids.insert(inode_id);
-  }
+  absl::btree_set<InodeId> open_orphan_ids;
+  for (const auto& [inode_id, open_time] : open_times_[session_id])
+    (orphan_ids_.contains(inode_id) ? open_orphan_ids : inode_ids).insert(inode_id);
   release_opens(session_id);
-  for (const InodeId inode_id : inode_ids | std::views::take(kMaxRetainedOrphanCount)) {
+  std::vector<InodeId> retained_ids;
+  for (const InodeId inode_id : open_orphan_ids | std::views::take(kMaxRetainedOrphanCount)) {
     // A file that never had a name is an unfinished upload.
     const Result<Inode> inode = shard_.get_inodes().load(transaction, inode_id);
-    if (!inode || inode->is_linkable) continue;
-    retention_end_times_s_[session_id] =
-        get_wall_time_s() + static_cast<uint64_t>(to_seconds(shard_.get_options().orphan_retention));
-    record_open(session_id, inode_id, get_time());
-    orphan_holders_.insert_open(inode_id, session_id);
-    store_orphan(transaction, inode_id);
+    if (inode && !inode->is_linkable) retained_ids.push_back(inode_id);
+  }
+  std::ranges::copy(inode_ids | std::views::take(kMaxStoredOpenCount - retained_ids.size()),
+                    std::back_inserter(retained_ids));
+  std::ranges::sort(retained_ids);
+  for (const InodeId inode_id : retained_ids) record_open(session_id, inode_id, get_time());
+  if (!retained_ids.empty()) {
+    retention_end_times_[session_id] = get_time() + shard_.get_options().orphan_retention;
     retention_added_.notify_all();
   }
+  store_open_files(transaction, session_id, std::move(retained_ids));
 }
 
 Task<> InodeLifetime::end_retentions() {
   while (true) {
-    while (retention_end_times_s_.empty()) co_await retention_added_.wait();
-    co_await sleep_for(shard_.get_options().session_timeout);
-    const uint64_t now_s = get_wall_time_s();
-    for (const auto& [session_id, end_time_s] : retention_end_times_s_) {
-      if (end_time_s <= now_s) release_opens(session_id);
+    while (retention_end_times_.empty()) co_await retention_added_.wait();
+    co_await sleep_for(shard_.get_options().orphan_retention / kRetentionCheckpointCount);
+    for (const auto end_times = retention_end_times_; const auto& [session_id, end_time] : end_times) {
+      co_await shard_.get_leadership().wait_for_capacity();
+      advance_retention(session_id);
     }
-    absl::erase_if(retention_end_times_s_, [now_s](const auto& entry) { return entry.second <= now_s; });
   }
+}
+
+void InodeLifetime::advance_retention(SessionId session_id) {
+  const auto retention = retention_end_times_.find(session_id);
+  if (retention == retention_end_times_.end()) return;
+  std::vector<InodeId> inode_ids;
+  if (retention->second <= get_time()) {
+    retention_end_times_.erase(retention);
+    release_opens(session_id);
+  } else {
+    for (const auto& [inode_id, open_time] : open_times_[session_id]) inode_ids.push_back(inode_id);
+    std::ranges::sort(inode_ids);
+  }
+  store_open_files(*BackgroundTransaction(shard_.get_leadership()), session_id, std::move(inode_ids));
 }
 
 bool InodeLifetime::may_be_open(InodeId inode_id) const {

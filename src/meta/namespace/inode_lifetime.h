@@ -14,14 +14,14 @@ class FileStore;
 
 // Deletes an inode once it has no name and no session has it open. Until then it is an orphan.
 //
-// Opens are only in the leader's memory, so open and close cost no log write. An open counts until a
+// Opens are in the leader's memory, so open and close wait for no log write. An open counts until a
 // SessionReport that is complete until a later time omits the file, so no delay can end it early. A new
 // leader deletes no regular file until each session that ever opened one has sent a report that is complete
 // until a time of the new term, or has ended. A client opens a leased file without a request, so the end of a
 // lease counts as an open.
 //
-// A session that expires may only be paused, so for ShardOptions::orphan_retention it keeps the orphans that
-// it has unlinked itself or has reported as open.
+// A session that expires may only be paused, so it keeps its opens for ShardOptions::orphan_retention. For a
+// later leader, they are stored at the expiry, and before it once they have outlasted a keep-alive interval.
 class InodeLifetime {
  public:
   InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
@@ -45,8 +45,14 @@ class InodeLifetime {
   bool may_be_open(InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
   void store_orphan(Transaction& transaction, InodeId inode_id);
+  // Adds `inode_ids` to the stored list, and removes the files that are no longer open.
+  void update_open_files(SessionId session_id, std::vector<InodeId> inode_ids);
+  // `inode_ids` are sorted.
+  void store_open_files(Transaction& transaction, SessionId session_id, std::vector<InodeId> inode_ids);
   void retain_orphans(Transaction& transaction, SessionId session_id);
   Task<> end_retentions();
+  // Ends the retention if it is due, and otherwise stores its remaining time.
+  void advance_retention(SessionId session_id);
   void erase_inode(Transaction& transaction, Inode& inode);
   Task<> reclaim_orphans();
   // Returns false if it must be tried again later.
@@ -57,10 +63,11 @@ class InodeLifetime {
   FileLocks& file_locks_;
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;
   absl::btree_set<SessionId> unreported_session_ids_;  // They may have opened files in earlier terms.
-  // The wall time until which each expired session keeps its orphans.
-  absl::btree_map<SessionId, uint64_t> retention_end_times_s_;
+  // Until when each expired session keeps its opens.
+  absl::btree_map<SessionId, TimePoint> retention_end_times_;
+  absl::flat_hash_map<SessionId, std::vector<InodeId>> stored_open_ids_;  // As of store_open_files().
   Condition retention_added_;
-  OpenTable orphan_holders_;  // The opens that outlast the expiry of their session.
+  OpenTable orphan_holders_;  // The opens that are stored in the records of the orphans.
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;

@@ -68,9 +68,10 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
     holder.key_id = context.caller.key_id;
     holder.secret_generation = context.caller.secret_generation;
     const CapabilityAuthority& capabilities = services.shard.get_capabilities();
-    reply.open_capability = open.should_keep_open && (open.access & kWriteAccess) != 0
-                                ? capabilities.issue_open_capability(holder, inode.id)
-                                : capabilities.issue_lookup_capability(holder, inode.id);
+    if (open.should_keep_open && (open.access & kWriteAccess) != 0)
+      reply.open_capability = capabilities.issue_open_capability(holder, inode.id);
+    if ((open.access & kReadAccess) != 0)
+      reply.lookup_capability = capabilities.issue_lookup_capability(holder, inode.id);
   }
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {

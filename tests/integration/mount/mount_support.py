@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, Argument, Cluster, wait_until
+from harness import COMMAND_TIMEOUT_S, Argument, Cluster, make_command, wait_until
 
 Directories = tuple[Path, Path]
 PYTHON = "/usr/bin/python3"
@@ -53,6 +53,25 @@ def mount_in_foreground(cluster: Cluster, mount_point: Path, *options: Argument)
     wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
     assert process.poll() is None
     return process
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster: Cluster, mount_point: Path, *options: Argument) -> Iterator[int]:
+    """Yields the process id of a mount to which all callers have thread id 0."""
+    mount_point.mkdir()
+    command = ["unshare", "--pid", "--fork", "--kill-child",
+               *make_command("mount", "--foreground", *options, mount_point)]
+    with subprocess.Popen(command, env=cluster.environment) as process:
+        try:
+            wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
+            if process.poll() is not None and subprocess.run(command[:3] + ["true"]).returncode != 0:
+                pytest.skip("this process may not create a PID namespace")
+            with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
+                mount_pid = int(children.read())
+            yield mount_pid
+        finally:
+            subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True)
+            process.kill()
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, make_command, wait_until
+from known_issues import check_outcome, mark_known_issue
 from mount_support import (PYTHON, expect_error, mount_in_foreground, requires_root, run_program,
                            start_python, wait_for_blocked_request)
 
@@ -140,9 +141,7 @@ os._exit(os.wait()[1] != 0)
     pytest.param(False, "exceed_quota(); expect_failure(mapping.flush); idle_process.communicate()",
                  id="msync"),
     pytest.param(False, UNMAPPING_SCRIPT, id="munmap"),
-    pytest.param(True, UNMAPPING_SCRIPT, id="munmap of a page that the idle process read",
-                 marks=pytest.mark.xfail(reason="Known issue: the mount never sees this mapping",
-                                         strict=False)),
+    pytest.param(True, UNMAPPING_SCRIPT, id="munmap of a page that the idle process read"),
 ])
 def test_idle_mapping_does_not_mark_a_reported_failure(cluster: Cluster, mount_point: Path, source: str,
                                                        does_idle_process_read: bool) -> None:
@@ -152,9 +151,14 @@ def test_idle_mapping_does_not_mark_a_reported_failure(cluster: Cluster, mount_p
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
 
 
-def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster: Cluster) -> None:
+@pytest.mark.parametrize("uses_sendfile", [False, True])
+def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster: Cluster,
+                                                                        uses_sendfile: bool) -> None:
     path = cluster.mount() / "limited/file"
     descriptor = os.open(path, os.O_RDWR)
+    if uses_sendfile:
+        with open(os.devnull, "wb") as sink:
+            assert os.sendfile(sink.fileno(), descriptor, 0, 100) == 100
     with expect_error(errno.EDQUOT):
         try:
             run_program(PYTHON, "-c", MAPPING_SCRIPT_PREFIX + "exceed_quota(); os._exit(0)", path, True)
@@ -162,7 +166,12 @@ def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster:
             os.close(descriptor)
 
     def is_first_page_marked() -> bool:
-        return cluster.run("cat", "ridge:/limited/file", exit_code=None).stdout[:1] == b""
+        try:
+            with open(path, "rb", buffering=0) as file:
+                file.read(3)
+        except OSError as error:
+            return error.errno == errno.EIO
+        return False
 
     wait_for_mark(cluster)
     wait_until(is_first_page_marked, "the first page is lost")
@@ -248,9 +257,12 @@ def test_user_key_saves_an_open_file_after_it_loses_permission(cluster: Cluster,
     assert owner_path.read_bytes() == OLD_CONTENTS + b"new"
 
 
-@pytest.mark.xfail(reason="Known issue: after many scattered saves, a late mark appends a lost byte",
-                   strict=False)
-def test_late_mark_keeps_the_size(cluster: Cluster) -> None:
+@pytest.mark.parametrize("restarts_leader", [
+    False,
+    pytest.param(True, marks=mark_known_issue("a new leader has only the bounded history of saves",
+                                              is_deterministic=False)),
+])
+def test_late_mark_keeps_the_size(cluster: Cluster, restarts_leader: bool) -> None:
     first, second = (cluster.mount() / "limited/file" for _ in range(2))
     with start_python(SCRIPT_PREFIX + "wait_for_failure(); print('failed'); input()", first) as writer:
         assert writer.stdout.readline() == "failed\n"
@@ -259,5 +271,10 @@ def test_late_mark_keeps_the_size(cluster: Cluster) -> None:
             for offset in [*range(0, 100, 2), *range(1, 100, 2)]:
                 os.pwrite(file.fileno(), b"s", offset)
                 os.fsync(file)
+        for name in cluster.list_nodes():
+            if restarts_leader and name.startswith("meta"):
+                cluster.run_local("kill", name)
+                cluster.run_local("start", name)
         writer.communicate("\n")
-    assert second.stat().st_size == 100
+    check_outcome(second.stat().st_size, 100)
+    assert second.read_bytes() == b"s" * 100

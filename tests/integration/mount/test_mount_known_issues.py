@@ -1,57 +1,22 @@
 """Open bugs of the mount. The README lists them under "Known issues"."""
 
 import contextlib
-import errno
-import fcntl
 import mmap
 import os
 import random
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import make_command, wait_until
 from kernel_reads import IOCB_CMD_PWRITE, run_libaio_request
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           is_mounted, mount_in_foreground, open_descriptor, pause_processes, requires_root,
+                           mount_in_pid_namespace, open_descriptor, pause_processes, requires_root,
                            start_python)
 
 RWF_NOAPPEND = 0x20
 MIB = 1 << 20
-# Arguments: the lock file, the flock operation, and the file that the lock guards.
-LOCK_HOLDER_SCRIPT = """
-import fcntl, os, sys
-lock_descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
-fcntl.flock(lock_descriptor, int(sys.argv[2]))
-print("ready")
-input()
-try:
-    os.unlink(sys.argv[3])
-except OSError:
-    pass
-"""
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, mount_point):
-    """Yields the process id of a mount to which all callers have thread id 0."""
-    mount_point.mkdir()
-    command = ["unshare", "--pid", "--fork", "--kill-child",
-               *make_command("mount", "--foreground", mount_point)]
-    with subprocess.Popen(command, env=cluster.environment) as process:
-        try:
-            wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
-            if process.poll() is not None and subprocess.run(command[:3] + ["true"]).returncode != 0:
-                pytest.skip("this process may not create a PID namespace")
-            with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
-                mount_pid = int(children.read())
-            yield mount_pid
-        finally:
-            subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True)
-            process.kill()
 
 
 @mark_known_issue("callers outside the mount's PID namespace can both win a rename", is_deterministic=False)
@@ -86,34 +51,6 @@ def test_one_rename_succeeds_outside_the_pid_namespace(shared_cluster, directori
             is_finished.set()
         lookups.result()
     check_outcome(claim_count, job_count)
-
-
-def check_lost_lock_guards_file(mount_pid, mount_point, other_mount_point, operation):
-    with start_python(LOCK_HOLDER_SCRIPT, mount_point / "lock", operation, mount_point / "data") as holder:
-        assert holder.stdout.readline() == "ready\n"
-        with pause_processes(mount_pid), open(other_mount_point / "lock", "w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            (other_mount_point / "data").write_bytes(b"next")
-        holder.communicate("\n")
-        assert holder.returncode == 0
-    check_outcome(sorted(os.listdir(other_mount_point)), ["data", "lock"])
-
-
-@mark_known_issue("a lost shared lock does not fence changes to other files")
-@pytest.mark.slow
-def test_process_that_lost_a_shared_lock_changes_no_file(start_cluster, mount_point):
-    cluster = start_cluster(storage_count=2)
-    mount_process = mount_in_foreground(cluster, mount_point)
-    check_lost_lock_guards_file(mount_process.pid, mount_point, cluster.mount(), fcntl.LOCK_SH)
-
-
-@mark_known_issue("a lost lock does not fence a process outside the mount's PID namespace")
-@pytest.mark.slow
-@requires_root
-def test_lost_lock_fences_a_process_outside_the_pid_namespace(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=2)
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount_pid:
-        check_lost_lock_guards_file(mount_pid, tmp_path / "mount", cluster.mount(), fcntl.LOCK_EX)
 
 
 @mark_known_issue("an asynchronous RWF_NOAPPEND write at an earlier size is appended", is_deterministic=False)
@@ -175,23 +112,3 @@ def test_save_waits_for_a_write_back_of_over_30_seconds(start_cluster):
             allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, MIB - 1, 1)
             last_byte = mapping[-1]
     check_outcome(last_byte, 0)
-
-
-@mark_known_issue("an expired session does not retain the open files that are unlinked afterwards")
-@pytest.mark.slow
-def test_open_file_survives_an_unlink_after_the_session_expired(start_cluster, mount_point):
-    cluster = start_cluster(storage_count=2)
-    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
-    (directory / "file").write_bytes(b"saved")
-    with (open_descriptor(mount_point / "file", os.O_RDONLY) as reader,
-          open(mount_point / "lock", "w") as lock_file, open(directory / "lock", "w") as other_lock_file):
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with pause_processes(mount_process.pid):
-            # It returns when the session of the paused mount has expired.
-            fcntl.flock(other_lock_file, fcntl.LOCK_EX)
-            (directory / "file").unlink()
-        try:
-            result = os.pread(reader, 10, 0)
-        except OSError as error:
-            result = errno.errorcode[error.errno]
-    check_outcome(result, b"saved")

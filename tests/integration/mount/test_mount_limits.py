@@ -27,7 +27,7 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
     assert os.pread(unlinked, 100, 0) == b"initial"
 
     with pause_processes(process.pid):
-        (directory / "unlinked").unlink()  # An expired session retains only the files unlinked earlier.
+        (directory / "unlinked").unlink()
         with open_descriptor(directory / "locked", os.O_RDWR) as successor:
             fcntl.flock(successor, fcntl.LOCK_EX)  # Returns when the session has expired.
             os.pwrite(successor, b"successor", 0)
@@ -47,14 +47,11 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
 
     os.close(unlocked)
     assert (directory / "unlocked").read_bytes() == b"current"
-    # The files are on one shard, because one client created them in one directory.
-    with expect_error(errno.ESTALE):
-        os.pread(unlinked, 100, 0)
-    with expect_error(errno.ESTALE):
-        os.pwrite(unlinked, b"stale", 0)
-        os.fsync(unlinked)
-    with expect_error(errno.ESTALE):
-        os.close(unlinked)
+    assert os.pread(unlinked, 100, 0) == b"initial"
+    os.pwrite(unlinked, b"current", 0)
+    os.fsync(unlinked)
+    assert os.pread(unlinked, 100, 0) == b"current"
+    os.close(unlinked)
 
 
 @pytest.mark.parametrize("should_sync", [True, False], ids=["fsync", "close"])

@@ -1,6 +1,7 @@
 """What a mount that was paused past its session timeout may still do."""
 
 import contextlib
+import fcntl
 import os
 import sqlite3
 from collections.abc import Callable
@@ -9,7 +10,8 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from lock_support import SCRIPT_PREFIX, take_lock
-from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+from mount_support import (mount_in_foreground, mount_in_pid_namespace, open_descriptor, pause_processes,
+                           requires_root, start_python)
 
 # Arguments: the database, its journal mode and the kind of transaction.
 SQLITE_SCRIPT = """
@@ -54,11 +56,16 @@ print("refused")
 """
 # Arguments: the path prefix, the kind of lock, and the variant. Two parents exit in turn, as in daemon(7).
 DAEMON_SCRIPT = SCRIPT_PREFIX + """
-import errno, mmap, threading, time
+import ctypes, errno, mmap, threading, time
 take_lock(os.open(sys.argv[1] + ".lock", os.O_RDWR | os.O_CREAT), sys.argv[2])
 if sys.argv[3] == "mapping":
     mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4)
-for _ in range(2):
+if sys.argv[3] == "sibling":
+    # The child is in the state that the exit of several threads can leave: reparented before the last close.
+    SYS_CLONE3, CLONE_PARENT = 435, 0x8000
+    if ctypes.PyDLL(None).syscall(SYS_CLONE3, (ctypes.c_uint64 * 8)(CLONE_PARENT), 64) != 0:
+        os._exit(0)
+for _ in range(0 if sys.argv[3] == "sibling" else 2):
     parent_id = os.getpid()
     if os.fork() != 0:
         for _ in range(16 if sys.argv[3] == "threads" else 0):
@@ -77,6 +84,18 @@ try:
             file.write("late")
 except OSError as error:
     print(errno.errorcode[error.errno])
+"""
+# Arguments: the lock file, the flock operation, and the file that the lock guards.
+LOCK_HOLDER_SCRIPT = """
+import fcntl, os, sys
+lock_descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fcntl.flock(lock_descriptor, int(sys.argv[2]))
+print("ready")
+input()
+try:
+    os.unlink(sys.argv[3])
+except OSError:
+    pass
 """
 ROW_COUNT = 200
 
@@ -133,10 +152,7 @@ def test_process_that_lost_a_lock_changes_no_file(start_cluster: Callable[..., C
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("kind", "variant"), [
-    ("flock", "write"), ("ofd", "write"), ("flock", "mapping"),
-    pytest.param("flock", "threads", marks=pytest.mark.xfail(
-        reason="Known issue: a parent with several threads can lose its children before its last close",
-        strict=False))])
+    ("flock", "write"), ("ofd", "write"), ("flock", "mapping"), ("flock", "threads"), ("flock", "sibling")])
 def test_daemon_that_lost_an_inherited_lock_is_fenced(start_cluster: Callable[..., Cluster], kind: str,
                                                       variant: str, mount_point: Path) -> None:
     cluster = start_cluster(storage_count=2)
@@ -165,3 +181,44 @@ def test_unlinked_file_outlasts_the_session(start_cluster: Callable[..., Cluster
             take_lock(other_lock_file.fileno(), "flock")
             (directory / "later-change").touch()
         assert os.pread(descriptor, 10, 0) == b"saved"
+
+
+def check_lost_lock_guards_file(mount_pid, mount_point, other_mount_point, operation):
+    with start_python(LOCK_HOLDER_SCRIPT, mount_point / "lock", operation, mount_point / "data") as holder:
+        assert holder.stdout.readline() == "ready\n"
+        with pause_processes(mount_pid), open(other_mount_point / "lock", "w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            (other_mount_point / "data").write_bytes(b"next")
+        holder.communicate("\n")
+        assert holder.returncode == 0
+    assert sorted(os.listdir(other_mount_point)) == ["data", "lock"]
+
+
+@pytest.mark.slow
+def test_process_that_lost_a_shared_lock_changes_no_file(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    check_lost_lock_guards_file(mount_process.pid, mount_point, cluster.mount(), fcntl.LOCK_SH)
+
+
+@pytest.mark.slow
+@requires_root
+def test_lost_lock_fences_a_process_outside_the_pid_namespace(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount_pid:
+        check_lost_lock_guards_file(mount_pid, tmp_path / "mount", cluster.mount(), fcntl.LOCK_EX)
+
+
+@pytest.mark.slow
+def test_open_file_survives_an_unlink_after_the_session_expired(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    (directory / "file").write_bytes(b"saved")
+    with (open_descriptor(mount_point / "file", os.O_RDONLY) as reader,
+          open(mount_point / "lock", "w") as lock_file, open(directory / "lock", "w") as other_lock_file):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with pause_processes(mount_process.pid):
+            # It returns when the session of the paused mount has expired.
+            fcntl.flock(other_lock_file, fcntl.LOCK_EX)
+            (directory / "file").unlink()
+        assert os.pread(reader, 10, 0) == b"saved"

@@ -1,6 +1,7 @@
 """The kernel's permission checks follow a chmod or chown on another mount as soon as it has returned."""
 
 import contextlib
+import mmap
 import os
 import stat
 from collections.abc import Iterator
@@ -82,3 +83,24 @@ def test_access_follows_the_mode_of_the_root_during_refreshes(start_cluster) -> 
     with (open_descriptor(root / "file", os.O_RDONLY | os.O_CREAT),
           write_continuously(other_root / "file", os.O_SYNC)):
         assert count_wrong_access_results(root, other_root, 10 * CHANGE_COUNT) == 0
+
+
+@pytest.mark.parametrize("options", ["noleases", "leases"])
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR])
+def test_user_key_reads_an_open_file_after_it_loses_permission(
+    shared_cluster, directories: Directories, tmp_path: Path, flags: int, options: str
+) -> None:
+    key_path, owner_path = tmp_path / "key.toml", directories[0] / "file"
+    shared_cluster.run("key", "create", "--config", shared_cluster.directory / "node.toml", "--role", "user",
+                       "--uid", USER_ID, "--gid", USER_ID, key_path)
+    owner_path.write_bytes(b"old")
+    owner_path.chmod(0o666)
+    path = shared_cluster.mount("--config", key_path, "-o", options) / directories[0].name / "file"
+    with open_descriptor(path, flags) as descriptor:
+        owner_path.chmod(0o600)
+        with pytest.raises(PermissionError):
+            path.read_bytes()
+        owner_path.write_bytes(b"new")
+        assert os.pread(descriptor, 8, 0) == b"new"
+        with mmap.mmap(descriptor, 3, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"new"

@@ -59,6 +59,7 @@ ridge_add_planted_bug_test(lost-store-counts-as-complete "stale read|wrong names
 ridge_add_planted_bug_test(move-keeps-quota-trees "wrong usage")
 ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
 ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file references")
+ridge_add_planted_bug_test(lock-fence-ignores-other-shards "both extended the guarded file" --fault pause)
 ridge_add_planted_bug_test(mark-ignores-next-lock-owner "data loss: the next lock owner")
 ridge_add_planted_bug_test(name-reservation-ignored "reserved name taken")
 ridge_add_planted_bug_test(no-lock-fence "two lock holders" --fault pause)

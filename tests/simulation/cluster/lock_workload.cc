@@ -8,7 +8,8 @@ namespace ridge {
 namespace {
 
 // The size of the file is the counter. Two saved increments of one value show two holders of the lock, or a
-// holder that could write after it had lost the lock.
+// holder that could write after it had lost the lock. The lock also guards a second counter, which may be on
+// another shard.
 class LockWorkload final : public Workload {
  public:
   explicit LockWorkload(const Scenario& scenario)
@@ -18,6 +19,10 @@ class LockWorkload final : public Workload {
     RIDGE_CO_ASSIGN(link_.directory_id, co_await create_directory(client, "lock", policy_));
     RIDGE_CO_ASSIGN(const Attributes attributes, co_await client.put_file({}, link_, ByteChain()));
     inode_id_ = attributes.inode_id;
+    RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, "guarded", policy_));
+    RIDGE_CO_ASSIGN(const Attributes guarded,
+                    co_await client.put_file({}, {directory_id, link_.name}, ByteChain()));
+    guarded_inode_id_ = guarded.inode_id;
     co_return {};
   }
 
@@ -41,10 +46,17 @@ class LockWorkload final : public Workload {
 
  private:
   Task<Status> increment_size(Client& client, OpenFile& file) {
-    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id_));
+    NamespaceClient& names = client.get_namespace();
+    const Credentials holder{.lock_fences = {names.get_lock_fence(inode_id_)}};
+    RIDGE_CO_ASSIGN(const InodeReply guarded, co_await names.get_inode({}, guarded_inode_id_));
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.get_inode({}, inode_id_));
     const uint64_t size = reply.attributes.size;
     if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_))
       co_await outlast_session(session_timeout_);
+    RIDGE_CO_TRY(co_await names.set_attributes(
+        holder, guarded_inode_id_, {.size = guarded.attributes.size + 1, .is_extension_only = true}));
+    EXPECT_TRUE(guarded_sizes_.insert(guarded.attributes.size).second)
+        << "two lock holders: both extended the guarded file from " << guarded.attributes.size;
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
     RIDGE_CO_TRY(co_await file.sync());
     EXPECT_TRUE(incremented_sizes_.insert(size).second) << "two lock holders: both incremented " << size;
@@ -82,9 +94,11 @@ class LockWorkload final : public Workload {
   double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
   Link link_{.name = "counter"};
   InodeId inode_id_{};
+  InodeId guarded_inode_id_{};
   uint64_t owner_count_ = 0;
   std::map<SessionId, std::set<uint64_t>> finished_owner_ids_;  // They may still hold the lock.
   std::set<uint64_t> incremented_sizes_;
+  std::set<uint64_t> guarded_sizes_;
 };
 
 }  // namespace

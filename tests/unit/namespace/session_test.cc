@@ -86,6 +86,15 @@ SIMULATION_TEST_F(Sessions, ClientWhoseClockIsBehindThePurgeRecovers) {
   EXPECT_OK(co_await names->create(request));
 }
 
+SIMULATION_TEST_F(Sessions, ClientThatStartsWithItsClockBehindThePurgeGetsNoError) {
+  CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
+  CO_ASSERT_OK(co_await send_request(make_request(1)));
+  co_await sleep_for(60s);
+  simulator.get_host("test").get_clock().jump_wall_time(-1h);
+  const std::unique_ptr<TestClient> new_client = co_await connect_client();
+  EXPECT_OK(co_await new_client->names.create({.directory_id = kRootInode, .name = "file"}));
+}
+
 SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {
   CO_ASSERT_OK(co_await start());
   const std::unique_ptr<TestClient> reader = co_await connect_client();
@@ -128,11 +137,50 @@ SIMULATION_TEST_F(Sessions, UnlinkedFileOfASilentClientLivesForTheRetentionTime)
     co_await fail_over(kShard);
     co_await sleep_for(2 * kSessionTimeout);
     EXPECT_TRUE(co_await has_inode(inode_id));
-    EXPECT_FALSE(co_await has_inode(late_id));
+    EXPECT_TRUE(co_await has_inode(late_id));
   }
   co_await sleep_for(10min);
+  EXPECT_FALSE(co_await has_inode(late_id));
   EXPECT_FALSE(co_await has_inode(inode_id));
   co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Sessions, ExpiredSessionKeepsItsOpenFilesThatAreUnlinkedLater) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId open_id = co_await create_file(kRootInode, "open");
+  const InodeId closed_id = co_await create_file(kRootInode, "closed");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, closed_id, kKeepOpen));
+  co_await sleep_for(4 * kKeepAliveInterval);
+  silent_client->names.release_file(closed_id);
+  co_await sleep_for(4 * kKeepAliveInterval);
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, open_id, kKeepOpen));
+  silent_client.reset();
+  co_await sleep_for(2 * kSessionTimeout);
+  co_await fail_over(kShard);
+  for (const char* name : {"open", "closed"}) CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, name));
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(open_id));
+  EXPECT_FALSE(co_await has_inode(closed_id));
+  co_await sleep_for(10min);
+  EXPECT_FALSE(co_await has_inode(open_id));
+  co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Sessions, RetentionIgnoresTheWallClock) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  CO_ASSERT_OK(co_await silent_client->names.unlink(kRoot, kRootInode, "file"));
+  silent_client.reset();
+  co_await sleep_for(2 * kSessionTimeout);
+  for (const Duration jump : {Duration(48h), Duration(-96h)}) {
+    for (const std::string& name : cluster->get_meta_names())
+      cluster->get_host(name).get_clock().jump_wall_time(jump);
+    co_await sleep_for(6min);
+    EXPECT_EQ(co_await has_inode(inode_id), jump > Duration{});
+  }
 }
 
 SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {
@@ -239,6 +287,27 @@ SIMULATION_TEST_F(Sessions, FailoverDoesNotFenceALockHolder) {
   co_await sleep_for(2 * kSessionTimeout);
   EXPECT_OK(co_await names->set_attributes(kRoot, file_id, {.size = 1}));
   EXPECT_OK(co_await names->set_lock(kRoot, file_id, {.owner_id = kExclusiveLock.owner_id}));
+}
+
+SIMULATION_TEST_F(Sessions, DelayedChangeIsRefusedAfterTheLockOnAnotherShardIsLost) {
+  constexpr ShardId kLockShard{2};
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(co_await create_directory_on(kLockShard), "lock");
+  const SetLockRequest lock_request{make_request(1).header, file_id, kExclusiveLock};
+  CO_ASSERT_ASSIGN(const SetLockReply lock,
+                   co_await client->connection->call_shard(kLockShard, lock_request));
+  const auto make_fenced_request = [&](uint64_t sequence) {
+    CreateRequest request = make_request(sequence);
+    request.header.credentials.lock_fences = {{kLockShard, lock.incarnation}};
+    return request;
+  };
+  const CreateRequest early_request = make_fenced_request(1);
+  const CreateRequest delayed_request = make_fenced_request(2);
+  CO_ASSERT_OK(co_await send_request(early_request));
+  CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock, /*should_wait=*/true));
+  EXPECT_ERROR(co_await send_request(delayed_request), ErrorCode::kIo);
+  EXPECT_EQ(co_await find_inode_id(kRootInode, delayed_request.name), InodeId{});
+  EXPECT_OK(co_await send_request(early_request));
 }
 
 SIMULATION_TEST_F(Sessions, ReleaseWakesAWaiterButNotACancelledOne) {

@@ -1,0 +1,45 @@
+#include "meta/fence_checker.h"
+
+#include "base/simulation_hooks.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+// Above this count, each confirmation first erases the expired ones.
+constexpr size_t kMaxConfirmationCount = 16384;
+
+}  // namespace
+
+Task<Status> FenceChecker::confirm_fences(const RequestHeader& header, uint64_t key_id) {
+  if (RIDGE_IS_BUG_PLANTED("lock-fence-ignores-other-shards")) co_return {};
+  const std::vector<SessionFence>& fences = header.credentials.lock_fences;
+  const auto needs_confirmation = [&](const SessionFence& fence) {
+    const auto entry = expiry_times_.find({header.session_id, fence});
+    return fence.shard_id != shard_id_ && (entry == expiry_times_.end() || entry->second <= get_time());
+  };
+  const TimePoint deadline = get_time() + validity_period_;
+  while (true) {
+    const auto fence = std::ranges::find_if(fences, needs_confirmation);
+    if (fence == fences.end()) co_return {};
+    if (fence->shard_id == kRootShard ||
+        to_integer(fence->shard_id) > connection_.get_map()->get_shard_count())
+      co_return make_error(ErrorCode::kInvalidArgument, "a lock fence names the unknown shard {}",
+                           fence->shard_id);
+    const TimePoint start_time = get_time();
+    const ConfirmIncarnationRequest request{header.session_id, key_id, fence->incarnation};
+    const std::optional<Result<EmptyReply>> reply =
+        co_await with_timeout(deadline - start_time, connection_.call_shard(fence->shard_id, request));
+    if (reply && reply->has_error_code(ErrorCode::kIo)) co_return make_lost_lock_error();
+    if (!reply || !*reply || get_time() >= deadline) {
+      co_return make_error(ErrorCode::kBusy,
+                           "metadata shard {} has not confirmed a lock of the calling process",
+                           fence->shard_id);
+    }
+    if (expiry_times_.size() >= kMaxConfirmationCount)
+      absl::erase_if(expiry_times_, [start_time](const auto& entry) { return entry.second <= start_time; });
+    expiry_times_[{header.session_id, *fence}] = start_time + validity_period_;
+  }
+}
+
+}  // namespace ridge
