@@ -95,28 +95,40 @@ void account_chunk(FileLayout& layout, const Chunk& chunk, int sign) {
   }
 }
 
-Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> chunks,
-                               const ClusterMap& map) {
+FileLayout clear_chunk_counters(FileLayout layout) {
+  layout.chunk_counts = {};
+  layout.unprotected_candidate_chunk_count = 0;
+  for (Mirror& mirror : layout.mirrors) mirror.current_chunk_count = 0;
+  return layout;
+}
+
+Status check_chunks(const FileLayout& layout, std::span<const Chunk> chunks, const ClusterMap& map,
+                    FileLayout& recounted_layout) {
   if (std::ranges::none_of(layout.mirrors, [&](const Mirror& mirror) {
         return mirror.kind == MirrorKind::kData && get_mirror_state(layout, mirror) == MirrorState::kInSync;
       })) {
     return make_violation("no writable data mirror holds generation {}", layout.data_generation);
   }
-  FileLayout recounted_layout = layout;
-  recounted_layout.chunk_counts = {};
-  recounted_layout.unprotected_candidate_chunk_count = 0;
-  for (Mirror& mirror : recounted_layout.mirrors) mirror.current_chunk_count = 0;
+  for (const Chunk& chunk : chunks) account_chunk(recounted_layout, chunk, 1);
   for (const Chunk& chunk : chunks) {
     if (const Status status = check_chunk(layout, chunk, map); !status) {
       return add_context(status.error(), fmt::format("chunk {}", chunk.index));
     }
-    account_chunk(recounted_layout, chunk, 1);
-  }
-  if (recounted_layout != layout) {
-    return make_violation("the counters for {} chunks do not match the {} stored chunks",
-                          layout.chunk_counts.total, chunks.size());
   }
   return {};
+}
+
+Status check_chunk_counters(const FileLayout& layout, const FileLayout& recounted_layout) {
+  if (recounted_layout == layout) return {};
+  return make_violation("the counters for {} chunks do not match the {} stored chunks",
+                        layout.chunk_counts.total, recounted_layout.chunk_counts.total);
+}
+
+Status check_layout_invariants(const FileLayout& layout, std::span<const Chunk> chunks,
+                               const ClusterMap& map) {
+  FileLayout recounted_layout = clear_chunk_counters(layout);
+  RIDGE_TRY(check_chunks(layout, chunks, map, recounted_layout));
+  return check_chunk_counters(layout, recounted_layout);
 }
 
 }  // namespace ridge

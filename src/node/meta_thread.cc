@@ -31,6 +31,9 @@ class MetaThread {
         replica_client_(derive_server_key(options.node), options.node.transport) {}
 
   Task<Status> run(bool is_store_replaced) {
+    if (const Status status = co_await revocation_file_.load_keys(); !status)
+      spdlog::warn("revoked keys are unknown until the root group answers: {}", status.error().message);
+    server_.revoke_keys(revocation_file_.get_key_ids());
     ReplicaHostOptions replica_options = options_.replica;
     replica_options.log_directory = get_log_directory(options_, thread_index_);
     replica_options.self = {identity_.node_id, address_};
@@ -65,7 +68,7 @@ class MetaThread {
 
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(get_connection_options()));
     connection_->get_rpc_client().set_local_server(address_, server_);
-    revocations_.emplace(server_, *connection_);
+    revocations_.emplace(server_, *connection_, &revocation_file_);
     node_service.add_handler(&*revocations_, &RevocationFollower::apply_revocations);
     shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
     connected_.set();
@@ -189,6 +192,7 @@ class MetaThread {
   // Raft has connections of its own, so that other traffic never delays its heartbeats.
   RpcClient replica_client_;
   std::unique_ptr<ClusterConnection> connection_;
+  RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;
   std::optional<ShardHost> shard_host_;
   Event connected_;

@@ -15,6 +15,8 @@ constexpr size_t kMaxSealedBatchCount = 4;
 // An estimate of the memory of a map slot.
 constexpr uint64_t kWriteOverheadBytes = 80;
 constexpr uint64_t kMaxWriteBytes = kMaxAttachmentSize / 4;
+constexpr Duration kSlowTransactionTime = 100ms;
+constexpr Duration kMaxBackgroundPause = 5s;
 
 // Abseil's view is a type of its own in Debian's build.
 absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
@@ -34,7 +36,20 @@ LeaderTerm::LeaderTerm(Options options, raft::Node& node, GroupStore& store,
 Transaction& LeaderTerm::begin_transaction() {
   RIDGE_ASSERT(!is_group_blocked(options_.shard_id));
   required_batch_ = 0;
+  transaction_start_time_ = get_time();
   return *this;
+}
+
+void LeaderTerm::commit_transaction_without_waiting() {
+  const TimePoint now = get_time();
+  const Duration duration = now - transaction_start_time_;
+  if (duration >= kSlowTransactionTime)
+    background_resume_time_ = now + std::min(duration, kMaxBackgroundPause);
+}
+
+Task<> LeaderTerm::yield_to_requests() {
+  co_await yield_now();
+  while (get_time() < background_resume_time_) co_await sleep_until(background_resume_time_);
 }
 
 std::optional<std::string> LeaderTerm::get(std::string_view key) {

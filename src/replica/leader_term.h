@@ -39,9 +39,10 @@ class LeaderTerm final : public Leadership, private Transaction {
   Transaction& begin_transaction() override;
   Task<> commit_transaction() override;
   Task<> commit_transaction_unconfirmed() override { return wait_for_result(required_batch_, 0); }
-  void commit_transaction_without_waiting() override {}
+  void commit_transaction_without_waiting() override;
   void mark_transaction_as_write() override;
   Task<> wait_for_capacity() override;
+  Task<> yield_to_requests() override;
 
  private:
   // An absent value is an erasure.
@@ -82,6 +83,8 @@ class LeaderTerm final : public Leadership, private Transaction {
   std::deque<Batch> batches_;  // Oldest first. The last one is open.
   uint64_t committed_batch_ = 0;
   uint64_t required_batch_ = 0;  // The latest batch that the present transaction read or wrote.
+  TimePoint transaction_start_time_;
+  TimePoint background_resume_time_ = TimePoint::min();
   uint64_t overlay_bytes_ = 0;
   Condition capacity_available_;
   // A ring of the last pairs read from the store. A request that plans, checks and applies reads a key each

@@ -71,6 +71,8 @@ class Leadership {
 
   // Waits while the uncommitted log is over its bound. Call it before a transaction that may write.
   virtual Task<> wait_for_capacity() = 0;
+  // Suspends between two steps of background work. After a slow transaction, requests get as long as it took.
+  virtual Task<> yield_to_requests() { co_await yield_now(); }
 };
 
 // Application state for one term. It is created once the leader has applied every entry of earlier terms, and

@@ -69,11 +69,11 @@ def test_revocation_survives_restore(start_cluster, tmp_path):
     user.run("ls", "ridge:/", exit_code=1)
 
 
-@pytest.mark.xfail(reason="Known issue: a metadata node accepts revoked keys until it reaches the root group")
 def test_restarted_node_without_quorum_refuses_revoked_key(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3)
     admin = KeyHolder(cluster, "create", "--role", "admin")
     cluster.run("key", "revoke", admin.key_id)
     cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
     cluster.run_local("start", "meta-0")
-    admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=1)
+    result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=1)
+    assert b"is revoked" in result.stderr

@@ -27,39 +27,6 @@ os.pread(descriptor, 4096, 6 << 20)
 requires_tracing = pytest.mark.skipif(os.geteuid() != 0, reason="tracing a node needs root")
 
 
-@pytest.fixture
-def single_shard_cluster(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "cluster")) as cluster:
-        cluster.run_local("up", "--storage", 3, "--meta", 1, "--meta-threads", 1, "--shards", 1)
-        yield cluster
-    shutil.rmtree(tmp_path)
-
-
-def flush_metadata_to_tables(cluster):
-    """Writes 80 MB, which exceed the store's write buffer, so that earlier records need disk reads."""
-    mount_point = cluster.mount()
-    for index in range(1300):
-        os.setxattr(mount_point, "user.note", bytes([index % 256]) * 62_000)
-    store_directory = cluster.directory / "meta-0/thread-0/store"
-    wait_until(lambda: any(path.stat().st_size > 16 << 10 for path in store_directory.glob("*.sst")),
-               "the write buffer is in a table")
-    cluster.run("mkdir", "ridge:/releases-the-buffer")
-
-
-@contextlib.contextmanager
-def delay_metadata_reads(cluster, delay_us):
-    pid = cluster.list_nodes()["meta-0"]["pid"]
-    command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(pid), "-e", "trace=pread64",
-               "-e", f"inject=pread64:delay_enter={delay_us}"]
-    with subprocess.Popen(command) as tracer:
-        try:
-            wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(),
-                       "strace is attached", 20)
-            yield
-        finally:
-            tracer.terminate()
-
-
 @mark_known_issue("a restarted server forgets corruption that no shard has recorded", is_deterministic=False)
 def test_detected_corruption_survives_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
@@ -95,52 +62,6 @@ def test_detected_corruption_survives_a_restart(start_cluster, tmp_path):
     # The wait for the reconciliation excludes a file that is lost only because the server was down.
     cluster.run("repair", "wait", "--timeout", "5s", exit_code=None)
     check_outcome(cluster.get_layout("/file")["lost"], True)
-
-
-@mark_known_issue("fsck reports false violations if the cluster map changes during a slow read",
-                  is_deterministic=False)
-@pytest.mark.slow
-@requires_tracing
-def test_fsck_reports_no_violation_after_a_slow_read(single_shard_cluster):
-    cluster = single_shard_cluster
-    mount_point = cluster.mount()
-    for index in range(60):
-        with open(mount_point / str(index), "wb") as file:
-            for chunk_index in range(100):
-                os.pwrite(file.fileno(), b"contents", chunk_index * CHUNK_SIZE)
-    cluster.wait_for_resync()
-    flush_metadata_to_tables(cluster)
-    cluster.run("find", "ridge:/")
-    with delay_metadata_reads(cluster, 200_000):
-        checker = cluster.spawn("fsck", stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        # The delays let fsck reach the chunk records, and the new cluster map reach the shard.
-        time.sleep(6)
-        cluster.run("server", "drain", "storage-0")
-        time.sleep(2)
-    lines = checker.communicate(timeout=COMMAND_TIMEOUT_S)[0].splitlines()
-    check_outcome([line for line in lines if "health flags" in line][:3], [])
-
-
-@mark_known_issue("a scan on a slow disk starves the requests of the only metadata node",
-                  is_deterministic=False)
-@pytest.mark.slow
-@requires_tracing
-def test_only_metadata_node_serves_requests_during_a_slow_scan(single_shard_cluster, tmp_path):
-    cluster = single_shard_cluster
-    write_files(tmp_path / "source", 15_000, max_size=100)
-    (tmp_path / "new").write_bytes(b"contents")
-    cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
-    cluster.wait_for_resync()
-    flush_metadata_to_tables(cluster)
-    with delay_metadata_reads(cluster, 300_000):
-        cluster.run_local("kill", "storage-0")
-        cluster.run("server", "fail", "storage-0")
-        writer = cluster.spawn("cp", tmp_path / "new", "ridge:/new")
-        # A mount's call fails with EIO after 60 s.
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            writer.wait(60)
-        exit_code = writer.poll()
-    check_outcome(exit_code, 0)
 
 
 @mark_known_issue("a server lists a target's directory on its event loop", is_deterministic=False)

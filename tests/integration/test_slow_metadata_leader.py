@@ -1,13 +1,15 @@
-"""A shard whose leader reads its store slowly, while it scans the files of a failed server."""
+"""A shard whose leader reads its store slowly during a scan."""
 
 import contextlib
 import os
 import shutil
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from file_trees import write_files
-from harness import Cluster, wait_until
+from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.geteuid() != 0, reason="tracing a node needs root")]
 
@@ -23,6 +25,39 @@ def cluster(tmp_path):
         cluster.run_local("up", "--storage", 3, "--meta", 3, "--meta-threads", 1, "--shards", 1)
         yield cluster
     shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def single_shard_cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "cluster")) as cluster:
+        cluster.run_local("up", "--storage", 3, "--meta", 1, "--meta-threads", 1, "--shards", 1)
+        yield cluster
+    shutil.rmtree(tmp_path)
+
+
+def flush_metadata_to_tables(cluster):
+    """Writes 80 MB, which exceed the store's write buffer, so that earlier records need disk reads."""
+    mount_point = cluster.mount()
+    for index in range(1300):
+        os.setxattr(mount_point, "user.note", bytes([index % 256]) * 62_000)
+    store_directory = cluster.directory / "meta-0/thread-0/store"
+    wait_until(lambda: any(path.stat().st_size > 16 << 10 for path in store_directory.glob("*.sst")),
+               "the write buffer is in a table")
+    cluster.run("mkdir", "ridge:/releases-the-buffer")
+
+
+@contextlib.contextmanager
+def delay_metadata_reads(cluster, delay_us):
+    pid = cluster.list_nodes()["meta-0"]["pid"]
+    command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(pid), "-e", "trace=pread64",
+               "-e", f"inject=pread64:delay_enter={delay_us}"]
+    with subprocess.Popen(command) as tracer:
+        try:
+            wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(),
+                       "strace is attached", 20)
+            yield
+        finally:
+            tracer.terminate()
 
 
 def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
@@ -49,3 +84,39 @@ def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
             cluster.write_file("/new", b"new bytes")
         finally:
             tracer.terminate()
+
+
+def test_fsck_reports_no_violation_after_a_slow_read(single_shard_cluster):
+    cluster = single_shard_cluster
+    mount_point = cluster.mount()
+    for index in range(60):
+        with open(mount_point / str(index), "wb") as file:
+            for chunk_index in range(100):
+                os.pwrite(file.fileno(), b"contents", chunk_index << 23)
+    cluster.wait_for_resync()
+    flush_metadata_to_tables(cluster)
+    cluster.run("find", "ridge:/")
+    with delay_metadata_reads(cluster, 200_000):
+        checker = cluster.spawn("fsck", stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        # The delays let fsck reach the chunk records, and the new cluster map reach the shard.
+        time.sleep(6)
+        cluster.run("server", "drain", "storage-0")
+        time.sleep(2)
+    lines = checker.communicate(timeout=COMMAND_TIMEOUT_S)[0].splitlines()
+    assert [line for line in lines if "health flags" in line][:3] == []
+
+
+def test_only_metadata_node_serves_requests_during_a_slow_scan(single_shard_cluster, tmp_path):
+    cluster = single_shard_cluster
+    write_files(tmp_path / "source", 15_000, max_size=100)
+    (tmp_path / "new").write_bytes(b"contents")
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
+    cluster.wait_for_resync()
+    flush_metadata_to_tables(cluster)
+    with delay_metadata_reads(cluster, 300_000):
+        cluster.run_local("kill", "storage-0")
+        cluster.run("server", "fail", "storage-0")
+        for index in range(5):
+            time.sleep(2)  # Spreads the writes over the scan.
+            # A mount's call fails with EIO after 60 s.
+            assert cluster.spawn("cp", tmp_path / "new", f"ridge:/new-{index}").wait(60) == 0

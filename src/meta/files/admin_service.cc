@@ -107,7 +107,7 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
   const TimePoint deadline = get_time() + kRequestTime;
   size_t range_count = 0;
   do {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     for (const FileChunks& file : state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                             target_ids, reply.next_cursor)) {
       reply.end_inode_id = get_chunk_group(file.inode.id, 0).first_inode_id;

@@ -153,7 +153,7 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
   }
   for (; old_blob != old_blobs.end(); ++old_blob) account_blob(*old_blob, -1);
   for (; new_blob != new_blobs.end(); ++new_blob) account_blob(*new_blob, 1);
-  if (target_counts != nullptr) totals_.add_counts(inode_id, counts);
+  if (target_counts != nullptr) totals_.add_counts(inode_id, counts, index);
 
   const int unsaved_change = int{new_chunk != nullptr && has_unsaved_layer(*new_chunk)} -
                              int{old_chunk != nullptr && has_unsaved_layer(*old_chunk)};

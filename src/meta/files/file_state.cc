@@ -17,6 +17,7 @@ bool has_blob_on(const Chunk& chunk, const TargetSet& target_ids) {
 
 constexpr size_t kGroupSuffixSize = sizeof(InodeId) + sizeof(ChunkIndex);
 constexpr uint64_t kScanStepBytes = RIDGE_STEP_SIZE(kStepRecordBytes / kKiB) * kKiB;
+constexpr Duration kScanStepTime = 200ms;
 
 // One call of FileState::scan_target_chunks(). An offset counts the inodes or the chunks of a group.
 struct TargetScanStep {
@@ -32,7 +33,7 @@ struct TargetScanStep {
       slice_mask &= UINT64_MAX << end_slice;
       const uint64_t end_offset = end_slice * slice_size;
       for (offset = std::max(offset, first_slice * slice_size); offset < end_offset;) {
-        if (record_bytes >= kScanStepBytes) return offset;
+        if (record_bytes >= kScanStepBytes || (record_bytes > 0 && get_time() >= deadline)) return offset;
         offset = has_first_chunks ? scan_first_chunks(group, offset, end_offset)
                                   : scan_later_chunks(group, offset, end_offset);
       }
@@ -82,6 +83,7 @@ struct TargetScanStep {
   const TargetSet& target_ids;
   std::vector<FileChunks> files;
   uint64_t record_bytes = 0;
+  TimePoint deadline = get_time() + kScanStepTime;
 };
 
 }  // namespace

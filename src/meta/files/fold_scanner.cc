@@ -73,7 +73,7 @@ Task<> FoldScanner::run_scans() {
       continue;
     std::string cursor;
     do {
-      co_await yield_now();
+      co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
       recheck_next_chunks(cursor);
       interval += kIntervalPerStep;

@@ -26,7 +26,7 @@ HealthScanner::HealthScanner(FileState& state) : state_(state) {
 
 Task<> HealthScanner::complete_target_index() {
   while (!state_.target_index.is_complete()) {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     co_await state_.leadership.wait_for_capacity();
     state_.target_index.continue_build(*BackgroundTransaction(state_.leadership));
   }
@@ -76,7 +76,7 @@ void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const Chu
 Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
   bool is_complete = true;
   do {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     const std::vector<FileChunks> files =
         state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor);
     const auto list_verified_blobs = [&](const Chunk& chunk) {

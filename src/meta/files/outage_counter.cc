@@ -60,7 +60,7 @@ Task<> OutageCounter::run_scan(std::shared_ptr<Scan> scan) {
   ChunkGroup counted_group;
   std::string cursor;
   do {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     for (const FileChunks& file :
          state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), target_ids, cursor)) {
       const ChunkGroup group = get_chunk_group(file.inode.id, 0);

@@ -41,7 +41,7 @@ Task<std::optional<Inode>> PassRunner::finish_sweeps(InodeId inode_id) {
       edit.finish_and_store();
       if (is_finished) co_return inode;
     }
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     co_await state_.leadership.wait_for_capacity();
   }
 }
@@ -144,7 +144,7 @@ Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {
     }
     is_stopped = result.next_index || indexes.size() < kCandidatePageSize;
     if (!is_stopped) next_index = indexes.back() + 1;
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
   }
   co_await tasks.join();
   result.is_file_dequeued = false;

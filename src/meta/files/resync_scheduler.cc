@@ -174,7 +174,7 @@ Task<> ResyncScheduler::dispatch_files() {
       if (!jobs_.contains(file->inode_id)) job_tasks_.spawn(run_job(file->inode_id, file->is_expedited));
     }
     if (started_count > 0) {
-      co_await yield_now();
+      co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
     } else {
       const bool can_retry = is_retry_requested_ && !has_unread_parked_files();

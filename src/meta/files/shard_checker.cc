@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+#include "layout/accounting.h"
 #include "layout/editor.h"
 #include "meta/files/blob_checker.h"
 
@@ -10,24 +12,38 @@ namespace {
 
 constexpr size_t kMaxReportedViolationCount = 1000;
 constexpr size_t kStepInodeCount = 4 * ChunkGroup::kInodeCount;
-constexpr size_t kStepChunkCount = 4096;
+constexpr size_t kStepChunkCount = RIDGE_STEP_SIZE(1024);
 constexpr size_t kStepKeyCount = 512;
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kOwnerTimeout = 10s;
 
 InodeId get_group_start(InodeId inode_id) { return get_chunk_group(inode_id, 0).first_inode_id; }
 
-// Calls visitor(inode_id, rest_of_key, value) for the keys of inodes in [first_id, end_id).
+// Calls visitor(inode_id, rest_of_key, value) for the keys with a suffix in [first_suffix, end_suffix).
 template <typename Visitor>
-void scan_inode_keys(Transaction& transaction, FileKey prefix, InodeId first_id, InodeId end_id,
-                     Visitor visitor) {
-  transaction.scan(make_key(prefix, first_id), make_key(prefix, end_id),
+void scan_inode_keys(Transaction& transaction, FileKey prefix, std::string_view first_suffix,
+                     std::string_view end_suffix, Visitor visitor) {
+  transaction.scan(make_key(prefix, first_suffix), make_key(prefix, end_suffix),
                    [&](std::string_view key, std::string_view value) {
                      key.remove_prefix(sizeof(FileKey));
                      const auto inode_id = take_key_component<InodeId>(key);
                      visitor(inode_id, key, value);
                      return true;
                    });
+}
+
+// Returns a page that ends with a whole group of the target index.
+ChunkTable::Page scan_chunk_groups(const ChunkTable& table, Transaction& transaction, InodeId inode_id,
+                                   ChunkIndex first_index) {
+  ChunkTable::Page page = table.scan_later_chunks(transaction, inode_id, first_index, kEndChunkIndex,
+                                                  kStepChunkCount, kStepRecordBytes);
+  const ChunkIndex end_index =
+      std::min(kEndChunkIndex,
+               get_chunk_group(inode_id, page.end_index - 1).first_chunk_index + ChunkGroup::kChunkCount);
+  ChunkTable::Page rest = table.scan_later_chunks(transaction, inode_id, page.end_index, end_index, SIZE_MAX);
+  std::ranges::move(rest.chunks, std::back_inserter(page.chunks));
+  page.end_index = end_index;
+  return page;
 }
 
 bool has_current_blob(const Chunk& chunk, BlobId blob_id) {
@@ -42,7 +58,13 @@ bool has_current_blob(const Chunk& chunk, BlobId blob_id) {
 struct ShardChecker::Step {
   using ChunkId = std::pair<InodeId, ChunkIndex>;
 
+  // The connection's map may change during a slow read of the store.
+  const ClusterMap& map;
   InodeId end_inode_id = kEndInodeId;
+  // The first and the end key suffix of each range of chunks that the step has counted.
+  std::vector<std::pair<std::string, std::string>> key_ranges;
+  uint64_t record_bytes = 0;
+  bool is_full = false;
   FileCounts counts;
   absl::btree_map<ChunkGroup, TargetCounts> target_counts;
   absl::btree_set<ChunkId> chunks_with_work;
@@ -51,11 +73,20 @@ struct ShardChecker::Step {
   std::vector<ChunkId> blob_owners;  // Parallel to `blobs`.
 };
 
+struct ShardChecker::LayoutRecount {
+  FileLayout initial_layout;
+  FileLayout recounted_layout;
+};
+
 template <typename... Arguments>
 void ShardChecker::report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   if (reply_.violation_count++ >= kMaxReportedViolationCount) return;
   reply_.violations.push_back(fmt::format("shard {}: {}", state_.shard.get_id(),
                                           fmt::format(format, std::forward<Arguments>(arguments)...)));
+}
+
+void ShardChecker::report_if_failed(InodeId inode_id, const Status& status) {
+  if (!status) report_violation("inode {}: {}", inode_id, status.error().message);
 }
 
 void ShardChecker::count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step) {
@@ -77,10 +108,10 @@ void ShardChecker::count_chunk(Transaction& transaction, InodeId inode_id, const
   }
 }
 
-void ShardChecker::check_chunk_flags(const Inode& inode, const Chunk& chunk) {
+void ShardChecker::check_chunk_flags(const Inode& inode, const Chunk& chunk, const ClusterMap& map) {
   const FileLayout& layout = inode.contents.layout;
   if (!layout.sweeps.empty()) return;
-  const ChunkFlags flags = derive_chunk_flags(layout, chunk, state_.shard.get_map());
+  const ChunkFlags flags = derive_chunk_flags(layout, chunk, map);
   if (flags.is_lost != chunk.flags.is_lost || flags.is_degraded != chunk.flags.is_degraded ||
       flags.needs_repair != chunk.flags.needs_repair) {
     if (state_.map_tracker.count_unchecked_targets() > 0) return;
@@ -89,14 +120,30 @@ void ShardChecker::check_chunk_flags(const Inode& inode, const Chunk& chunk) {
   }
 }
 
+// Returns the chunks after chunk 0, unless they exceed the step's bounds.
+std::optional<std::vector<Chunk>> ShardChecker::read_or_defer_chunks(Transaction& transaction,
+                                                                     InodeId inode_id, Step& step) {
+  if (!step.is_full) {
+    ChunkTable::Page page = state_.chunks.scan_later_chunks(transaction, inode_id, 0, kEndChunkIndex,
+                                                            kStepChunkCount, kStepRecordBytes);
+    for (const Chunk& chunk : page.chunks) step.record_bytes += estimate_record_size(chunk);
+    step.is_full = page.end_index != kEndChunkIndex || step.record_bytes >= kStepRecordBytes ||
+                   step.chunk_key_count + page.chunks.size() >= kStepChunkCount;
+    if (page.end_index == kEndChunkIndex) return std::move(page.chunks);
+  }
+  state_.totals.get_recount()->next_chunk_indexes[inode_id] = 1;
+  return std::nullopt;
+}
+
 void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step& step) {
   const InodeContents& contents = inode.contents;
-  const std::vector<Chunk> chunks =
-      state_.chunks.scan_chunks(transaction, inode, 0, kEndChunkIndex, SIZE_MAX).chunks;
-  if (const Status status = check_layout_invariants(contents.layout, chunks, state_.shard.get_map());
-      !status) {
-    report_violation("inode {}: {}", inode.id, status.error().message);
-  }
+  std::optional<std::vector<Chunk>> later_chunks = std::vector<Chunk>();
+  if (contents.layout.chunk_counts.total > (contents.first_chunk ? 1 : 0))
+    later_chunks = read_or_defer_chunks(transaction, inode.id, step);
+  const bool is_complete = later_chunks.has_value();
+  std::vector<Chunk> chunks = std::move(later_chunks).value_or(std::vector<Chunk>());
+  if (contents.first_chunk) chunks.insert(chunks.begin(), *contents.first_chunk);
+  if (is_complete) report_if_failed(inode.id, check_layout_invariants(contents.layout, chunks, step.map));
   if (get_queue_class(contents.layout).has_value() != contents.queue_entry.has_value() ||
       (contents.queue_entry &&
        transaction.get(ResyncQueue::make_entry_key(*contents.queue_entry)) != make_key(inode.id))) {
@@ -109,30 +156,37 @@ void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step
   }
   add_file_counts(step.counts, count_file(contents, !inode.links.empty()));
   ++reply_.checked_file_count;
+  check_file_chunks(transaction, inode, chunks, step);
+}
+
+void ShardChecker::check_file_chunks(Transaction& transaction, const Inode& inode,
+                                     std::span<const Chunk> chunks, Step& step) {
   for (const Chunk& chunk : chunks) {
-    check_chunk_flags(inode, chunk);
+    check_chunk_flags(inode, chunk, step.map);
     count_chunk(transaction, inode.id, chunk, step);
-    if (inode.links.empty() && contents.layout.chunk_counts.lost > 0) continue;
+    if (inode.links.empty() && inode.contents.layout.chunk_counts.lost > 0) continue;
     for (const SizedBlob& sized : list_blobs(chunk)) step.blobs.push_back(sized.blob);
     step.blob_owners.resize(step.blobs.size(), {inode.id, chunk.index});
   }
 }
 
-void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode_id, Step& step) {
-  const auto scan_keys = [&](FileKey prefix, auto visitor) {
-    scan_inode_keys(transaction, prefix, first_inode_id, step.end_inode_id, visitor);
-  };
+void ShardChecker::count_deleted_files(Transaction& transaction, InodeId first_inode_id, Step& step) {
   std::vector<InodeId> deleted_inode_ids;
-  scan_keys(FileKey::kDeletedFile,
-            [&](InodeId inode_id, auto... /*rest*/) { deleted_inode_ids.push_back(inode_id); });
+  scan_inode_keys(transaction, FileKey::kDeletedFile, make_key(first_inode_id), make_key(step.end_inode_id),
+                  [&](InodeId inode_id, auto... /*rest*/) { deleted_inode_ids.push_back(inode_id); });
   step.counts.reclaiming_file_count = deleted_inode_ids.size();
   for (const InodeId inode_id : deleted_inode_ids) {
     for (const Chunk& chunk :
-         state_.chunks.scan_later_chunks(transaction, inode_id, 0, kEndChunkIndex, SIZE_MAX).chunks) {
+         read_or_defer_chunks(transaction, inode_id, step).value_or(std::vector<Chunk>()))
       count_chunk(transaction, inode_id, chunk, step);
-    }
   }
+}
 
+void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode_id, const Step& step) {
+  const auto scan_keys = [&](FileKey prefix, auto visitor) {
+    for (const auto& [first_suffix, end_suffix] : step.key_ranges)
+      scan_inode_keys(transaction, prefix, first_suffix, end_suffix, visitor);
+  };
   uint64_t chunk_key_count = 0;
   scan_keys(FileKey::kChunk, [&](auto... /*rest*/) { ++chunk_key_count; });
   absl::btree_set<Step::ChunkId> chunks_with_work;
@@ -163,8 +217,7 @@ void ShardChecker::compare_indexes(Transaction& transaction, InodeId first_inode
 
 ShardChecker::Step ShardChecker::check_inode_range(InodeId first_inode_id) {
   const BackgroundTransaction transaction(state_.leadership);
-  state_.map_tracker.update_map(*transaction);
-  Step step;
+  Step step{state_.map_tracker.update_map(*transaction)};
   for (InodeId next_id = first_inode_id; next_id < step.end_inode_id;) {
     const InodeTable::Page page =
         state_.shard.get_inodes().scan(*transaction, next_id, step.end_inode_id, kStepInodeCount);
@@ -173,14 +226,53 @@ ShardChecker::Step ShardChecker::check_inode_range(InodeId first_inode_id) {
       if (inode.id >= step.end_inode_id) break;
       if (inode.type == FileType::kRegular) check_file(*transaction, inode, step);
       // A step covers whole groups of the target index.
-      if (step.chunk_key_count > kStepChunkCount || (&inode == &page.inodes.back() && next_id != kEndInodeId))
+      if (step.is_full || (&inode == &page.inodes.back() && next_id != kEndInodeId))
         step.end_inode_id = InodeId{to_integer(get_group_start(inode.id)) + ChunkGroup::kInodeCount};
     }
   }
-  compare_indexes(*transaction, first_inode_id, step);
+  count_deleted_files(*transaction, first_inode_id, step);
   FileTotals::Recount& recount = *state_.totals.get_recount();
+  std::string first_suffix = make_key(first_inode_id);
+  for (const auto& [inode_id, next_index] : recount.next_chunk_indexes) {
+    step.key_ranges.emplace_back(first_suffix, make_key(inode_id, next_index));
+    first_suffix = make_key(inode_id, kEndChunkIndex);
+  }
+  step.key_ranges.emplace_back(first_suffix, make_key(step.end_inode_id));
+  compare_indexes(*transaction, first_inode_id, step);
   recount.end_inode_id = step.end_inode_id;
   add_file_counts(recount.counts, step.counts);
+  return step;
+}
+
+ShardChecker::Step ShardChecker::check_next_chunks(InodeId inode_id, LayoutRecount& layout_recount) {
+  const BackgroundTransaction transaction(state_.leadership);
+  Step step{state_.map_tracker.update_map(*transaction), inode_id};
+  FileTotals::Recount& recount = *state_.totals.get_recount();
+  const ChunkIndex first_index = recount.next_chunk_indexes.at(inode_id);
+  const std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
+  ChunkTable::Page page{.end_index = kEndChunkIndex};
+  if (inode || transaction->get(make_key(FileKey::kDeletedFile, inode_id)))
+    page = scan_chunk_groups(state_.chunks, *transaction, inode_id, first_index);
+  const bool is_last_page = page.end_index == kEndChunkIndex;
+  if (inode) {
+    const FileLayout& layout = inode->contents.layout;
+    check_file_chunks(*transaction, *inode, page.chunks, step);
+    if (first_index == 1) {
+      layout_recount = {layout, clear_chunk_counters(layout)};
+      if (inode->contents.first_chunk) page.chunks.push_back(*inode->contents.first_chunk);
+    }
+    report_if_failed(inode_id, check_chunks(layout, page.chunks, step.map, layout_recount.recounted_layout));
+    // The pages of a file that changed between them do not add up to one layout.
+    if (is_last_page && layout == layout_recount.initial_layout)
+      report_if_failed(inode_id, check_chunk_counters(layout, layout_recount.recounted_layout));
+  } else {
+    for (const Chunk& chunk : page.chunks) count_chunk(*transaction, inode_id, chunk, step);
+  }
+  step.key_ranges.emplace_back(make_key(inode_id, first_index), make_key(inode_id, page.end_index));
+  compare_indexes(*transaction, inode_id, step);
+  add_file_counts(recount.counts, step.counts);
+  recount.next_chunk_indexes[inode_id] = page.end_index;
+  if (is_last_page) recount.next_chunk_indexes.erase(inode_id);
   return step;
 }
 
@@ -212,7 +304,7 @@ Task<> ShardChecker::check_stored_blobs(const Step& step, bool should_read_blobs
 Task<> ShardChecker::check_index_keys(FileKey prefix) {
   std::string cursor;
   do {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     const BackgroundTransaction transaction(state_.leadership);
     std::vector<std::pair<std::string, InodeId>> entries;
     scan_key_suffixes(*transaction, make_key(prefix), std::exchange(cursor, {}),
@@ -240,7 +332,8 @@ Task<> ShardChecker::check_index_keys(FileKey prefix) {
 
 Task<> ShardChecker::check_totals() {
   state_.grants.get_recount() = GrantTable::Recount();
-  while (!state_.grants.continue_recount(*BackgroundTransaction(state_.leadership))) co_await yield_now();
+  while (!state_.grants.continue_recount(*BackgroundTransaction(state_.leadership)))
+    co_await state_.leadership.yield_to_requests();
 
   const BackgroundTransaction transaction(state_.leadership);
   DeletionQueue& deletions = state_.deletions;
@@ -268,10 +361,16 @@ Task<> ShardChecker::check_totals() {
 Task<> ShardChecker::run_check(bool should_read_blobs) {
   state_.totals.get_recount() = FileTotals::Recount();
   for (InodeId next_inode_id{}; next_inode_id != kEndInodeId;) {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     const Step step = check_inode_range(next_inode_id);
     next_inode_id = step.end_inode_id;
     co_await check_stored_blobs(step, should_read_blobs);
+    const auto& next_chunk_indexes = state_.totals.get_recount()->next_chunk_indexes;
+    for (LayoutRecount layout_recount; !next_chunk_indexes.empty();) {
+      co_await state_.leadership.yield_to_requests();
+      const Step chunk_step = check_next_chunks(next_chunk_indexes.begin()->first, layout_recount);
+      co_await check_stored_blobs(chunk_step, should_read_blobs);
+    }
   }
   co_await check_index_keys(FileKey::kQueueEntry);
   co_await check_index_keys(FileKey::kTruncatedFile);

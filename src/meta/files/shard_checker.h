@@ -5,8 +5,9 @@
 
 namespace ridge {
 
-// The part of `ridge fsck` that runs on a shard. Each step checks a range of inodes in one transaction, and
-// the totals follow later changes of the ranges behind it, so the result is exact while files change.
+// The part of `ridge fsck` that runs on a shard. Each step checks a range of inodes, or of one file's chunks,
+// in one transaction, and the totals follow later changes of the ranges behind it, so the result is exact
+// while files change.
 class ShardChecker {
  public:
   explicit ShardChecker(FileState& state) : state_(state) {}
@@ -16,16 +17,24 @@ class ShardChecker {
 
  private:
   struct Step;
+  struct LayoutRecount;
 
   template <typename... Arguments>
   void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments);
+  void report_if_failed(InodeId inode_id, const Status& status);
 
   Task<> run_check(bool should_read_blobs);
   Step check_inode_range(InodeId first_inode_id);
+  Step check_next_chunks(InodeId inode_id, LayoutRecount& layout_recount);
   void check_file(Transaction& transaction, const Inode& inode, Step& step);
-  void check_chunk_flags(const Inode& inode, const Chunk& chunk);
+  std::optional<std::vector<Chunk>> read_or_defer_chunks(Transaction& transaction, InodeId inode_id,
+                                                         Step& step);
+  void check_file_chunks(Transaction& transaction, const Inode& inode, std::span<const Chunk> chunks,
+                         Step& step);
+  void check_chunk_flags(const Inode& inode, const Chunk& chunk, const ClusterMap& map);
+  void count_deleted_files(Transaction& transaction, InodeId first_inode_id, Step& step);
   void count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step);
-  void compare_indexes(Transaction& transaction, InodeId first_inode_id, Step& step);
+  void compare_indexes(Transaction& transaction, InodeId first_inode_id, const Step& step);
   Task<> check_stored_blobs(const Step& step, bool should_read_blobs);
   Task<> check_index_keys(FileKey prefix);
   Task<> check_totals();

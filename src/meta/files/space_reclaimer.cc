@@ -66,7 +66,7 @@ Task<> SpaceReclaimer::reclaim_deleted_files() {
                       });
     ChunkIndex next_index = 0;
     do {
-      co_await yield_now();
+      co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
     } while (cursor != InodeId{} && reclaim_chunks(cursor, next_index));
   }
@@ -110,7 +110,7 @@ Task<> SpaceReclaimer::release_truncated_files() {
     while (!std::exchange(has_ended_session_, false)) co_await session_ended_.wait();
     std::string cursor;
     do {
-      co_await yield_now();
+      co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
       release_next_truncated_files(cursor);
     } while (!cursor.empty());
@@ -136,13 +136,13 @@ bool SpaceReclaimer::is_target_down(TargetId target_id) const {
 
 Task<> SpaceReclaimer::unpark_deletions() {
   for (uint64_t map_epoch = 0;; co_await state_.connection.wait_for_map_change(map_epoch)) {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     map_epoch = state_.shard.get_map().epoch;
     TargetId next_target_id{};
     while (const auto target_id =
                DeletionQueue::find_parked_target(*BackgroundTransaction(state_.leadership), next_target_id)) {
       next_target_id = TargetId{to_integer(*target_id) + 1};
-      for (std::string cursor; !is_target_down(*target_id); co_await yield_now()) {
+      for (std::string cursor; !is_target_down(*target_id); co_await state_.leadership.yield_to_requests()) {
         co_await state_.leadership.wait_for_capacity();
         state_.deletions.unpark_blobs(*BackgroundTransaction(state_.leadership), *target_id, cursor);
         if (cursor.empty()) break;

@@ -29,9 +29,12 @@ FileCounts count_file(const InodeContents& contents, bool has_name) {
 FileTotals::FileTotals(Transaction& transaction)
     : record_(load_record<Record>(transaction, make_key(FileKey::kTotals)).value_or(Record())) {}
 
-void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts) {
+void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts, ChunkIndex chunk_index) {
   add_file_counts(modify().counts, counts);
-  if (recount_ && inode_id < recount_->end_inode_id) add_file_counts(recount_->counts, counts);
+  if (!recount_ || inode_id >= recount_->end_inode_id) return;
+  const auto next_index = recount_->next_chunk_indexes.find(inode_id);
+  if (next_index == recount_->next_chunk_indexes.end() || chunk_index < next_index->second)
+    add_file_counts(recount_->counts, counts);
 }
 
 void FileTotals::count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk) {
@@ -41,7 +44,9 @@ void FileTotals::count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, 
     modify().deferred_domain_count = std::max(
         new_chunk->flags.domain_count, record_.counts.deferred_bytes > 0 ? record_.deferred_domain_count : 0);
   }
-  if (new_bytes != old_bytes) add_counts(inode_id, {.deferred_bytes = new_bytes - old_bytes});
+  if (new_bytes != old_bytes)
+    add_counts(inode_id, {.deferred_bytes = new_bytes - old_bytes},
+               (new_chunk != nullptr ? new_chunk : old_chunk)->index);
 }
 
 void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transaction) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <optional>
 
 #include "meta/files/file_keys.h"
@@ -38,6 +40,8 @@ class FileTotals {
   struct Recount {
     InodeId end_inode_id{};
     FileCounts counts;
+    // The first uncounted chunk of each passed file whose later chunks are counted in separate steps.
+    absl::btree_map<InodeId, ChunkIndex> next_chunk_indexes;
   };
 
   explicit FileTotals(Transaction& transaction);
@@ -48,7 +52,7 @@ class FileTotals {
     is_dirty_ = true;
     return record_;
   }
-  void add_counts(InodeId inode_id, const FileCounts& counts);
+  void add_counts(InodeId inode_id, const FileCounts& counts, ChunkIndex chunk_index = 0);
   // Counts a change of a chunk's flags. Null stands for no chunk.
   void count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk);
   // Makes the present transaction wait until the counters are committed.

@@ -102,7 +102,7 @@ Task<Result<CountExposedFilesReply>> WaitService::count_exposed_files(const Iden
   absl::flat_hash_set<InodeId> inode_ids;
   int exposed_step_count = 0;
   do {
-    co_await yield_now();
+    co_await state_.leadership.yield_to_requests();
     for (const FileChunks& file : state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                             target_ids, reply.next_cursor)) {
       const auto is_exposed = [&](const Chunk& chunk) {
@@ -120,7 +120,8 @@ Task<Result<CountExposedFilesReply>> WaitService::count_exposed_files(const Iden
 
 Task<bool> WaitService::has_unflagged_damage(const WaitForFileRequest& request) {
   const MapTracker& tracker = state_.map_tracker;
-  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex; co_await yield_now()) {
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;
+       co_await state_.leadership.yield_to_requests()) {
     const std::optional<Inode> inode =
         state_.find_file(*BackgroundTransaction(state_.leadership), request.inode_id);
     if (!inode) co_return false;

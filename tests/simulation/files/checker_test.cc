@@ -16,7 +16,10 @@ class MemoryLeadership final : public Leadership, public Transaction {
  public:
   ShardId get_shard_id() const override { return ShardId{1}; }
   uint64_t get_term() const override { return 1; }
-  Transaction& begin_transaction() override { return *this; }
+  Transaction& begin_transaction() override {
+    scanned_key_count = 0;
+    return *this;
+  }
   Task<> commit_transaction() override { co_return; }
   Task<> commit_transaction_unconfirmed() override { co_return; }
   void commit_transaction_without_waiting() override {}
@@ -29,27 +32,32 @@ class MemoryLeadership final : public Leadership, public Transaction {
   }
   void scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) override {
     auto entry = values.lower_bound(begin);
-    while (entry != values.end() && entry->first < end && visitor(entry->first, entry->second)) ++entry;
+    while (entry != values.end() && entry->first < end && visitor(entry->first, entry->second)) {
+      ++entry;
+      max_scanned_key_count = std::max(max_scanned_key_count, ++scanned_key_count);
+    }
   }
   void put(std::string key, std::string value) override { values[std::move(key)] = std::move(value); }
   void erase(std::string key) override { values.erase(key); }
 
   std::map<std::string, std::string, std::less<>> values;
+  uint64_t scanned_key_count = 0;  // Of the present transaction.
+  uint64_t max_scanned_key_count = 0;
 };
 
 class Checker : public FileCluster {
  protected:
   static constexpr InodeId kFileId = make_inode_id(ShardId{1}, 1000);
 
-  // Stores a stale file with chunks 0 and 1, in a closed grant.
-  Task<> store_file() {
+  // Stores a stale file in a closed grant.
+  Task<> store_file(ChunkIndex chunk_count = 2) {
     Shard shard(store, get_connection(), {}, {});
     FileState state(shard, store, {});
     const SessionId session_id{1};
     const GrantId grant_id = state.grants.open_grant(store, session_id).value();
     FileWrite write;
     std::vector<BlobRef> blobs;
-    for (const ChunkIndex index : {0, 1}) {
+    for (ChunkIndex index = 0; index < chunk_count; ++index) {
       const BlobRef& blob =
           blobs.emplace_back(TargetId{1}, make_blob_id(grant_id, index), compute_checksum("data"));
       const PutBlobRequest request{
@@ -97,6 +105,19 @@ SIMULATION_TEST_F(Checker, AnIndexOfFormatVersion1FindsItsChunksBeforeAndAfterIt
     EXPECT_EQ(state.scan_target_chunks(store, {TargetId{1}}, cursor).size(), 2);
     if (!is_converted) state.target_index.continue_build(store);
   }
+}
+
+SIMULATION_TEST_F(Checker, ChecksALargeFileInSeveralTransactions) {
+  constexpr ChunkIndex kChunkCount = 4000;
+  co_await start_cluster();
+  co_await store_file(kChunkCount);
+  store.max_scanned_key_count = 0;
+  EXPECT_THAT(co_await find_violations(), testing::IsEmpty());
+  EXPECT_LT(store.max_scanned_key_count, kChunkCount);
+  store.values.erase(make_key(FileKey::kChunk, kFileId, kChunkCount / 2));
+  const std::vector<std::string> violations = co_await find_violations();
+  for (const char* text : {"stored chunks", "work index", "target index", "file counters"})
+    EXPECT_THAT(violations, testing::Contains(testing::HasSubstr(text)));
 }
 
 SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
