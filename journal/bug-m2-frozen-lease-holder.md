@@ -15,6 +15,12 @@ other clients have saved changes meanwhile. The simulation shows it. No real vir
 - Waiting for the holder without a limit. One dead client would stop all writers.
 - Turning leases off only under a hypervisor. That leaves the assumption about clock rates in the default, and gives hosts different defaults.
 
+**No repair is possible.** Suppose that a holder H answers some read without waiting for a message, and that a change finishes although H is dead. In run 1, H reads
+at local time t, and nothing has changed. In run 2, H is frozen with its clocks just before that read. The shard cannot tell it from a dead holder, so a change finishes.
+H resumes, and messages to it are delayed. Its memory, clocks and input are those of run 1, so it gives the same answer, which is now old. A faster clock on the
+shard gives the same pair of runs. So one must give up local reads, which is the default, or progress beside a dead client, or assume a bound on the clocks.
+A hypervisor's signal of a freeze is such a clock, and the client already checks the wall clock for that reason.
+
 **Open.** A client that turns leases on is as before: `known_issue_frozen_lease_holder`. Content leases are always on, so mapped pages and
 the kernel's size can be old just after a freeze, as they are while a mount is paused.
 

@@ -1,16 +1,13 @@
 """Open bugs of the servers and commands. The README lists them under "Known issues"."""
 
-import contextlib
 import os
-import shutil
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
-from file_trees import corrupt_stored_bytes, make_bytes, write_files
-from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
+from file_trees import corrupt_stored_bytes, make_bytes
+from harness import make_command, wait_until
 from known_issues import check_outcome, mark_known_issue
 
 CHUNK_SIZE = 8 << 20
