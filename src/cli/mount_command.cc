@@ -51,6 +51,11 @@ void detach_from_terminal(const UniqueDescriptor& log_file) {
   set_log_pattern("%v");
 }
 
+Status run_mount_process(const MountOptions& options, std::function<void()> report_ready) {
+  RIDGE_ASSIGN(const auto watchdog, PageWatchdog::start_process());
+  return RealRuntime().run(run_mount(options, *watchdog, std::move(report_ready)));
+}
+
 // Runs in the child. Until the file system is mounted, errors go to the command's stderr.
 Result<ExitCode> run_daemon(const MountOptions& options, const std::string& log_path, int ready_descriptor) {
   // An inherited descriptor would keep a pipe of the caller open, or its file system busy.
@@ -66,12 +71,12 @@ Result<ExitCode> run_daemon(const MountOptions& options, const std::string& log_
   }
   std::filesystem::current_path("/");
 
-  const Status status = RealRuntime().run(run_mount(options, [&] {
+  const Status status = run_mount_process(options, [&] {
     ::setsid();
     detach_from_terminal(log_file);
     std::ignore = ::write(ready_pipe.get(), "", 1);
     ready_pipe = {};
-  }));
+  });
   if (status) return ExitCode::kSuccess;
   if (ready_pipe.is_valid()) return status.error();
   spdlog::error("the mount on {} ended: {}", options.mount_point, status.error().message);
@@ -109,7 +114,7 @@ Result<ExitCode> run_mount_command(const GlobalOptions& global, const MountArgum
   }
   RIDGE_ASSIGN(options.mount_point, resolve_mount_point(arguments.mount_point));
   if (!arguments.is_foreground) return start_daemon(options, arguments.log_path);
-  RIDGE_TRY(RealRuntime().run(run_mount(std::move(options), [] {})));
+  RIDGE_TRY(run_mount_process(options, [] {}));
   return ExitCode::kSuccess;
 }
 

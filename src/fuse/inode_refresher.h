@@ -41,6 +41,7 @@ class InodeRefresher {
 
   // The FUSE session must end before `threads` is destroyed, because a thread may be waiting for a reply.
   InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point);
+  void set_mount_point(std::string mount_point) { mount_point_ = std::move(mount_point); }
 
   // Call it when a file is opened. A lookup of the hidden directory waits for the root's lock unless it is
   // cached.
@@ -142,7 +143,7 @@ class InodeRefresher {
 
   Client& client_;
   ThreadPool& threads_;
-  const std::string mount_point_;
+  std::string mount_point_;
   const std::string directory_name_;
   bool is_directory_cached_ = false;
   absl::flat_hash_map<std::string, std::shared_ptr<Attempt>> attempts_;  // By secret name.

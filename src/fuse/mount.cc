@@ -8,6 +8,7 @@
 #include <array>
 
 #include "fuse/operations.h"
+#include "fuse/private_mount.h"
 #include "fuse/session.h"
 #include "runtime/real/real_runtime.h"
 
@@ -51,17 +52,20 @@ Task<> stop_on_signal(Event& stopped) {
   stopped.set();
 }
 
-Task<Status> serve_mount(Client& client, const MountOptions& options,
+Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchdog& watchdog,
                          const std::function<void()>& report_ready) {
   ThreadPool refresh_threads(kMaxRefreshThreadCount);
   ThreadPool notification_threads(kMaxNotificationThreadCount);
   InodeRefresher refresher(client, refresh_threads, options.mount_point);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
+  // The unmount would wait for a reply while another process keeps the connection open.
+  const absl::Cleanup stop_watchdog = [&watchdog] { watchdog.stop_process(); };
   MountContext context{.client = client,
                        .session = session,
                        .refresher = refresher,
-                       .notification_threads = notification_threads};
+                       .notification_threads = notification_threads,
+                       .page_watchdog = watchdog};
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
   if (context.has_default_permissions) context.directory_nodes.make_all_nodes_movable();
@@ -73,6 +77,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options,
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
   RIDGE_CO_TRY(session.mount(options, make_operations(), context));
+  tasks.spawn(hold_private_mount(context, options.mount_point));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
   // The mount still reads requests, because a page invalidation can wait for a write-back.
@@ -126,7 +131,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
   return {};
 }
 
-Task<Status> run_mount(MountOptions options, std::function<void()> report_ready) {
+Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready) {
   disable_wakeup_preemption();
   RIDGE_CO_ASSIGN(const auto client, co_await Client::connect(options.client));
   // A mount that cannot read its root would only fail later, with less explanation.
@@ -134,7 +139,7 @@ Task<Status> run_mount(MountOptions options, std::function<void()> report_ready)
   if (const auto root = co_await client->get_namespace().get_inode({}, kRootInode); !root) {
     status = root.error();
   } else {
-    status = co_await serve_mount(*client, options, report_ready);
+    status = co_await serve_mount(*client, options, watchdog, report_ready);
   }
   const Status close_status = co_await client->close();
   co_return status ? close_status : status;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_options.h"
+#include "fuse/page_watchdog.h"
 
 namespace ridge {
 
@@ -28,6 +29,6 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
 
 // Connects and mounts, calls `report_ready`, and serves the kernel until the file system is unmounted or the
 // process gets SIGTERM or SIGINT. It then commits the buffered writes. It needs a RealRuntime.
-Task<Status> run_mount(MountOptions options, std::function<void()> report_ready);
+Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready);
 
 }  // namespace ridge

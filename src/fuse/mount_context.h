@@ -103,8 +103,9 @@ struct MountContext {
   FuseSession& session;
   InodeRefresher& refresher;
   ThreadPool& notification_threads;
+  PageWatchdog& page_watchdog;
 
-  PageCache page_cache{client, session, refresher, notification_threads};
+  PageCache page_cache{client, session, refresher, notification_threads, page_watchdog};
   DirectoryNodes directory_nodes;
   DirectoryPlacer directory_placer;
   // The node that the reply to each thread's last request asked the kernel to move.

@@ -10,6 +10,9 @@ namespace {
 
 // Well within the time between the end of a content lease here and on its shard.
 constexpr Duration kDropTimeout = 150ms;
+// The watchdog leaves the drop to a mount that has run within the timeout.
+constexpr Duration kWatchdogTimeout = 300ms;
+constexpr Duration kWatchdogRenewalInterval = 100ms;
 constexpr size_t kMaxThreadCount = 64;
 constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
@@ -19,14 +22,17 @@ constexpr size_t kMaxSizeRangeCount = 256;
 
 }  // namespace
 
-PageCache::PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads)
+PageCache::PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads,
+                     PageWatchdog& watchdog)
     : client_(client),
       session_(session),
       refresher_(refresher),
       threads_(threads),
+      watchdog_(watchdog),
       leases_(client.get_shard_caller(), client.get_namespace().get_leases(), *this) {
   client_.set_discard_handler(
       [this](InodeId inode_id) { tasks_.spawn(invalidate_discarded_pages(inode_id)); });
+  tasks_.spawn(renew_watchdog_deadline());
 }
 
 PageCache::~PageCache() { client_.set_discard_handler(nullptr); }
@@ -83,6 +89,34 @@ void PageCache::remove_file(InodeId inode_id) {
   if (--files_.at(inode_id)->handle_count > 0) return;
   files_.erase(inode_id);
   mapped_inode_ids_.erase(inode_id);
+  if (const auto entry = watchdog_indexes_.extract(inode_id)) watchdog_.remove_file(entry.mapped());
+}
+
+Status PageCache::add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset) {
+  if (!watchdog_indexes_.contains(inode_id)) {
+    RIDGE_ASSIGN(const size_t index, watchdog_.add_file(inode_id));
+    watchdog_indexes_[inode_id] = index;
+    watchdog_.set_deadline(
+        std::min(watchdog_.get_deadline(), compute_watchdog_deadline(inode_id, get_time())));
+    watchdog_file_added_.notify_all();
+  }
+  watchdog_.record_pages(watchdog_indexes_.at(inode_id), end_offset);
+  return {};
+}
+
+TimePoint PageCache::compute_watchdog_deadline(InodeId inode_id, TimePoint now) {
+  return std::max(leases_.get_expiry_time(inode_id), now + kWatchdogTimeout);
+}
+
+Task<> PageCache::renew_watchdog_deadline() {
+  for (;; co_await sleep_for(kWatchdogRenewalInterval)) {
+    const TimePoint now = get_time();
+    TimePoint deadline = TimePoint::max();
+    for (const auto& [inode_id, index] : watchdog_indexes_)
+      deadline = std::min(deadline, compute_watchdog_deadline(inode_id, now));
+    watchdog_.set_deadline(deadline);
+    if (watchdog_indexes_.empty()) co_await watchdog_file_added_.wait();
+  }
 }
 
 // Pages are read only through a handle, and the open of the first handle has dropped all earlier ones.
@@ -126,6 +160,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
         read->max_replied_size > bounds.maximum) {
       continue;
     }
+    RIDGE_CO_TRY(add_pages_to_watchdog(inode_id, range.end));
     if (bounds.has_padded_page()) state->add_possible_size(end_offset);
     state->has_pages = true;
     if (state->has_writable_handle) mapped_inode_ids_.insert(inode_id);

@@ -8,6 +8,7 @@
 
 #include "client/namespace/content_leases.h"
 #include "fuse/inode_refresher.h"
+#include "fuse/page_watchdog.h"
 
 namespace ridge {
 
@@ -22,7 +23,8 @@ class FuseSession;
 class PageCache final : private ExternalCache {
  public:
   // The FUSE session must end before `threads` is destroyed.
-  PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads);
+  PageCache(Client& client, FuseSession& session, InodeRefresher& refresher, ThreadPool& threads,
+            PageWatchdog& watchdog);
   ~PageCache() override;
 
   // These three are those of ContentLeases, for each handle. `thread_id` opens the file.
@@ -122,6 +124,9 @@ class PageCache final : private ExternalCache {
   Task<> refresh_size(InodeId inode_id) override { return refresher_.refresh_inode(inode_id); }
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
+  Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
+  TimePoint compute_watchdog_deadline(InodeId inode_id, TimePoint now);
+  Task<> renew_watchdog_deadline();
   Task<Status> extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change);
   // Returns once the kernel's size is at least `size`, or cannot be read.
   Task<> wait_for_kernel_size(InodeId inode_id, uint64_t size);
@@ -136,6 +141,9 @@ class PageCache final : private ExternalCache {
   FuseSession& session_;
   InodeRefresher& refresher_;
   ThreadPool& threads_;
+  PageWatchdog& watchdog_;
+  absl::flat_hash_map<InodeId, size_t> watchdog_indexes_;  // Of the files that have had pages.
+  Condition watchdog_file_added_;
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   absl::btree_set<InodeId> mapped_inode_ids_;
   absl::flat_hash_map<InodeId, TimePoint> truncation_times_;  // When each running truncation started.

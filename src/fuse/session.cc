@@ -16,8 +16,6 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kMaxWriteSize = kMiB;
-constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
@@ -103,6 +101,7 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
                       "fusermount3 and write permission on the directory",
                       options.mount_point);
   }
+  RIDGE_TRY(context.page_watchdog.attach_connection(fuse_session_fd(session_)));
   if (options.uses_polling) spinner_.emplace(fuse_session_fd(session_));
   const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};
   const int status = fuse_session_custom_io(session_, &io, fuse_session_fd(session_));
@@ -172,8 +171,7 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   return std::exchange(request_buffer_, {});
 }
 
-std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
-  if (invalidation_token_ == nullptr) return [] {};
+void send_page_invalidation(int descriptor, InodeId inode_id, ByteRange range) {
   struct Notification {
     fuse_out_header header;
     fuse_notify_inval_inode_out arguments;
@@ -181,11 +179,17 @@ std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, B
   const Notification notification{
       {.len = sizeof(Notification), .error = FUSE_NOTIFY_INVAL_INODE},
       {to_integer(inode_id), static_cast<int64_t>(range.begin), static_cast<int64_t>(range.size())}};
-  // The function may outlive the session. It fails only if the kernel no longer has the inode.
+  // It fails only if the kernel no longer has the inode.
+  std::ignore = ::write(descriptor, &notification, sizeof(notification));
+}
+
+std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
+  if (invalidation_token_ == nullptr) return [] {};
+  // The function may outlive the session.
   const auto descriptor =
       std::make_shared<UniqueDescriptor>(::fcntl(fuse_session_fd(session_), F_DUPFD_CLOEXEC, 0));
-  return [descriptor, notification, token = invalidation_token_] {
-    std::ignore = ::write(descriptor->get(), &notification, sizeof(notification));
+  return [descriptor, inode_id, range, token = invalidation_token_] {
+    send_page_invalidation(descriptor->get(), inode_id, range);
   };
 }
 

@@ -12,6 +12,12 @@ namespace ridge {
 
 struct MountContext;
 
+inline constexpr size_t kMaxWriteSize = kMiB;
+inline constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
+
+// Drops the cached pages of `range` through `descriptor`, which is /dev/fuse. It waits for locked pages.
+void send_page_invalidation(int descriptor, InodeId inode_id, ByteRange range);
+
 // The connection to the kernel. The destructor unmounts.
 class FuseSession {
  public:

@@ -120,7 +120,7 @@ class LeaseTable {
     std::shared_ptr<Holder> holder;
     ContentRecall recall;
     TimePoint deadline;
-    Duration extension{};  // Of `deadline`, for a holder that has received the recall and still renews.
+    bool is_extensible = false;  // `deadline` does not apply to a holder that has received the recall.
   };
   struct ExclusiveLease {
     std::shared_ptr<Holder> holder;

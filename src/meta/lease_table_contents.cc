@@ -9,9 +9,6 @@
 namespace ridge {
 namespace {
 
-// With the content lease's own periods, this is half of the time for which a client retries a request.
-constexpr int kRecallExtensionPeriodCount = 54;
-
 struct ContentHolderRecord {
   Duration wait_period{};
 };
@@ -33,7 +30,7 @@ bool LeaseTable::Invalidation::is_acknowledged() const {
 
 TimePoint LeaseTable::Invalidation::get_end_time() const {
   const bool is_received = holder->acknowledged_sequence >= recall.sequence;
-  return std::min(is_received ? deadline + extension : deadline, holder->contents_valid_until);
+  return std::min(is_received && is_extensible ? TimePoint::max() : deadline, holder->contents_valid_until);
 }
 
 bool LeaseTable::Invalidation::is_pending() const {
@@ -85,11 +82,10 @@ void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id) {
     send_recall(*holder, {inode_id, LeaseKind::kContents});
     // A later renewal does not move the deadline, because the client processes the recall first.
     // A recall of kAllFiles gets no extension, because it delays all saves on the shard.
-    invalidations_[{inode_id, key}] = {
-        holder,
-        {inode_id, holder->get_recall_sequence()},
-        holder->contents_valid_until,
-        (inode_id == kAllFiles ? 0 : kRecallExtensionPeriodCount) * get_wait_period()};
+    invalidations_[{inode_id, key}] = {holder,
+                                       {inode_id, holder->get_recall_sequence()},
+                                       holder->contents_valid_until,
+                                       inode_id != kAllFiles};
   }
 }
 

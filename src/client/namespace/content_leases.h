@@ -40,6 +40,7 @@ class ContentLeases final : private ContentRecallHandler {
   // result, which identifies an uninterrupted time of validity.
   Task<Result<uint64_t>> wait_until_valid(InodeId inode_id);
   bool is_valid(InodeId inode_id, uint64_t epoch);
+  TimePoint get_expiry_time(InodeId inode_id) { return get_shard(get_shard_id(inode_id)).valid_until; }
 
  private:
   // The data generation, and the change time, which covers the mode and the owner.

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import selectors
 import signal
 import stat
 import subprocess
@@ -53,6 +54,20 @@ def mount_in_foreground(cluster: Cluster, mount_point: Path, *options: Argument)
     wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
     assert process.poll() is None
     return process
+
+
+def read_watchdog_pid(mount_process: subprocess.Popen[bytes]) -> int:
+    return int(Path(f"/proc/{mount_process.pid}/task/{mount_process.pid}/children").read_text())
+
+
+def kill_mount(process: subprocess.Popen[bytes]) -> None:
+    """Returns once the mount's watchdog has ended too, which closes the connection."""
+    with open(os.pidfd_open(read_watchdog_pid(process)), "rb") as watchdog:
+        process.kill()
+        process.wait()
+        with selectors.DefaultSelector() as selector:
+            selector.register(watchdog, selectors.EVENT_READ)
+            assert selector.select(COMMAND_TIMEOUT_S)
 
 
 @contextlib.contextmanager

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from mount_support import (PYTHON, Directories, expect_error, mount_in_foreground, open_descriptor,
-                           pause_processes, requires_root, run_program)
+from mount_support import (PYTHON, Directories, expect_error, kill_mount, mount_in_foreground,
+                           open_descriptor, pause_processes, requires_root, run_program)
 from test_mount_parallel_creates import create_concurrently
 
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
@@ -102,8 +102,7 @@ def test_fsync_of_the_directory_sends_the_create(shared_cluster: Cluster, shared
     with expect_error(errno.ENOTCONN), defer_create(mount_point, shared_mounts[0]) as (_, path, other_path):
         with open_descriptor(path.parent, os.O_RDONLY) as directory:
             os.fsync(directory)
-        process.kill()
-        process.wait()
+        kill_mount(process)
     assert other_path.exists()
 
 

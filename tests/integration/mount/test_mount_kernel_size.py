@@ -7,7 +7,6 @@ import os
 import random
 import re
 import struct
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,8 +14,9 @@ import pytest
 from harness import wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
-from mount_support import (KERNEL_VERSION, expect_error, open_descriptor, start_python,
-                           wait_for_blocked_request)
+from known_issues import check_outcome, mark_known_issue
+from mount_support import (KERNEL_VERSION, expect_error, mount_in_foreground, open_descriptor, run_program,
+                           start_python, wait_for_blocked_request)
 from test_mount_kernel_copies import get_kernel_size
 
 IORING_OP_WRITE = 23
@@ -37,6 +37,17 @@ def write_with_io_uring(descriptor, data, offset, flags=0):
     buffer = bytearray(data)
     return run_io_uring_request(struct.pack("=B3xiQQII32x", IORING_OP_WRITE, descriptor, offset,
                                             get_address(buffer), len(buffer), flags))
+
+
+@contextlib.contextmanager
+def mount_and_detach(cluster, mount_point):
+    """Yields the root of a mount that has no path through which it could refresh the kernel's sizes."""
+    process = mount_in_foreground(cluster, mount_point)
+    with open_descriptor(mount_point, os.O_RDONLY) as root:
+        run_program("fusermount3", "-uz", mount_point)
+        wait_until(lambda: not any(path.is_dir() for path in Path(f"/proc/{process.pid}/fd").iterdir()),
+                   "the mount has closed its private mount")
+        yield Path(f"/proc/self/fd/{root}")
 
 
 @contextlib.contextmanager
@@ -131,25 +142,31 @@ def test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes(dir
 
 
 @pytest.mark.parametrize("write_data", [write_with_libaio, write_with_io_uring])
-def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, store_directory, tmp_path, write_data):
-    mount_point = tmp_path / "parent/mount"
-    mount_point.mkdir(parents=True)
-    shared_cluster.run("mount", mount_point)
+def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, store_directory, mount_point,
+                                                     write_data):
     shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "64K")
-    writer = os.open(f"{mount_point}{store_directory}/file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
-    # A mount cannot refresh the kernel's size through a mount point that was moved.
-    mount_point = mount_point.parent.rename(tmp_path / "moved") / "mount"
+    with mount_and_detach(shared_cluster, mount_point) as root:
+        writer = os.open(f"{root}{store_directory}/file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     try:
         os.write(writer, b"x" * 4096)
         os.fsync(writer)
         shared_cluster.write_file(f"{store_directory}/file", b"saved" * 2000)
+        os.lseek(writer, 0, os.SEEK_SET)
+        assert get_kernel_size(writer) == 4096
         with expect_error(errno.EDQUOT):
             write_data(writer, bytes(1 << 20), 4096, os.RWF_DSYNC)
         assert shared_cluster.read_file(f"{store_directory}/file") == b"saved" * 2000
     finally:
         with contextlib.suppress(OSError):
             os.close(writer)
-        subprocess.run(["fusermount3", "-uz", mount_point], check=True)
+
+
+@mark_known_issue("a file that is opened after a lazy unmount keeps its old size in the kernel")
+def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point):
+    with (mount_and_detach(shared_cluster, mount_point) as root,
+          open_descriptor(root / directories[0].name / "file", os.O_RDONLY | os.O_CREAT) as reader):
+        (directories[0] / "file").write_bytes(b"saved")
+        check_outcome(get_kernel_size(reader), 5)
 
 
 STAT_LOOP = """

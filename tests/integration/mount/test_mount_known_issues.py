@@ -1,7 +1,6 @@
 """Open bugs of the mount. The README lists them under "Known issues"."""
 
 import contextlib
-import mmap
 import os
 import random
 import threading
@@ -11,12 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from kernel_reads import IOCB_CMD_PWRITE, run_libaio_request
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           mount_in_pid_namespace, open_descriptor, pause_processes, requires_root,
-                           start_python)
+from mount_support import KERNEL_VERSION, mount_in_pid_namespace, open_descriptor, requires_root
 
 RWF_NOAPPEND = 0x20
-MIB = 1 << 20
 
 
 @mark_known_issue("callers outside the mount's PID namespace can both win a rename", is_deterministic=False)
@@ -86,29 +82,3 @@ def test_incremental_backup_sees_a_later_save(directories):
     if max(status.st_mtime_ns, status.st_ctime_ns) >= backup_time_ns:
         backup_contents = other_path.read_bytes()
     check_outcome(backup_contents, b"new")
-
-
-@mark_known_issue("a recall waits at most 30 s for the write-back of dirty pages", is_deterministic=False)
-@pytest.mark.slow
-def test_save_waits_for_a_write_back_of_over_30_seconds(start_cluster):
-    resume_source = ("import os, signal, sys, time\ninput()\ntime.sleep(45)\n"
-                     "for pid in sys.argv[1:]: os.kill(int(pid), signal.SIGCONT)")
-    cluster = start_cluster(storage_count=2)
-    pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("storage")]
-    path = cluster.mount("--write-buffer", "16M", "--unavailable-timeout", "3m") / "file"
-    other_path = cluster.mount() / "file"
-    path.write_bytes(bytes(MIB))
-    # A process that is started later would close the inherited descriptors, which writes the page back.
-    with (start_python(resume_source, *pids) as resumer, open_descriptor(path, os.O_RDWR) as descriptor,
-          mmap.mmap(descriptor, MIB) as mapping, open_descriptor(other_path, os.O_WRONLY) as writer,
-          open_descriptor(path.with_name("filler"), os.O_WRONLY | os.O_CREAT) as filler):
-        os.pwrite(writer, b"x", MIB - 1)
-        os.fsync(writer)
-        mapping[0] = mapping[-1]
-        # The filler occupies the write buffer, so the write-back waits for the storage servers.
-        with pause_processes(*pids):
-            print(file=resumer.stdin, flush=True)
-            os.write(filler, mmap.mmap(-1, 16 * MIB))
-            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, MIB - 1, 1)
-            last_byte = mapping[-1]
-    check_outcome(last_byte, 0)

@@ -222,3 +222,28 @@ def test_save_waits_for_a_mount_that_writes_dirty_pages_back(start_cluster):
             os.write(filler, mmap.mmap(-1, 16 * MIB))
             allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, MIB - 1, 1)
             assert mapping[-1] == 0
+
+
+@pytest.mark.slow
+def test_save_waits_for_a_write_back_of_over_30_seconds(start_cluster):
+    resume_source = ("import os, signal, sys, time\ninput()\ntime.sleep(45)\n"
+                     "for pid in sys.argv[1:]: os.kill(int(pid), signal.SIGCONT)")
+    cluster = start_cluster(storage_count=2)
+    pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("storage")]
+    path = cluster.mount("--write-buffer", "16M", "--unavailable-timeout", "3m") / "file"
+    other_path = cluster.mount() / "file"
+    path.write_bytes(bytes(MIB))
+    # A process that is started later would close the inherited descriptors, which writes the page back.
+    with (start_python(resume_source, *pids) as resumer, open_descriptor(path, os.O_RDWR) as descriptor,
+          mmap.mmap(descriptor, MIB) as mapping, open_descriptor(other_path, os.O_WRONLY) as writer,
+          open_descriptor(path.with_name("filler"), os.O_WRONLY | os.O_CREAT) as filler):
+        os.pwrite(writer, b"x", MIB - 1)
+        os.fsync(writer)
+        mapping[0] = mapping[-1]
+        # The filler occupies the write buffer, so the write-back waits for the storage servers.
+        with pause_processes(*pids):
+            print(file=resumer.stdin, flush=True)
+            os.write(filler, mmap.mmap(-1, 16 * MIB))
+            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, MIB - 1, 1)
+            last_byte = mapping[-1]
+    assert last_byte == 0

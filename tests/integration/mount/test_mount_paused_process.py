@@ -1,22 +1,81 @@
 """Reads that the kernel answers while the mount process cannot run."""
 
+import contextlib
+import ctypes
 import mmap
 import os
 
 import pytest
-from mount_support import mount_in_foreground, open_descriptor, pause_processes
+from kernel_reads import get_address
+from known_issues import check_outcome, mark_known_issue
+from mount_support import (KERNEL_VERSION, check_libc_result, kill_mount, libc, mount_in_foreground,
+                           open_descriptor, pause_processes, read_watchdog_pid)
+from test_mount_kernel_copies import get_kernel_size
+
+PAGE_COUNT = 100
+SIZE = PAGE_COUNT * mmap.PAGESIZE
+requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="they need Linux 6.6")
 
 
-@pytest.mark.xfail(reason="Known issue: a paused mount keeps its mapped pages", raises=AssertionError)
-def test_paused_mount_does_not_serve_old_mapped_pages(shared_cluster, directories, mount_point):
+def list_cached_pages(mapping):
+    """A read of a page that is not cached would wait for the mount."""
+    residency = (ctypes.c_uint8 * PAGE_COUNT)()
+    check_libc_result(libc.mincore(ctypes.c_void_p(get_address(mapping)), ctypes.c_size_t(SIZE), residency))
+    return [index for index, flags in enumerate(residency) if flags & 1]
+
+
+@contextlib.contextmanager
+def map_cached_file(directory, mount_point, flags):
+    (directory / "file").write_bytes(b"o" * SIZE)
+    with (open_descriptor(mount_point / directory.name / "file", os.O_RDWR) as descriptor,
+          mmap.mmap(descriptor, SIZE, flags) as mapping):
+        assert mapping[:] == b"o" * SIZE
+        yield mapping
+
+
+def overwrite_file(directory):
+    with open(directory / "file", "r+b") as file:
+        file.write(b"n" * SIZE)
+
+
+@pytest.mark.parametrize("dirty_pages", [[], pytest.param([0, 50], marks=requires_shared_mappings)],
+                         ids=["clean", "dirty"])
+def test_paused_mount_does_not_serve_old_mapped_pages(shared_cluster, directories, mount_point, dirty_pages):
     process = mount_in_foreground(shared_cluster, mount_point)
-    (directories[0] / "file").write_bytes(b"old")
-    with (open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY) as reader,
-          mmap.mmap(reader, 3, prot=mmap.PROT_READ) as mapping):
-        assert mapping[:] == b"old"
+    flags = mmap.MAP_SHARED if dirty_pages else mmap.MAP_PRIVATE
+    with map_cached_file(directories[0], mount_point, flags) as mapping:
+        for index in dirty_pages:
+            mapping[index * mmap.PAGESIZE] = ord("s")
         with pause_processes(process.pid):
-            (directories[0] / "file").write_bytes(b"new")
-            # A read of a page that is no longer resident would wait for the mount.
-            with open("/proc/self/smaps") as file:
-                resident_kib = int(file.read().split(str(mount_point))[1].split("Rss:")[1].split()[0])
-        assert resident_kib == 0
+            overwrite_file(directories[0])
+            assert set(list_cached_pages(mapping)) <= set(dirty_pages)
+    expected = b"".join(b"s" if index in dirty_pages else b"n" for index in range(PAGE_COUNT))
+    assert (directories[0] / "file").read_bytes()[::mmap.PAGESIZE] == expected
+
+
+@mark_known_issue("a mount that is paused together with its watchdog keeps its mapped pages")
+def test_frozen_mount_does_not_serve_old_mapped_pages(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (map_cached_file(directories[0], mount_point, mmap.MAP_PRIVATE) as mapping,
+          pause_processes(process.pid, read_watchdog_pid(process))):
+        overwrite_file(directories[0])
+        check_outcome(list_cached_pages(mapping), [])
+
+
+@requires_shared_mappings
+def test_watchdog_that_waits_for_a_write_back_ends_with_its_mount(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with pytest.raises(OSError), map_cached_file(directories[0], mount_point, mmap.MAP_SHARED) as mapping:
+        mapping[0] = 1
+        with contextlib.suppress(ProcessLookupError), pause_processes(process.pid):
+            overwrite_file(directories[0])
+            kill_mount(process)
+
+
+@mark_known_issue("a paused mount keeps the old size in the kernel")
+def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY | os.O_CREAT) as reader,
+          pause_processes(process.pid)):
+        overwrite_file(directories[0])
+        check_outcome(get_kernel_size(reader) >= SIZE, True)

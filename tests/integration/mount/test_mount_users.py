@@ -121,6 +121,44 @@ def test_user_mounts_with_their_own_key() -> None:
     run_with_user_mount(check_mount)
 
 
+# Prints the kernel's cached size of the file for each line of input.
+KERNEL_SIZE_SCRIPT = f"""
+import fcntl, os, struct, sys, termios
+os.setgid({USER_ID})
+os.setuid({USER_ID})
+reader = os.open(sys.argv[1], os.O_RDONLY)
+for _ in sys.stdin:
+    print(*struct.unpack("i", fcntl.ioctl(reader, termios.FIONREAD, bytes(4))))
+"""
+
+
+def read_kernel_size(process):
+    print(file=process.stdin, flush=True)
+    return int(process.stdout.readline())
+
+
+@pytest.mark.parametrize("owner", ["root", "user"])
+def test_moved_covered_or_detached_mount_gets_the_saved_size(owner):
+    if owner == "user" and subprocess.run(["unshare", "-Um", "true"], **USER_OPTIONS).returncode != 0:
+        pytest.skip("users may not create namespaces")
+
+    def check_mount(cluster, user_mount, root_mount):
+        mount_point, moved_path = user_mount if owner == "user" else root_mount, user_mount.with_name("moved")
+        moved_path.mkdir()
+        cluster.write_file("/file", b"")
+        with start_python(KERNEL_SIZE_SCRIPT, mount_point / "file") as process:
+            assert read_kernel_size(process) == 0
+            commands = [("mount", "--move", mount_point, moved_path),
+                        ("mount", "-t", "tmpfs", "x", moved_path),
+                        ("umount", moved_path), ("umount", "--lazy", "--no-canonicalize", moved_path)]
+            for size, command in enumerate(commands, start=1):
+                run_program(*command)
+                cluster.write_file("/file", bytes(size))
+                assert read_kernel_size(process) == size
+
+    run_with_user_mount(check_mount)
+
+
 PARTITION_SCRIPT = f"""
 import os, sys
 os.setgid({USER_ID})

@@ -183,12 +183,9 @@ SIMULATION_TEST_F(ContentLeasing, SavesWaitForTheRefreshWhileTheSessionKeepsExpi
   }
 }
 
-// How long a save waits for a mount that has received the recall and still renews its leases.
-constexpr Duration kExtendedWaitPeriod = 10 * kWaitPeriod;
-
 SIMULATION_TEST_F(ContentLeasing, SaveWaitsForTheSlowRefreshOfARunningMount) {
   CO_ASSERT_OK(co_await start_with_files());
-  refresh_delay = 3 * kWaitPeriod;
+  refresh_delay = 45s;
   for (const size_t size : {1, 2}) {
     CO_ASSERT_OK(co_await put_bytes(size));
     EXPECT_EQ(cached_size, size);
@@ -198,10 +195,10 @@ SIMULATION_TEST_F(ContentLeasing, SaveWaitsForTheSlowRefreshOfARunningMount) {
 SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
   CO_ASSERT_OK(co_await start_with_files());
   const InodeId stuck_id = inode_id;
-  refresh_delay = 10 * kExtendedWaitPeriod;
+  refresh_delay = 300s;
   TimePoint start_time = get_time();
-  CO_ASSERT_OK(co_await put_bytes(1));
-  EXPECT_LT(get_time() - start_time, kExtendedWaitPeriod + 200ms);
+  EXPECT_FALSE(co_await put_bytes(1));
+  EXPECT_LT(get_time() - start_time, 60s + 200ms);
   EXPECT_FALSE(cached_page_ids.contains(stuck_id));
   links.back().name = "other";
   start_time = get_time();
@@ -211,8 +208,8 @@ SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
 
 SIMULATION_TEST_F(ContentLeasing, MountCatchesUpAfterAStuckRefresh) {
   CO_ASSERT_OK(co_await start_with_files());
-  refresh_delay = 3 * kExtendedWaitPeriod;
-  for (const size_t size : {1, 2}) CO_ASSERT_OK(co_await put_bytes(size));
+  refresh_delay = 180s;
+  for (const size_t size : {1, 2}) EXPECT_FALSE(co_await put_bytes(size));
   EXPECT_EQ(cached_size, 0U);
   co_await sleep_for(std::exchange(refresh_delay, 200ms));
   EXPECT_EQ(cached_size, 2U);

@@ -1,0 +1,27 @@
+# A paused, moved or covered mount served old pages and sizes
+
+A limit that the manual stated, listed as a bug by a model that reviewed it.
+
+**Symptom.** After another client's save, a mapping on a mount under SIGSTOP had the old bytes. `sendfile` on a moved or covered mount ended at the old size.
+
+**Cause.** Only the mount's process dropped pages. It sets a size by a lookup through its mount point.
+
+**Fix.**
+
+- A child process has a clone of the FUSE descriptor. Shared memory gives it the files with pages and the end of their leases, at which it invalidates them
+  unless the mount has run. An invalidation blocks at a dirty page, so it splits such ranges among up to 1,024 threads. If the mount is killed meanwhile, the child
+  fails the write-backs; otherwise its blocked threads would keep the connection open for ever.
+- Refreshes use a bind mount from `open_tree` that is in no namespace. A descriptor of the mount itself would make `umount` fail. The bind mount keeps the
+  superblock alive, so it is closed once there is neither a mount point nor an open file.
+
+**Open.**
+
+- A frozen cgroup stops both processes, and FUSE pages have no expiry.
+- A paused or cut-off mount does not know the new size, and `filemap_splice_read` compares with `i_size` before any request. Journal 163 has why a larger size is no way out.
+- A file that is opened after the bind mount was closed. No call leads from a FUSE descriptor back to its mount.
+
+**Test.** `test_paused_mount_does_not_serve_old_mapped_pages`, `test_moved_covered_or_detached_mount_gets_the_saved_size`,
+`test_watchdog_that_waits_for_a_write_back_ends_with_its_mount`. The README names the expected failures. `test_failed_asynchronous_write_keeps_saved_bytes`
+got its old size from a moved mount point; it now uses a detached one, and asserts that size.
+
+**Cost.** A second process, and 30 wake-ups a second in an idle mount. The mount ends up to 50 ms later after `umount`.

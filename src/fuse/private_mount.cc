@@ -1,0 +1,71 @@
+#include "fuse/private_mount.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+
+#include "api/mount_table.h"
+#include "runtime/real/unique_descriptor.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kUnmountPollInterval = 50ms;
+
+// open_tree(2) needs CAP_SYS_ADMIN, which other users than root have only in a new user namespace. So a child
+// process that shares the descriptor table makes the call.
+Result<UniqueDescriptor> clone_mount(const std::string& mount_point) {
+  UniqueDescriptor root(::open("/", O_PATH | O_CLOEXEC));
+  const uint64_t flags = CLONE_FILES | (::geteuid() == 0 ? 0 : CLONE_NEWUSER | CLONE_NEWNS);
+  const auto child_id = static_cast<pid_t>(::syscall(SYS_clone, flags, nullptr, nullptr, nullptr, nullptr));
+  if (child_id < 0) return make_system_error(errno, "clone");
+  if (child_id == 0) {
+    const int descriptor = ::open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
+    const bool is_cloned = descriptor >= 0 && ::syscall(SYS_dup3, descriptor, root.get(), O_CLOEXEC) >= 0;
+    const int error_number = is_cloned ? 0 : errno;
+    ::syscall(SYS_close, descriptor);
+    ::syscall(SYS_exit, error_number);
+  }
+  int status = 0;
+  if (::waitpid(child_id, &status, __WALL) < 0) return make_system_error(errno, "waitpid");
+  if (status != 0) return make_system_error(WIFEXITED(status) ? WEXITSTATUS(status) : EINTR, "open_tree");
+  return root;
+}
+
+Task<> wait_for_unmount(int root) {
+  struct statx status{};
+  ::statx(root, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+  const UniqueDescriptor table_file(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  pollfd change{.fd = table_file.get(), .events = POLLPRI};
+  while (true) {
+    const Result<MountTable> table = MountTable::load();
+    if (table && !table->find_config_path(makedev(status.stx_dev_major, status.stx_dev_minor))) co_return;
+    co_await sleep_for(kUnmountPollInterval);
+    while (table && ::poll(&change, 1, 0) == 0) co_await sleep_for(kUnmountPollInterval);
+  }
+}
+
+}  // namespace
+
+Task<> hold_private_mount(MountContext& context, std::string mount_point) {
+  Result<UniqueDescriptor> root = clone_mount(mount_point);
+  if (!root) {
+    spdlog::info("the mount point {} must not be moved or covered: {}", mount_point, root.error().message);
+    co_return;
+  }
+  // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
+  context.refresher.set_mount_point(fmt::format("/proc/self/fd/{}", root->get()));
+  co_await wait_for_unmount(root->get());
+  while (!context.files.get_entries().empty()) co_await sleep_for(kUnmountPollInterval);
+  context.refresher.set_mount_point(std::move(mount_point));
+  // The end of the file system may wait for the loop.
+  context.notification_threads.run_detached([root = std::move(*root)]() mutable { root = {}; });
+}
+
+}  // namespace ridge

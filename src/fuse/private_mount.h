@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "fuse/mount_context.h"
+
+namespace ridge {
+
+// Gives `context.refresher` a bind mount of `mount_point` that is in no namespace, so that nobody can move or
+// cover it. A descriptor of the mount itself would make umount(2) fail with EBUSY.
+//
+// The bind mount keeps the file system alive. It is closed once the file system has no open file and no mount
+// point in this namespace.
+Task<> hold_private_mount(MountContext& context, std::string mount_point);
+
+}  // namespace ridge
