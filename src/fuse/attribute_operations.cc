@@ -88,9 +88,11 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   MountContext& context = request.get_context();
-  // A later write-back of earlier stores would replace the time.
-  if (change.modification_time && !change.size) co_await context.page_cache.write_back_pages(inode_id);
-  const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
+  // A later write-back of earlier stores would replace the time, and clear the set-id bits.
+  const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
+  if ((change.modification_time || has_set_id_bits) && !change.size)
+    co_await context.page_cache.write_back_pages(inode_id);
+  const InodeRefresher::ResizeScope scope(context.refresher, inode_id, change.size.has_value());
   RIDGE_CO_ASSIGN(Attributes attributes,
                   co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
@@ -100,8 +102,8 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   }
   if (change.size) {
     co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
-  } else {
-    co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
+  } else if (request.ignore_interrupts()) {
+    attributes = co_await context.page_cache.prepare_setattr_reply(attributes);
   }
   reply_with_attributes(request, attributes);
   co_return {};

@@ -27,11 +27,6 @@ constexpr Duration kRootRefreshTimeout = 2s;
 
 enum class Access : uint8_t { kLookUp, kOpen, kWriteBackAndOpen, kSeek };
 
-struct CachedAttributes {
-  uint64_t size = 0;
-  WallTime modification_time;
-};
-
 std::string generate_secret_name() { return fmt::format(".ridge-refresh-{:016x}", generate_secret_id()); }
 
 // An open drops the cached pages, unless its reply has FOPEN_KEEP_CACHE.
@@ -57,11 +52,14 @@ Result<CachedAttributes> access_path(const std::string& path, Access access,
     if (access == Access::kWriteBackAndOpen) RIDGE_TRY(open_path(path, Access::kOpen));
     if (access == Access::kOpen || access == Access::kWriteBackAndOpen) return CachedAttributes();
     struct statx status{};
-    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MTIME | STATX_SIZE, &status) != 0) {
+    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_ATIME | STATX_MTIME | STATX_SIZE,
+                &status) != 0) {
       return make_system_error(errno, "statx");
     }
-    return CachedAttributes{status.stx_size, WallTime(std::chrono::seconds(status.stx_mtime.tv_sec) +
-                                                      Duration(status.stx_mtime.tv_nsec))};
+    const auto to_time = [](statx_timestamp time) {
+      return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    };
+    return CachedAttributes{status.stx_size, to_time(status.stx_mtime), to_time(status.stx_atime)};
   });
 }
 
@@ -92,9 +90,7 @@ Attributes InodeRefresher::get_directory_attributes() {
           .link_count = 2};
 }
 
-Task<> InodeRefresher::refresh_inode(InodeId inode_id) {
-  co_await run_refresh(inode_id, /*should_wait_for_resize=*/false);
-}
+Task<> InodeRefresher::refresh_inode(InodeId inode_id) { std::ignore = co_await try_refresh_inode(inode_id); }
 
 void InodeRefresher::record_resize(InodeId inode_id) {
   resize_times_.insert(inode_id, get_time());
@@ -140,7 +136,7 @@ Task<> InodeRefresher::prepare_root_reply(const Attributes& attributes) {
     is_root_outdated_ = false;
 }
 
-Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
+Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
   const absl::Cleanup finish_attempt = [&] {
@@ -164,16 +160,19 @@ Task<> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
                    cached.error().message);
     }
-    if (!cached || !attempt->reply || attempt->reply->has_error()) break;
+    if (attempt->reply) RIDGE_CO_TRY(*attempt->reply);
+    if (!cached || !attempt->reply) break;
     if (cached->modification_time == (*attempt->reply)->modification_time) {
       if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
     }
-    if (const auto entry = resizes_.find(inode_id); is_deferred && entry != resizes_.end()) {
+    if (const auto entry = resizes_.find(inode_id);
+        is_deferred && entry != resizes_.end() && entry->second.size_lock_count > 0) {
       entry->second.has_deferred_refresh = true;
       break;
     }
   }
+  co_return {};
 }
 
 Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
@@ -194,13 +193,16 @@ Task<bool> InodeRefresher::open_file(InodeId inode_id, bool may_be_dirty) {
 }
 
 Task<Result<uint64_t>> InodeRefresher::read_kernel_size(InodeId inode_id) {
+  RIDGE_CO_ASSIGN(const CachedAttributes cached, co_await read_kernel_attributes(inode_id, threads_));
+  co_return cached.size;
+}
+
+Task<Result<CachedAttributes>> InodeRefresher::read_kernel_attributes(InodeId inode_id, ThreadPool& threads) {
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true);
   const absl::Cleanup finish_attempt = [&] { attempts_.erase(name); };
-  const Result<CachedAttributes> cached = co_await threads_.run(
+  co_return co_await threads.run(
       std::bind_front(access_path, make_path(name), Access::kLookUp, attempt->thread_id));
-  RIDGE_CO_TRY(cached);
-  co_return cached->size;
 }
 
 Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
@@ -210,12 +212,14 @@ Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
   co_await with_timeout(kReattachTimeout, look_up_path(threads_, mount_point_ + *path));
 }
 
-InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
-    : refresher_(refresher), inode_id_(inode_id) {
+InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id, bool is_size_locked)
+    : refresher_(refresher), inode_id_(inode_id), is_size_locked_(is_size_locked) {
+  if (is_size_locked_) ++refresher_.resizes_[inode_id_].size_lock_count;
   ++refresher_.resizes_[inode_id_].scope_count;
 }
 
 InodeRefresher::ResizeScope::~ResizeScope() {
+  if (is_size_locked_) --refresher_.resizes_.at(inode_id_).size_lock_count;
   if (--refresher_.resizes_.at(inode_id_).scope_count > 0) return;
   if (refresher_.resizes_.extract(inode_id_).mapped().has_deferred_refresh) {
     refresher_.tasks_.spawn(refresher_.refresh_inode(inode_id_));

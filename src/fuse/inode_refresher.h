@@ -8,6 +8,12 @@
 
 namespace ridge {
 
+struct CachedAttributes {
+  uint64_t size = 0;
+  WallTime modification_time;
+  WallTime access_time;
+};
+
 // Gives the kernel a file's current size and drops its cached pages (journal/163-file-watches.md).
 //
 // No FUSE notification can set the size; only the reply to a request can. So a helper thread calls statx(2)
@@ -26,10 +32,11 @@ class InodeRefresher {
 
   // Spans a setattr, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
   // and the request may be waiting for a mount that is in the same state. So a refresh returns early, and is
-  // repeated when the scope ends.
+  // repeated when the scope ends. Without `is_size_locked`, as for a setattr that has no size, it is only
+  // repeated.
   class ResizeScope {
    public:
-    ResizeScope(InodeRefresher& refresher, InodeId inode_id);
+    ResizeScope(InodeRefresher& refresher, InodeId inode_id, bool is_size_locked = true);
     ResizeScope(const ResizeScope&) = delete;
     ~ResizeScope();
     bool has_deferred_refresh() const { return refresher_.resizes_.at(inode_id_).has_deferred_refresh; }
@@ -37,6 +44,7 @@ class InodeRefresher {
    private:
     InodeRefresher& refresher_;
     const InodeId inode_id_;
+    const bool is_size_locked_;
   };
 
   // The FUSE session must end before `threads` is destroyed, because a thread may be waiting for a reply.
@@ -52,11 +60,15 @@ class InodeRefresher {
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
   Task<> refresh_inode(InodeId inode_id);
+  // The same. Returns the error of the request for the attributes.
+  Task<Status> try_refresh_inode(InodeId inode_id) { return run_refresh(inode_id, false); }
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
   Task<bool> drop_pages(InodeId inode_id, bool may_be_dirty);
   // Returns the kernel's cached size without changing it.
   Task<Result<uint64_t>> read_kernel_size(InodeId inode_id);
+  // A caller that a refresh may be waiting for must not pass the refresher's `threads`.
+  Task<Result<CachedAttributes>> read_kernel_attributes(InodeId inode_id, ThreadPool& threads);
 
   // Linux 6.1 and 6.12 detach a name when any user's lookup of it fails, after which getcwd(2) fails below
   // it. Call this before denying the lookup of a directory. It looks up the directory again.
@@ -130,10 +142,11 @@ class InodeRefresher {
 
   struct Resize {
     uint32_t scope_count = 0;
+    uint32_t size_lock_count = 0;
     bool has_deferred_refresh = false;
   };
 
-  Task<> run_refresh(InodeId inode_id, bool should_wait_for_resize);
+  Task<Status> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_with_permit(InodeId inode_id);
   Task<bool> open_file(InodeId inode_id, bool may_be_dirty);
   Attempt* find_attempt(pid_t thread_id) const;

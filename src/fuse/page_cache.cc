@@ -17,6 +17,9 @@ constexpr size_t kMaxThreadCount = 64;
 constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
 constexpr Duration kRefreshTimeout = 5s;
+constexpr Duration kRefreshRetryDelay = 500ms;
+// A lookup of the hidden directory can need the root's lock, which the waiting caller may hold.
+constexpr Duration kSetattrTimeout = 10s;
 constexpr size_t kMaxReadRangeCount = 256;
 constexpr size_t kMaxSizeRangeCount = 256;
 
@@ -196,7 +199,64 @@ bool PageCache::File::record_replied_size(uint64_t size) {
 
 Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file && file->record_replied_size(size)) co_await drop_pages(inode_id);
+  if (!file) co_return;
+  do {
+    if (file->has_unapplied_setattr() &&
+        !co_await with_timeout(kSetattrTimeout, wait_for_setattr_reply(inode_id, *file)))
+      file->setattr_access_time.reset();
+    if (file->record_replied_size(size)) co_await drop_pages(inode_id);
+  } while (file->has_unapplied_setattr());
+}
+
+Task<Attributes> PageCache::prepare_setattr_reply(Attributes attributes) {
+  const std::shared_ptr<File> file = find_file(attributes.inode_id);
+  if (!file) co_return attributes;
+  // The caller holds the inode's lock, so the kernel has applied the previous reply.
+  file->setattr_access_time.reset();
+  co_await refresher_.wait_for_repeated_refresh(attributes.inode_id);
+  if (file->possible_sizes != RangeList{{attributes.size, attributes.size + 1}}) {
+    file->is_preparing_setattr_reply = true;
+    // Its placeholder reply also makes the kernel discard the replies that it has not applied yet.
+    const auto cached = co_await with_timeout(
+        kSetattrTimeout, refresher_.read_kernel_attributes(attributes.inode_id, threads_));
+    file->is_preparing_setattr_reply = false;
+    if (cached && *cached) {
+      attributes.size = (*cached)->size;
+    } else {
+      co_await prepare_size_reply(attributes.inode_id, attributes.size);
+    }
+  }
+  // The attributes expire at once, so stat(2) never returns this time.
+  attributes.access_time = WallTime(Duration(attributes.access_time.time_since_epoch().count() ^
+                                             static_cast<int64_t>(1 + setattr_reply_count_++ % UINT16_MAX)));
+  file->setattr_access_time = attributes.access_time;
+  co_return attributes;
+}
+
+Task<> PageCache::wait_for_setattr_reply(InodeId inode_id, File& file) {
+  for (Backoff backoff(100us, 10ms); file.has_unapplied_setattr();) {
+    if (const std::optional<WallTime> expected = file.setattr_access_time) {
+      const Result<CachedAttributes> cached = co_await refresher_.read_kernel_attributes(inode_id, threads_);
+      if (file.setattr_access_time == expected && (!cached || cached->access_time == expected))
+        file.setattr_access_time.reset();
+      if (file.setattr_access_time != expected) continue;
+    }
+    co_await backoff.wait();
+  }
+}
+
+Task<> PageCache::refresh_size(InodeId inode_id) {
+  if (co_await refresher_.try_refresh_inode(inode_id)) co_return;
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && !std::exchange(file->is_repeating_refresh, true))
+    tasks_.spawn(repeat_failed_refresh(inode_id, file));
+}
+
+// The recall is acknowledged, because a user who has lost access to a file must not delay its saves.
+Task<> PageCache::repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file) {
+  co_await sleep_for(kRefreshRetryDelay);
+  file->is_repeating_refresh = false;
+  if (file->handle_count > 0) co_await refresh_size(inode_id);
 }
 
 // A drop writes dirty pages back, and the kernel holds such writes until the reply to the truncation.

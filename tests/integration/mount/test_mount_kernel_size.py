@@ -194,6 +194,17 @@ def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
             fcntl.flock(writer, fcntl.LOCK_UN)
 
 
+def test_change_of_times_does_not_lower_the_kernel_size(directories):
+    """The spinning process delays the thread that applies the reply to futimens."""
+    source = STAT_LOOP.replace("os.fstat", "os.utime")
+    with open_on_each_mount(directories, os.O_RDWR | os.O_SYNC) as files, contextlib.ExitStack() as stack:
+        for mode in ["utime", "spin"]:
+            stack.enter_context(start_python(source, directories[0] / "file", mode)).stdout.readline()
+        for size in range(1, 150):
+            os.write(files[1], b"x")
+            assert {get_kernel_size(files[0]) for _ in range(1000)} == {size}
+
+
 def test_write_only_descriptor_has_the_saved_size(directories):
     with open_on_each_mount(directories, os.O_WRONLY | os.O_SYNC) as writers:
         os.write(writers[1], b"saved")

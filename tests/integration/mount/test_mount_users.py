@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +15,8 @@ from typing import Any
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, RIDGE, Cluster, wait_until
-from mount_support import PYTHON, check_libc_result, libc, requires_root, run_program, start_python
+from mount_support import (KERNEL_VERSION, PYTHON, check_libc_result, libc, requires_root, run_program,
+                           start_python)
 
 pytestmark = requires_root
 
@@ -92,7 +94,8 @@ def mount_as_user(directory: Path) -> Iterator[tuple[Cluster, Path]]:
         try:
             yield cluster, mount_point
         finally:
-            run_program("fusermount3", "-u", "-z", mount_point, **USER_OPTIONS)
+            if f" {mount_point} " in Path("/proc/thread-self/mountinfo").read_text(errors="replace"):
+                run_program("fusermount3", "-u", "-z", mount_point, **USER_OPTIONS)
 
 
 def run_with_user_mount(test: Callable[[Cluster, Path, Path], None]) -> None:
@@ -155,6 +158,34 @@ def test_moved_covered_or_detached_mount_gets_the_saved_size(owner):
                 run_program(*command)
                 cluster.write_file("/file", bytes(size))
                 assert read_kernel_size(process) == size
+
+    run_with_user_mount(check_mount)
+
+
+def test_size_is_refreshed_after_a_directory_was_not_searchable():
+    def check_mount(_, user_mount, root_mount):
+        (root_mount / "directory").mkdir(0o755)
+        (root_mount / "directory/file").touch(0o644)
+        with start_python(KERNEL_SIZE_SCRIPT, user_mount / "directory/file") as process:
+            assert read_kernel_size(process) == 0
+            (root_mount / "directory").chmod(0o700)
+            time.sleep(1.3)  # The shard caches the permission for a second.
+            (root_mount / "directory/file").write_bytes(b"saved")
+            (root_mount / "directory").chmod(0o755)
+            wait_until(lambda: read_kernel_size(process) == 5, "the kernel has the saved size", timeout_s=30)
+
+    run_with_user_mount(check_mount)
+
+
+def test_set_id_bits_outlast_an_earlier_store():
+    source = ("import mmap, os, sys\nfile = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)\n"
+              "os.ftruncate(file, 1)\nmapping = mmap.mmap(file, 1)\nmapping[0] = 1\nos.fchmod(file, 0o6755)")
+    if KERNEL_VERSION < (6, 6):
+        pytest.skip("shared mappings need Linux 6.6")
+
+    def check_mount(_, user_mount, root_mount):
+        run_program(PYTHON, "-c", source, user_mount / "file", **USER_OPTIONS)
+        assert (root_mount / "file").stat().st_mode & 0o7777 == 0o6755
 
     run_with_user_mount(check_mount)
 
