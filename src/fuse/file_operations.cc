@@ -272,7 +272,7 @@ Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_
     if (call == CloseCall::kExplicit) co_return co_await request.run_until_abandoned(handle.file.sync());
     // Nothing waits for the RELEASE, so a program that starts after this one could read before that mark.
     if (call == CloseCall::kImplicit &&
-        !co_await may_have_writable_descriptor(handle.file.get_inode_id(), threads))
+        !co_await may_have_writable_descriptor(request.get_thread_id(), handle.file.get_inode_id(), threads))
       co_await handle.file.mark_unsaved_bytes();
   }
   co_return co_await handle.file.sync_without_report();

@@ -27,7 +27,7 @@ constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
 // The last is close of 32-bit x86 and Arm programs.
-constexpr std::array<int64_t, 4> kExplicitCloseCalls = {kNoSystemCall, SYS_close, SYS_io_uring_enter, 6};
+constexpr std::array<int64_t, 3> kExplicitCloseCalls = {SYS_close, SYS_io_uring_enter, 6};
 constexpr Duration kBlockedPollInterval = 100ms;
 constexpr int kBlockedPollCount = 10;
 constexpr Duration kDescriptorSearchTimeout = 5s;
@@ -52,12 +52,11 @@ bool is_exiting(pid_t thread_id) {
   return (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
 }
 
-// `state` is a letter of proc_pid_stat(5).
+// `state` is a letter of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
 bool has_thread_state(pid_t thread_id, char state) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), line, '\0');
-  const size_t name_end = line.rfind(')');
-  return name_end != std::string::npos && name_end + 2 < line.size() && line[name_end + 2] == state;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), text, '\0');
+  return text.find(fmt::format("\nState:\t{}", state)) != std::string::npos;
 }
 
 // On some kernels, execve(2) closes descriptors under a lock that a read of /proc/TID/syscall waits for, in
@@ -259,11 +258,17 @@ Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads) {
   // A thread that was killed during its close may be gone.
   if (is_exiting(thread_id) || ::getpgid(thread_id) < 0) co_return CloseCall::kImplicit;
   const int64_t number = (co_await read_system_call(thread_id)).number;
+  if (number == kNoSystemCall) co_return CloseCall::kUnknown;
   co_return std::ranges::count(kExplicitCloseCalls, number) > 0 ? CloseCall::kExplicit : CloseCall::kImplicit;
 }
 
-Task<bool> may_have_writable_descriptor(InodeId inode_id, ThreadPool& threads) {
-  const auto search_processes = [inode_id] {
+Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, ThreadPool& threads) {
+  const auto search_processes = [thread_id, inode_id] {
+    const std::vector<pid_t> lineage = read_lineage(thread_id, 2);
+    std::error_code error;
+    if (lineage.size() == 2)
+      std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", lineage[1]), error);
+    if (error == std::errc::permission_denied) return true;
     for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
       for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
         if (is_writable_descriptor(info_path, inode_id)) return true;

@@ -62,14 +62,15 @@ bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id);
 bool is_same_process(pid_t thread_id, pid_t other_thread_id);
 
 enum class CloseCall : uint8_t {
-  kExplicit,  // close(2). Also any call of a live thread that the mount may not inspect.
+  kExplicit,  // close(2).
   kImplicit,  // The thread exits, or its call drops the result, as dup2(2) and execve(2) do.
-  kUnknown,   // The thread is outside the mount's PID namespace.
+  kUnknown,   // The mount may not inspect the thread.
 };
 Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads);
 
-// False if no process that the mount may inspect has the file open for writing.
-Task<bool> may_have_writable_descriptor(InodeId inode_id, ThreadPool& threads);
+// False if no process that the mount may inspect has the file open for writing, and the thread's parent is
+// one of them.
+Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, ThreadPool& threads);
 
 // Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
 // looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster, make_command, wait_until
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (PYTHON, expect_error, mount_in_foreground, requires_root, run_program,
+from mount_support import (PYTHON, expect_error, is_mounted, mount_in_foreground, requires_root, run_program,
                            start_python, wait_for_blocked_request)
 
 OLD_CONTENTS = b"o" * 4096
@@ -117,6 +117,37 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
     process = mount_in_foreground(cluster, mount_point)
     run_writer(mount_point, REPORTING_SCRIPTS[name])
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
+def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -> bool:
+    """Returns true if the file is lost afterwards."""
+    cluster.mount().joinpath("limited/file").chmod(0o666)
+    command = ["setpriv", "--bounding-set=-sys_ptrace", *make_command("mount", "--foreground", mount_point)]
+    with subprocess.Popen(command, env=cluster.environment):
+        try:
+            wait_until(lambda: is_mounted(mount_point), "it is mounted")
+            run_program(PYTHON, "-Ic", SCRIPT_PREFIX + source, "limited/file", cwd=mount_point, user=1)
+        finally:
+            run_program("fusermount3", "-u", "-z", mount_point)
+    return bool(cluster.run_json("lost", "list", exit_code=None))
+
+
+@requires_root
+def test_dup2_of_an_uninspectable_caller_marks_the_failure(cluster: Cluster, mount_point: Path) -> None:
+    assert run_uninspectable_writer(cluster, mount_point, "os.dup2(1, descriptor)")
+
+
+@requires_root
+def test_uninspectable_parent_reports_after_its_child_exits(cluster: Cluster, mount_point: Path) -> None:
+    source = "run_child(os.write, descriptor, b'n'); expect_failure(os.fsync, descriptor)"
+    assert not run_uninspectable_writer(cluster, mount_point, source)
+
+
+@mark_known_issue("the close of an uninspectable caller does not count as a report")
+@requires_root
+def test_close_of_an_uninspectable_caller_keeps_the_saved_bytes(cluster: Cluster, mount_point: Path) -> None:
+    source = "expect_failure(os.close, descriptor)"
+    check_outcome(run_uninspectable_writer(cluster, mount_point, source), False)
 
 
 def test_close_after_a_copy_to_an_inherited_descriptor_reports(cluster: Cluster, mount_point: Path) -> None:

@@ -196,13 +196,23 @@ def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
 
 def test_change_of_times_does_not_lower_the_kernel_size(directories):
     """The spinning process delays the thread that applies the reply to futimens."""
-    source = STAT_LOOP.replace("os.fstat", "os.utime")
-    with open_on_each_mount(directories, os.O_RDWR | os.O_SYNC) as files, contextlib.ExitStack() as stack:
-        for mode in ["utime", "spin"]:
-            stack.enter_context(start_python(source, directories[0] / "file", mode)).stdout.readline()
-        for size in range(1, 150):
-            os.write(files[1], b"x")
-            assert {get_kernel_size(files[0]) for _ in range(1000)} == {size}
+    source = STAT_LOOP.partition("while")[0] + """
+os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+for line in sys.stdin:
+    os.utime(descriptor, (0, int(line)))
+    print()
+"""
+    with (open_on_each_mount(directories, os.O_RDWR) as (reader, writer),
+          start_python(source, directories[0] / "file") as process,
+          start_python(STAT_LOOP, directories[0] / "file", "spin") as spinner):
+        process.stdout.readline()
+        spinner.stdout.readline()
+        for size in range(1, 21):
+            print(size, file=process.stdin, flush=True)
+            wait_until(lambda: os.fstat(writer).st_mtime == size, "the time is set", interval_s=0)
+            os.ftruncate(writer, size)
+            process.stdout.readline()
+            assert get_kernel_size(reader) == size
 
 
 def test_write_only_descriptor_has_the_saved_size(directories):
