@@ -7,10 +7,20 @@ Found by a model that did not write the code. Workers claimed 70% of their jobs 
 
 **Fix.** When a thread's consecutive lookups give one inode under two names that are not hard links, the second gets
 ENOENT, and the shard decides the rename. With `default_permissions`, only a rename makes two lookups without a getattr
-in between. Other mounts read the call's paths. If that is refused, the lookup gets ESTALE once. That is not enough if
-the kernel had the new name cached, or if callers share thread id 0; a second ESTALE would fail an innocent `stat`.
-These two cases remain, by reading.
+in between. Other mounts read the call's paths.
+
+Where the mount cannot tell, the second lookup gets another node of the same inode, so the kernel sends the rename. A directory keeps its new node.
+A file's node is an alias for that one call. `stat`, `unlink` and `link` work on it. An open or setattr gets ESTALE, and its retry the real node, because
+pages and sizes are kept for that one only. All callers outside the PID namespace have thread id 0, so any name that they looked up in the last 2 s
+counts as the first lookup, unless the mount has since handled a rename or unlink in that directory.
+
+**Failed attempts.** One ESTALE is not enough: if the new name is cached, the kernel only repeats that lookup. An unchanged change time does not rule out a
+rename if name and inode are read on two shards: 24 of 200 directories were claimed twice. An entry notification could replace the 2 s, because it
+waits for the directory's lock. It was not built: a killed mount cannot end a thread that waits there.
+
+**Open.** An alias of a FIFO or socket would be another channel, so special files still get only the ESTALE. A caller with thread id 0 that stalls for 2 s
+between its two lookups is missed.
 
 **Test.** `test_mount_rename_races.py`.
 
-**Cost.** Not measured.
+**Cost.** Outside the PID namespace, an open waits up to 2 s after another client's rename of a name that was just used.

@@ -6,4 +6,3 @@ Found by a model that did not write the code. The causes are from reading it. Th
 | --- | --- | --- |
 | Deleted segment files count as good copies | The probe of a disk opens no segment | Let it open one live segment |
 | The only disk of a running server is not named when it dies | `list_failed_disks` skips a server without a target that is up | Use the server's own liveness |
-| `lstat` of a symbolic link that is being replaced reports 0 links | The mount reports the last attributes of an unlinked link, where it used to give ESTALE | |

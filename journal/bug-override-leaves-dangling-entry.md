@@ -9,5 +9,7 @@ Found by a model that did not write the code.
   `ridge rm -r` takes the type from the entry.
 - **Rejected.** Listing the entry with empty attributes: a copy could take it for an empty file.
 - **Test.** `TwoShardIncarnations.EntryOfADiscardedDirectoryIsRemovable`.
-- **Limit.** A mount cannot remove the entry, because the kernel's lookup fails. Files that were renamed into a discarded directory keep their space;
+- **Mounts.** The kernel removes only a name that it can look up. Its repeated lookup now gets placeholder attributes, so `rmdir` and `unlink` work, and `stat` still fails
+  (`test_name_of_a_discarded_directory_is_removable`).
+- **Limit.** Files that were renamed into a discarded directory keep their space;
   `ridge fsck` reports them.

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
@@ -19,11 +20,23 @@ void reply_with_attributes(Request& request, const Attributes& attributes) {
   request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
+// False also if the mount may not inspect the thread.
+Task<bool> is_descriptor_stat(pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (call.number != SYS_statx && call.number != SYS_newfstatat) co_return call.number == SYS_fstat;
+  co_return (call.arguments[call.number == SYS_statx ? 2 : 3] & AT_EMPTY_PATH) != 0;
+}
+
 Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+  const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
+  const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
   if (result.has_error_code(ErrorCode::kStaleHandle)) {
-    if (const auto attributes = request.get_context().special_inodes.find_unlinked_attributes(inode_id))
+    if (auto attributes = special_inodes.find_attributes(inode_id)) {
+      // The stat of a path takes effect at its lookup, when the inode still had that name.
+      if (!follows_lookup || co_await is_descriptor_stat(request.get_thread_id())) attributes->link_count = 0;
       co_return *attributes;
+    }
   }
   RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
   co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
@@ -86,15 +99,24 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   co_return {};
 }
 
+Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
+                                           const AttributeChange& change) {
+  Credentials credentials = request.get_credentials();
+  Result<Attributes> attributes = co_await request.get_client().set_attributes(credentials, inode_id, change);
+  if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
+  credentials.is_prechecked = request.get_context().has_default_permissions;
+  co_return request.get_context().special_inodes.change_unlinked_inode(credentials, inode_id, change);
+}
+
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
+  RIDGE_CO_TRY(co_await refuse_file_alias(request, inode_id));
   MountContext& context = request.get_context();
   // A later write-back of earlier stores would replace the time, and clear the set-id bits.
   const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
   if ((change.modification_time || has_set_id_bits) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const InodeRefresher::ResizeScope scope(context.refresher, inode_id, change.size.has_value());
-  RIDGE_CO_ASSIGN(Attributes attributes,
-                  co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change));
+  RIDGE_CO_ASSIGN(Attributes attributes, co_await change_attributes(request, inode_id, change));
   // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
   if (scope.has_deferred_refresh()) {
     if (const auto current = co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true))
@@ -146,6 +168,7 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
 
 Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access) {
   request.mark_as_repeatable();
+  request.get_context().recent_lookups.erase(request.get_thread_id());
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply =
       co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access});

@@ -33,6 +33,21 @@ NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
   return node_id;
 }
 
+NodeId DirectoryNodes::add_file_alias(InodeId inode_id) {
+  nodes_[++last_node_id_] = {.inode_id = inode_id, .reference_count = 1, .is_file_alias = true};
+  return last_node_id_;
+}
+
+bool DirectoryNodes::is_file_alias(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  return entry != nodes_.end() && entry->second.is_file_alias;
+}
+
+void DirectoryNodes::detach_node(InodeId inode_id, NodeId parent_id) {
+  const auto entry = ids_by_inode_and_parent_.find({inode_id, parent_id});
+  if (entry != ids_by_inode_and_parent_.end()) remove_from_indexes(entry->second);
+}
+
 void DirectoryNodes::remove_references(NodeId node_id, uint64_t count) {
   if (!is_directory_node(node_id) || node_id == kRootNodeId) return;
   Node& node = nodes_.at(node_id);

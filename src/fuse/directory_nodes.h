@@ -29,7 +29,8 @@ struct NodeLink {
   size_t name_hash = 0;
 };
 
-// Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id.
+// Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id,
+// or an alias of a file (journal/bug-g1-rename-race.md).
 //
 // The kernel keeps a directory's node below one parent. If a lookup returns it below another, the kernel
 // tries to move it, and fails with ESTALE or ELOOP if a lock is taken or its tree has the opposite nesting.
@@ -45,6 +46,11 @@ class DirectoryNodes {
 
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
+  // Returns a new node with one reference, which no other reply names.
+  NodeId add_file_alias(InodeId inode_id);
+  bool is_file_alias(NodeId node_id) const;
+  // The next add_reference() of the directory below `parent_id` returns a new node.
+  void detach_node(InodeId inode_id, NodeId parent_id);
   void remove_references(NodeId node_id, uint64_t count);
   // Call it when the kernel has taken the reply to a rename, which moves the node itself.
   void record_rename(const NodeLink& source, const NodeLink& destination);
@@ -87,6 +93,7 @@ class DirectoryNodes {
     int request_count = 0;
     int open_count = 0;
     bool is_replaced = false;
+    bool is_file_alias = false;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;

@@ -55,6 +55,7 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info f
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
   const NodeId node_id = request.get_node_id();
+  context.recent_lookups.erase(request.get_thread_id());
   // ESTALE repeats the lookup. A path such as "." leads to the same node again, and must still be opened.
   const NodeId* refused_node_id = context.refused_node_ids.find(request.get_thread_id());
   if ((refused_node_id == nullptr || *refused_node_id != node_id) &&

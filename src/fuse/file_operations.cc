@@ -296,7 +296,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
-    co_await announce_close(request, handle->file.get_inode_id());
+    co_await announce_close(request, handle->file.get_inode_id(), owner_id);
   co_return sync_status ? unlock_status : sync_status;
 }
 

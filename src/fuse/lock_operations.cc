@@ -82,6 +82,10 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
   OpenFile& file = handle->file;
   request.mark_as_lock_change(should_wait && lock.mode != LockMode::kUnlocked);
+  // The kernel writes mapped stores back for a close, but not for an unlock or a downgrade.
+  if (lock.mode != LockMode::kExclusive &&
+      context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
+    co_await context.page_cache.write_back_pages(handle->leased_inode_id);
   if (lock.mode == LockMode::kUnlocked)
     co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
@@ -143,8 +147,9 @@ Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint
   co_return co_await save_and_unlock(context, handle.file, lock);
 }
 
-Task<> announce_close(const Request& request, InodeId inode_id) {
+Task<> announce_close(const Request& request, InodeId inode_id, uint64_t owner_id) {
   MountContext& context = request.get_context();
+  co_await save_unflushed_handles(context, owner_id);
   context.closing_inode_ids.insert(inode_id);
   co_await request.get_namespace().announce_close(inode_id, /*is_finished=*/false);
   context.background_tasks.spawn(end_close_announcement(context, inode_id, request.get_thread_id()));

@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "client/namespace/lookup_prefetcher.h"
+#include "fuse/anonymous_lookups.h"
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/directory_placer.h"
@@ -137,8 +138,9 @@ struct MountContext {
   // The files for which announce_close() is in effect.
   absl::btree_multiset<InodeId> closing_inode_ids;
 
-  // Erased by a getattr, which with `default_permissions` precedes each path component.
+  // Erased by an open and by a getattr, which with `default_permissions` precedes each path component.
   BoundedCache<pid_t, RecentLookups> recent_lookups;
+  AnonymousLookups anonymous_lookups;
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;

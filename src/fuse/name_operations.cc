@@ -1,6 +1,5 @@
 #include <cstdio>
 
-#include "fuse/caller_memory.h"
 #include "fuse/operations.h"
 #include "fuse/system_call.h"
 
@@ -23,6 +22,12 @@ void reply_with_directory(Request& request, const Attributes& attributes, NodeId
   fuse_entry_param entry = to_entry(attributes);
   entry.ino = node_id;
   if (!request.reply(fuse_reply_entry, &entry)) context.directory_nodes.remove_references(node_id, 1);
+}
+
+Status reply_with_alias(Request& request, const Attributes& attributes) {
+  reply_with_directory(request, attributes,
+                       request.get_context().directory_nodes.add_file_alias(attributes.inode_id));
+  return {};
 }
 
 // Asks the kernel to move its node of a directory that another client moved, if a working directory depends
@@ -76,37 +81,17 @@ Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
   co_return {};
 }
 
-// rename(2) looks up the old name and then the new one. If both give one inode, the kernel reports success
-// and sends no request, although another client may have made that rename in between. Returns the error that
-// the lookup of `link` must give in that case.
-Task<Status> check_concurrent_rename(Request& request, const Link& link, const Result<InodeReply>& reply) {
-  MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_thread_id();
-  RecentLookups lookups;
-  if (const RecentLookups* recent = context.recent_lookups.find(thread_id)) {
-    // The kernel repeats a lookup that has invalidated a cached name.
-    lookups.previous = recent->last.link == link ? recent->previous : recent->last;
-  }
-  lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt};
-  context.recent_lookups.insert(thread_id, lookups);
-  if (!reply || lookups.previous.inode_id != lookups.last.inode_id) co_return {};
-
-  const Link& old_link = lookups.previous.link;
-  if (reply->attributes.type != FileType::kDirectory && reply->attributes.link_count > 1) {
-    const Result<InodeReply> old_entry = co_await request.get_namespace().lookup(
-        request.get_credentials(), old_link.directory_id, old_link.name);
-    if (old_entry && old_entry->attributes.inode_id == reply->attributes.inode_id) co_return {};
-  }
-  // With `default_permissions`, no other call makes two lookups without a getattr in between.
-  bool is_rename = context.has_default_permissions && thread_id != 0;
-  if (!is_rename)
-    is_rename =
-        co_await is_rename_target_lookup(thread_id, old_link.name, link.name, context.notification_threads);
-  // The kernel then sends the rename, and the shard decides it.
-  if (is_rename) co_return Error{ErrorCode::kNotFound, "another client has moved the source of the rename"};
-  // Any call repeats its lookups once after ESTALE.
-  context.recent_lookups.erase(thread_id);
-  co_return Error{ErrorCode::kStaleHandle, "another client has moved the file since its last lookup"};
+// An override can discard an inode and keep its name. The kernel removes only a name that it can look up, so
+// the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
+Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
+  const Credentials credentials = request.get_credentials();
+  RIDGE_CO_ASSIGN(InodeReply entry,
+                  co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name));
+  const auto inode = co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
+  if (!entry.is_remote || !inode.has_error_code(ErrorCode::kStaleHandle))
+    co_return Error{ErrorCode::kStaleHandle, "the entry was replaced during its lookup"};
+  entry.attributes.link_count = 1;
+  co_return entry;
 }
 
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
@@ -125,7 +110,9 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
-  RIDGE_CO_TRY(co_await check_concurrent_rename(request, link, reply));
+  if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
+  RIDGE_CO_ASSIGN(const bool needs_alias, co_await check_concurrent_rename(request, link, reply));
+  if (needs_alias) co_return reply_with_alias(request, reply->attributes);
   co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
@@ -156,6 +143,7 @@ bool is_reading_files(const Request& request) {
 
 Task<Status> handle_lookup(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  const auto lookup_tracking = request.get_context().anonymous_lookups.track_request(request.get_thread_id());
   request.mark_as_repeatable();
   const MountContext& context = request.get_context();
   if (link.directory_id == InodeRefresher::kDirectoryId)
@@ -179,7 +167,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote)
     reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
-  RIDGE_CO_TRY(co_await check_concurrent_rename(request, link, reply));
+  RIDGE_CO_ASSIGN(const bool needs_alias, co_await check_concurrent_rename(request, link, reply));
+  if (needs_alias) co_return reply_with_alias(request, reply->attributes);
   if (reply && is_special_file(reply->attributes.type)) {
     RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
   }
@@ -249,6 +238,7 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 
 Task<Status> handle_unlink(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  request.get_context().anonymous_lookups.record_exclusive_request(request.get_node_id());
   co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
                                                     std::move(link.name));
 }
@@ -270,6 +260,7 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   RIDGE_CO_TRY(
       co_await request.get_namespace().rename(request.get_credentials(), source, destination,
                                               flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
+  request.get_context().anonymous_lookups.record_exclusive_request(request.get_node_id());
   if (request.reply(fuse_reply_err, 0)) {
     request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
                                                         {new_parent_id, destination.name});

@@ -99,6 +99,7 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
           InodeId{request.get_node_id()}, identify_caller(request), info.flags)) {
     co_return co_await open_created_file(request, *create, info);
   }
+  RIDGE_CO_TRY(co_await refuse_file_alias(request, inode_id));
   const bool is_truncating = (info.flags & O_TRUNC) != 0;
   if (!is_truncating) request.mark_as_repeatable();
   // The kernel does not suspend write-back during this request, so a dirty page could follow the truncation.

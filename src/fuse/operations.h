@@ -14,6 +14,14 @@ void add_open_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
+// Call it with the result of each lookup, and give that lookup its error. True if the reply must name a new
+// alias of the file, so that the kernel cannot take it for the source of a rename.
+Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& link,
+                                           const Result<InodeReply>& reply);
+// An alias has its own size and pages, so an open or setattr gets ESTALE. Its retry finds the file's real
+// node.
+Task<Status> refuse_file_alias(const Request& request, InodeId inode_id);
+
 // Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
@@ -30,8 +38,9 @@ Task<> extend_lock_fences(const Request& request, const FileHandle& handle, uint
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients
-// wait until its RELEASE is handled, or has not followed.
-Task<> announce_close(const Request& request, InodeId inode_id);
+// wait until its RELEASE is handled, or has not followed. It first saves the writes of `owner_id`, which the
+// RELEASE does not name.
+Task<> announce_close(const Request& request, InodeId inode_id, uint64_t owner_id);
 // Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
 Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id);
 // Waits until no release_handle_locks() is running for the file.

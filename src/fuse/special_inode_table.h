@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "protocol/namespace_types.h"
+#include "protocol/namespace_messages.h"
 
 namespace ridge {
 
@@ -15,6 +15,7 @@ class SpecialInodeTable {
   void add_reference(const Attributes& attributes) {
     Entry& entry = entries_[attributes.inode_id];
     entry.attributes = attributes;
+    entry.lookup_time = get_time();
     ++entry.reference_count;
   }
   void remove_references(InodeId inode_id, uint64_t count) {
@@ -25,22 +26,19 @@ class SpecialInodeTable {
     else
       entry->second.reference_count -= count;
   }
-  void update_attributes(const Attributes& attributes) {
-    if (const auto entry = entries_.find(attributes.inode_id); entry != entries_.end())
-      entry->second.attributes = attributes;
-  }
-  // For an inode that its shard has deleted.
-  std::optional<Attributes> find_unlinked_attributes(InodeId inode_id) const {
-    const auto entry = entries_.find(inode_id);
-    if (entry == entries_.end()) return std::nullopt;
-    Attributes attributes = entry->second.attributes;
-    attributes.link_count = 0;
-    return attributes;
-  }
+  // It keeps the last link count that was not zero.
+  void update_attributes(Attributes attributes);
+  std::optional<Attributes> find_attributes(InodeId inode_id) const;
+  // True if a request on the inode may belong to the same call as its last lookup.
+  bool has_recent_lookup(InodeId inode_id) const;
+  // For an inode that its shard has deleted. Returns kStaleHandle if the table does not have it.
+  Result<Attributes> change_unlinked_inode(const Credentials& caller, InodeId inode_id,
+                                           const AttributeChange& change);
 
  private:
   struct Entry {
     Attributes attributes;
+    TimePoint lookup_time;
     uint64_t reference_count = 0;
   };
 

@@ -1,11 +1,7 @@
 """Open bugs of the mount. The README lists them under "Known issues"."""
 
-import contextlib
 import os
-import random
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kernel_reads import IOCB_CMD_PWRITE, run_libaio_request
@@ -13,40 +9,6 @@ from known_issues import check_outcome, mark_known_issue
 from mount_support import KERNEL_VERSION, mount_in_pid_namespace, open_descriptor, requires_root
 
 RWF_NOAPPEND = 0x20
-
-
-@mark_known_issue("callers outside the mount's PID namespace can both win a rename", is_deterministic=False)
-@requires_root
-def test_one_rename_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path):
-    job_count = 200
-    for job in range(job_count):
-        (directories[0] / f"{job}.queued").touch()
-    barrier = threading.Barrier(2, timeout=120)
-    is_finished = threading.Event()
-
-    def claim_jobs(directory):
-        claim_count = 0
-        for job in range(job_count):
-            barrier.wait()
-            time.sleep(random.random() * 0.003)
-            with contextlib.suppress(FileNotFoundError):
-                os.rename(directory / f"{job}.queued", directory / f"{job}.running")
-                claim_count += 1
-        return claim_count
-
-    def look_up_repeatedly(path):
-        while not is_finished.wait(0.0002):
-            path.exists()
-
-    other_directory = tmp_path / "mount" / directories[0].name
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"), ThreadPoolExecutor(3) as pool:
-        lookups = pool.submit(look_up_repeatedly, other_directory)
-        try:
-            claim_count = sum(pool.map(claim_jobs, [directories[0], other_directory]))
-        finally:
-            is_finished.set()
-        lookups.result()
-    check_outcome(claim_count, job_count)
 
 
 @mark_known_issue("an asynchronous RWF_NOAPPEND write at an earlier size is appended", is_deterministic=False)

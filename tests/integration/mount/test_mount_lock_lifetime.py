@@ -1,6 +1,8 @@
 """An exclusive lock has one holder, and ends with it."""
 
 import contextlib
+import fcntl
+import mmap
 import os
 import signal
 import subprocess
@@ -249,3 +251,25 @@ def test_parallel_renames_keep_the_flock_of_a_directory(start_cluster: StartClus
                 with open_descriptor(directory, os.O_RDONLY) as second:
                     assert not try_lock(second, "flock")
         assert [rename.exception() for rename in renames] == [None] * 4
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_close_of_a_lock_file_saves_the_writes_to_another_file(directories: Directories, kind: str) -> None:
+    with (open_descriptor(directories[0] / "data", os.O_WRONLY | os.O_CREAT) as writer,
+          open_descriptor(directories[1] / "lock", os.O_WRONLY | os.O_CREAT) as successor):
+        with open_descriptor(directories[0] / "lock", os.O_WRONLY) as holder:
+            take_lock(holder, kind)
+            os.write(writer, b"new")
+        take_lock(successor, kind)
+        assert (directories[1] / "data").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("operation", [fcntl.LOCK_UN, fcntl.LOCK_SH], ids=["unlock", "downgrade"])
+def test_unlock_saves_mapped_stores(directories: Directories, operation: int) -> None:
+    (directories[0] / "data").write_bytes(b"old")
+    with (open_descriptor(directories[0] / "data", os.O_RDWR) as descriptor,
+          mmap.mmap(descriptor, 3) as mapping):
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        mapping[:] = b"new"
+        fcntl.lockf(descriptor, operation)
+        assert (directories[1] / "data").read_bytes() == b"new"

@@ -3,6 +3,7 @@
 import os
 import stat
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -27,13 +28,31 @@ def test_fstat_of_an_unlinked_special_file(directories: tuple[Path, Path], file_
         assert (stat.S_IFMT(status.st_mode), status.st_nlink, status.st_mtime) == (file_type, 0, 1000)
 
 
-@pytest.mark.xfail(reason="Known issue: a shard deletes an open FIFO with its last name", strict=False)
 def test_fchmod_of_an_unlinked_fifo(directories: tuple[Path, Path]) -> None:
     path = directories[0] / "fifo"
     os.mkfifo(path)
     with open_descriptor(path, os.O_RDWR) as descriptor:
         path.unlink()
         os.fchmod(descriptor, 0o600)
+        os.utime(descriptor, (1000, 1000))
+        status = os.fstat(descriptor)
+        assert (status.st_mode, status.st_nlink, status.st_mtime) == (stat.S_IFIFO | 0o600, 0, 1000)
+
+
+def test_lstat_of_a_link_that_is_being_replaced(directories: tuple[Path, Path]) -> None:
+    def replace_link(count: int) -> None:
+        for _ in range(count):
+            (directories[1] / "new").symlink_to("target")
+            (directories[1] / "new").rename(directories[1] / "link")
+
+    replace_link(1)
+    link_counts = {(directories[0] / "link").lstat().st_nlink}
+    with ThreadPoolExecutor(1) as pool:
+        replacement = pool.submit(replace_link, 300)
+        while not replacement.done():
+            link_counts.add((directories[0] / "link").lstat().st_nlink)
+        replacement.result()
+    assert link_counts == {1}
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR])

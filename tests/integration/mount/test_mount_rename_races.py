@@ -1,5 +1,6 @@
 """Several mounts claim files by renaming them."""
 
+import contextlib
 import os
 import random
 import threading
@@ -8,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from known_issues import check_outcome, mark_known_issue
+from mount_support import mount_in_pid_namespace, open_descriptor, requires_root
 
 JOB_COUNT = 100
 
@@ -54,3 +57,77 @@ def test_consecutive_lookups_of_one_file_succeed(shared_cluster, directories, mo
     os.link("first", "second")
     os.rename("first", "second")
     assert os.stat("first").st_ino == os.stat("second").st_ino == inode_number
+
+
+@requires_root
+@pytest.mark.parametrize("create_job", [Path.touch, Path.mkdir])
+def test_one_rename_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path, create_job):
+    job_count = 200
+    for job in range(job_count):
+        create_job(directories[0] / f"{job}.queued")
+    barrier = threading.Barrier(2, timeout=120)
+    is_finished = threading.Event()
+
+    def claim_jobs(directory):
+        claim_count = 0
+        for job in range(job_count):
+            barrier.wait()
+            time.sleep(random.random() * 0.003)
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(directory / f"{job}.queued", directory / f"{job}.running")
+                claim_count += 1
+        return claim_count
+
+    def look_up_repeatedly(path):
+        while not is_finished.wait(0.0002):
+            path.exists()
+
+    other_directory = tmp_path / "mount" / directories[0].name
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"), ThreadPoolExecutor(3) as pool:
+        lookups = pool.submit(look_up_repeatedly, other_directory)
+        try:
+            claim_count = sum(pool.map(claim_jobs, [directories[0], other_directory]))
+        finally:
+            is_finished.set()
+        lookups.result()
+    assert claim_count == job_count
+
+
+@requires_root
+@pytest.mark.parametrize("options", ["defaults", "noallow_other"])
+def test_renamed_file_is_usable_outside_the_pid_namespace(shared_cluster, directories, tmp_path, options):
+    directory = tmp_path / "mount" / directories[0].name
+    (directories[0] / "first").write_bytes(b"contents")
+    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options),
+          open_descriptor(directory / "first", os.O_RDONLY) as reader):
+        (directories[0] / "first").rename(directories[0] / "second")
+        assert (directory / "second").stat().st_ino == os.fstat(reader).st_ino
+        assert (directory / "second").read_bytes() == b"contents"
+        (directories[0] / "second").rename(directories[0] / "third")
+        os.truncate(directory / "third", 3)
+        assert os.pread(reader, 10, 0) == b"con"
+
+
+@pytest.mark.parametrize("create_job", [
+    Path.touch,
+    pytest.param(os.mkfifo, marks=mark_known_issue("a FIFO cannot have an alias", is_deterministic=False)),
+])
+def test_one_rename_onto_a_cached_name_succeeds(shared_cluster, store_directory, create_job):
+    """The new name is also that of a directory in its path, so an inspection of the call decides nothing."""
+    directories = [shared_cluster.mount("-o", "noallow_other") / store_directory[1:] / "job"
+                   for _ in range(3)]
+    directories[0].mkdir()
+    (directories[0] / "job").touch()
+
+    def claim_job(directory):
+        time.sleep(random.random() * 0.003)
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(directory / "queued", directory / "job")
+            return 1
+        return 0
+
+    with ThreadPoolExecutor(len(directories)) as pool:
+        for _ in range(JOB_COUNT):
+            create_job(directories[0] / "queued")
+            assert all((directory / "job").exists() for directory in directories)
+            check_outcome(sum(pool.map(claim_job, directories)), 1)

@@ -1,0 +1,14 @@
+# The release of a lock left guarded writes unsaved
+
+Found by a model that did not write the code.
+
+**Symptom.** Two mounts incremented a counter 80 times under a lock, and it ended at 40. Either the lock was a `flock` or OFD lock on another file and ended
+with its `close`, or the counter was in a mapping and the lock ended with an unlock.
+
+**Cause.** Such a lock ends with the RELEASE, which names no process, and the FLUSH before it saved other files only for a POSIX lock. The kernel writes no page back for an unlock.
+
+**Fix.** The FLUSH saves the process's other files for any kind of lock. An unlock or downgrade of an exclusive lock first has the file's pages written back.
+
+**Test.** `test_close_of_a_lock_file_saves_the_writes_to_another_file` and `test_unlock_saves_mapped_stores`.
+
+**Cost.** Each such unlock of a mapped file drops its pages and saves them, as for SQLite's WAL index.

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/directory_nodes.h"
+#include "protocol/namespace_types.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// The names that threads outside the mount's PID namespace have looked up in the last 2 s of the mount's run
+// time. All of them have the id 0, so any of these names may be the source of a rename in progress.
+class AnonymousLookups {
+ public:
+  // No record that exists now expires until the result is destroyed.
+  [[nodiscard]] auto track_request(pid_t thread_id) {
+    if (thread_id == 0) request_ticks_.insert(tick_);
+    return absl::Cleanup([this, thread_id, tick = tick_] {
+      if (thread_id == 0) request_ticks_.erase(request_ticks_.find(tick));
+    });
+  }
+  // `is_atomic` is true if one transaction has read the name and the attributes.
+  void record_lookup(NodeId parent_id, const Link& link, const Attributes& attributes, bool is_atomic);
+  // Call it for a request that holds the kernel's exclusive lock of the directory. Its earlier renames have
+  // ended.
+  void record_exclusive_request(NodeId directory_id);
+  // Returns the recorded names other than `link` that the inode may have lost.
+  std::vector<Link> list_earlier_links(const Link& link, const Attributes& attributes) const;
+  void erase_lookups(InodeId inode_id) { records_.erase(inode_id); }
+  // Returns when the present records of the inode have expired or were renewed.
+  Task<> wait_for_expiry(InodeId inode_id);
+
+ private:
+  struct Stamp {
+    uint64_t sequence = 0;
+    uint64_t tick = 0;
+  };
+  struct Record {
+    NodeId parent_id = 0;
+    Link link;
+    std::optional<WallTime> change_time;
+    Stamp stamp;
+  };
+
+  Task<> expire_records();
+
+  absl::flat_hash_map<InodeId, std::vector<Record>> records_;
+  absl::flat_hash_map<NodeId, Stamp> exclusive_requests_;
+  absl::btree_multiset<uint64_t> request_ticks_;
+  uint64_t sequence_ = 0;
+  uint64_t tick_ = 0;
+  Condition records_expired_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge
