@@ -11,4 +11,4 @@ with its `close`, or the counter was in a mapping and the lock ended with an unl
 
 **Test.** `test_close_of_a_lock_file_saves_the_writes_to_another_file` and `test_unlock_saves_mapped_stores`.
 
-**Cost.** Each such unlock of a mapped file drops its pages and saves them, as for SQLite's WAL index.
+**Cost.** Each such unlock of a mapped file drops its pages and saves them. In one run on a loaded machine, a SQLite commit in WAL mode took 70 ms, and 12 ms on bf94b79.

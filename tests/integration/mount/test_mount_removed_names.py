@@ -1,6 +1,7 @@
 """Inodes stay usable after their names, or the directories above them, have changed."""
 
 import os
+import shutil
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -83,3 +84,22 @@ def test_new_owner_may_change_a_directory(shared_cluster: Cluster, store_directo
         run_program("mkdir", parent / str(index))
         os.chown(parent / str(index), USER_ID, USER_ID)
         run_program("sh", "-c", f"chmod 700 {index} && rmdir {index}", cwd=parent, user=USER_ID)
+
+
+def test_name_of_a_discarded_directory_is_removable(start_cluster, tmp_path: Path) -> None:
+    """The shards of one thread return to an earlier state, as after an override."""
+    cluster = start_cluster(storage_count=2)
+    thread_directory = cluster.directory / "meta-0/thread-0"
+    cluster.run_local("kill", "meta-0")
+    run_program("cp", "-a", thread_directory, tmp_path / "copy")
+    cluster.run_local("start", "meta-0")
+    cluster.run("mkdir", *(f"ridge:/{index}" for index in range(32)))
+    cluster.run_local("kill", "meta-0")
+    shutil.rmtree(thread_directory)
+    shutil.move(tmp_path / "copy", thread_directory)
+    cluster.run_local("start", "meta-0")
+    assert len(cluster.run_json("ls", "-l", "ridge:/")) < 32
+    root = cluster.mount()
+    for index in range(32):
+        (root / str(index)).rmdir()
+    assert os.listdir(root) == []
