@@ -12,7 +12,14 @@ That [broke io_uring reads](bug-io-uring-read-repeats-bytes.md), and is undone. 
 Open: libaio, io_uring, other callers that the mount may not inspect, and direct reads from another file system. Rejected by
 reasoning: FUSE refuses ERESTARTSYS as a reply, and an error after any write-back would fail reads into ordinary memory.
 
-**Test.** `test_read_into_a_mapping_is_saved`; its libaio and io_uring cases are expected to fail.
+No fix can do without the caller. With a read pending on a second mount, the mapping's own mount was stopped after an `msync`, and the file was mapped again.
+That `mmap` returned, so it needed no request, and the bytes were lost in 5 of 5 runs; without it, in 0 of 5. So updating pages in place with FUSE_NOTIFY_STORE
+would not help, and the mount cannot even report the loss. Only opening all files without FOPEN_DIRECT_IO stops that invalidation, and then `read` returns zeros (journal 163).
+
+Not built: delaying each write-back until this mount's pending reads are answered, and then fetching the pages with FUSE_NOTIFY_RETRIEVE. The kernel pins up to
+256 pages before it sends the read, and pinning a later page can itself wait for the delayed write-back.
+
+**Test.** `test_read_into_a_mapping_is_saved`; its libaio and io_uring cases are expected to fail, as is `test_read_from_another_mount_into_a_mapping_is_saved`.
 
 **Cost.** While a file has pages and an `O_RDWR` handle, a cached 4 KiB read took 315 to 385 us instead of 14 us, at a
 load of 70.

@@ -19,6 +19,8 @@ constexpr Duration kGroupCacheTime = 1s;
 constexpr Duration kInterruptGraceTime = 10s;
 // A lock request that is in flight may still succeed. Undoing each would starve a program with a fast timer.
 constexpr Duration kLockRequestGraceTime = 1s;
+// Without an outage, the exit after SIGTERM returns only when the process's files are saved.
+constexpr Duration kExitGraceTime = 3s;
 constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kLogInterval = 200ms;
 
@@ -26,6 +28,7 @@ constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (si
 
 struct PendingSignals {
   bool is_fatal = false;
+  bool is_terminating = false;  // Also during the exit, when the added SIGKILL is no longer pending.
   bool has_sigint = false;
   bool has_handler = false;  // Also if the mount cannot see the thread.
 };
@@ -46,7 +49,11 @@ PendingSignals read_pending_signals(pid_t thread_id) {
   for (const int signal_number :
        {SIGKILL, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS})
     fatal_mask |= get_signal_bit(signal_number);
+  uint64_t nonfatal_mask = caught_mask;
+  for (const int signal_number : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
+    nonfatal_mask |= get_signal_bit(signal_number);
   return {.is_fatal = (pending_mask & ~caught_mask & fatal_mask) != 0,
+          .is_terminating = (pending_mask & ~nonfatal_mask) != 0,
           .has_sigint = (pending_mask & get_signal_bit(SIGINT)) != 0,
           .has_handler = (pending_mask & caught_mask) != 0};
 }
@@ -232,6 +239,7 @@ Task<> Request::abandon_after_interrupt() {
   const auto should_abandon = [&](PendingSignals signals) {
     const Duration elapsed_time = get_time() - interrupt_time;
     if (is_abandoned_ || signals.is_fatal) return true;
+    if (signals.is_terminating && elapsed_time >= kExitGraceTime) return true;
     if (kind_ == Kind::kLockWait) return elapsed_time >= kLockRequestGraceTime;
     return kind_ == Kind::kRepeatable &&
            (signals.has_sigint || (signals.has_handler && elapsed_time >= kInterruptGraceTime));

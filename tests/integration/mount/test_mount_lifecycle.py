@@ -145,6 +145,19 @@ def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, si
     assert not path.exists()
 
 
+def test_terminated_writer_exits_while_the_cluster_is_paused(start_cluster: StartCluster) -> None:
+    source = ("import os, sys\nos.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'buffered')\n"
+              "print()\ninput()")
+    cluster = start_cluster(storage_count=1)
+    with start_python(source, cluster.mount() / "file") as process:
+        process.stdout.readline()
+        cluster.run_local("pause", "meta-0")
+        process.terminate()
+        assert process.wait(45) == -signal.SIGTERM
+    cluster.run_local("resume", "meta-0")
+    wait_until(lambda: cluster.read_file("/file") == b"buffered", "the write is saved")
+
+
 def test_stop_signal_does_not_end_a_wait(start_cluster: StartCluster) -> None:
     cluster = start_cluster(storage_count=1)
     path = cluster.mount() / "file"

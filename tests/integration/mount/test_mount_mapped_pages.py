@@ -13,6 +13,7 @@ import pytest
 from harness import wait_until
 from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uring_available,
                           read_with_sendfile, run_io_uring_request, run_libaio_request)
+from known_issues import check_outcome, mark_known_issue
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
                            expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python)
 
@@ -108,6 +109,29 @@ def test_read_into_a_mapping_is_saved(directories, read_block):
         mapping.flush()
     is_equal = (directories[1] / "output").read_bytes() == expected
     assert is_equal
+
+
+@pytest.mark.parametrize("has_second_mapping", [
+    False, pytest.param(True, marks=mark_known_issue("mmap detaches pinned pages without a request"))])
+def test_read_from_another_mount_into_a_mapping_is_saved(shared_cluster, directories, mount_point,
+                                                         has_second_mapping):
+    (directories[0] / "input").write_bytes(b"new")
+    source_mount = mount_in_foreground(shared_cluster, mount_point)
+
+    def finish_read():
+        mapping.flush()
+        if has_second_mapping:
+            mapper.communicate("\n")
+        pause.close()
+
+    with (open_descriptor(mount_point / directories[0].name / "input", os.O_RDONLY | os.O_DIRECT) as source,
+          map_new_file(directories[0] / "output", 3) as mapping,
+          start_python(MAP_ONCE, directories[0] / "output") as mapper, contextlib.ExitStack() as pause):
+        mapper.stdout.readline()
+        pause.enter_context(pause_processes(source_mount.pid))
+        assert run_libaio_request(IOCB_CMD_PREAD, source, mapping, 0, after_submission=finish_read) == 3
+        mapping.flush()
+    check_outcome((directories[1] / "output").read_bytes(), b"new")
 
 
 def test_failed_read_into_a_locked_page_does_not_block_the_mount(start_cluster, shared_cluster, directories,
