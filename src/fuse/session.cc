@@ -6,6 +6,8 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <cstring>
@@ -44,6 +46,13 @@ uint64_t parse_offered_flags(std::string_view request) {
   return uint64_t{init.arguments.flags2} << 32 | init.arguments.flags;
 }
 
+// Sends no request. Returns zero if `path` does not exist.
+dev_t read_device_id(const std::string& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
 }  // namespace
 
 struct FuseSession::Callbacks {
@@ -78,6 +87,12 @@ struct FuseSession::Callbacks {
 };
 
 FuseSession::~FuseSession() {
+  // libfuse unmounts by path, which may lead to another file system by now.
+  if (is_mounted_ && read_device_id(mount_point_) != device_id_) {
+    // It unmounts nothing if its descriptor has no connection.
+    const UniqueDescriptor device(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+    ::dup3(device.get(), fuse_session_fd(session_), O_CLOEXEC);
+  }
   if (is_mounted_) fuse_session_unmount(session_);
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
@@ -101,6 +116,8 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
                       "fusermount3 and write permission on the directory",
                       options.mount_point);
   }
+  mount_point_ = options.mount_point;
+  device_id_ = read_device_id(mount_point_);
   RIDGE_TRY(context.page_watchdog.attach_connection(fuse_session_fd(session_)));
   if (options.uses_polling) spinner_.emplace(fuse_session_fd(session_));
   const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};

@@ -57,6 +57,8 @@ class FuseSession {
 
   fuse_session* session_ = nullptr;
   bool is_mounted_ = false;
+  std::string mount_point_;
+  dev_t device_id_ = 0;
   std::shared_ptr<char> invalidation_token_ = std::make_shared<char>();  // Each page invalidation shares it.
   std::function<void()> report_ready_;
   std::optional<Status> exit_status_;

@@ -39,6 +39,16 @@ def test_sigterm_saves_buffered_writes_and_unmounts(shared_cluster: Cluster, sto
     assert shared_cluster.read_file(f"{store_directory}/file") == b"buffered"
 
 
+def test_sigterm_of_a_detached_mount_keeps_its_successor(shared_cluster: Cluster, mount_point: Path) -> None:
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with open_descriptor(mount_point, os.O_RDONLY):
+        run_program("fusermount3", "-uz", mount_point)
+        mount_in_foreground(shared_cluster, mount_point)
+        process.terminate()
+        assert process.wait(COMMAND_TIMEOUT_S) == 0
+    assert is_mounted(mount_point)
+
+
 def test_mount_helper_accepts_fstab_options(shared_cluster: Cluster, mount_point: Path) -> None:
     run_program(BUILD_DIRECTORY / "mount.fuse.ridge", shared_cluster.config_path, mount_point, "-n", "-o",
                 "ro,_netdev,nofail,x-systemd.after=network.target", "-t", "fuse.ridge", env={})
