@@ -7,8 +7,9 @@ Found by a model that did not write the code.
 **Fix.** The replay takes the copies of such a change chunk by chunk, and derives the counters again. The first change of a file that may be in such a backup
 has all chunks, up to 4,095 or 2 MiB.
 
-**Limit.** A larger file keeps the backup's mirrors, so it is still lost if a conversion has replaced all of them.
+The first fix kept the backup's mirrors for a larger file, which was lost once all of them had been replaced. `LayoutEditor::merge_layout` now adds the
+change's mirrors as stale ones, fills them from the logged chunks, and drops the deleted ones when another is in sync.
 
-**Test.** `RepeatedRestore.LargeFileSurvivesAGapInItsLayoutChanges`.
+**Tests.** `RepeatedRestore.LargeFileSurvivesAGapInItsLayoutChanges` and `HugeFileSurvivesAConversionAfterAGapInItsLayoutChanges`.
 
 **Cost.** Up to 2 MiB of log for such a file, once. Speed was not measured.

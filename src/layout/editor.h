@@ -118,9 +118,10 @@ class LayoutEditor {
   // chunk has those very blobs, and copies while they are its last change. Returns true if it changed the
   // layout.
   bool add_redundancy(ChunkWrite write);
-  // Takes the copies of `source`, a chunk with the same contents from another layout of the file. It does
-  // nothing if a current mirror would become stale.
-  void adopt_copies(const Chunk& source);
+  // Takes the new mirrors of `source`, another layout of the same contents, and the copies of `chunks`, which
+  // are some of its chunks. A mirror that `source` has deleted stays until one of its mirrors is in sync
+  // here.
+  void merge_layout(const FileLayout& source, std::span<const Chunk> chunks);
   // Visits up to `chunk_limit` chunks of the pending sweeps. Returns true if none remain.
   bool run_sweeps(size_t chunk_limit);
   // Marks the mirrors in `scope` whose chunks are all current as holding the present generation. It is the
@@ -186,6 +187,11 @@ class LayoutEditor {
   Status change_mirrors(FileLayout changed_layout);
   Status check_remaining_copy(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
   void erase_mirror(MirrorId mirror_id);
+
+  void adopt_new_mirrors(const FileLayout& source);
+  // It does nothing if a current mirror would become stale.
+  void adopt_copies(const Chunk& source);
+  void adopt_mirror_deletions(const FileLayout& source, MirrorKind kind);
 
   FileLayout& layout_;
   ChunkStore& store_;

@@ -53,10 +53,9 @@ void replace_layout(FileEdit& edit, InodeContents& contents, LayoutChange change
   contents.layout_change_id = change.id;
 }
 
-// Keeps the file's mirrors, because the counters of change.layout do not describe its other chunks.
+// The counters of change.layout do not describe the file's other chunks, so the editor derives them.
 void merge_chunks(FileEdit& edit, InodeContents& contents, const LayoutChange& change) {
-  if (change.chunks.empty()) return;
-  for (const Chunk& chunk : change.chunks) edit.get_editor().adopt_copies(chunk);
+  edit.get_editor().merge_layout(change.layout, change.chunks);
   contents.layout.layout_version = change.layout.layout_version;
   contents.layout_change_id = get_runtime().get_random()() | 1;  // No logged change is its successor.
 }

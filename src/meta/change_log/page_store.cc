@@ -17,6 +17,8 @@ constexpr uint32_t kListingBlobCount = 256;
 constexpr size_t kMaxConcurrentReadCount = 32;
 constexpr uint64_t kMaxPagesPerSecond = 1024;
 constexpr size_t kMaxDescribedTargetCount = 8;
+// With fewer copies of the last page, one old disk could hide it from a restore.
+constexpr size_t kMinAnchorCopyCount = 2;
 // A put that takes longer goes to another target too. The timeout doubles with each round.
 constexpr Duration kFirstPutTimeout = 300ms;
 constexpr Duration kMaxPutTimeout = 10s;
@@ -200,7 +202,8 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
   Error last_error{ErrorCode::kUnreachable, "no target takes writes"};
   for (Duration timeout = kFirstPutTimeout;; timeout = std::min(2 * timeout, kMaxPutTimeout)) {
     const uint32_t missing_count = count_missing_copies(*map, page);
-    if ((missing_count == 0 || !anchor_ids.empty()) && !page.target_ids.empty()) co_return {};
+    if (missing_count == 0 && !page.target_ids.empty()) co_return {};
+    if (!anchor_ids.empty() && page.target_ids.size() >= kMinAnchorCopyCount) co_return {};
     absl::btree_set<DomainId> domain_ids = list_page_domains(*map, page);
     std::vector<const TargetInfo*> targets;
     std::vector<Task<Result<PutBlobRequest::Reply>>> puts;
@@ -210,7 +213,7 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
       targets.push_back(target);
       puts.push_back(connection.call_target(target->id, request, {.timeout = timeout}));
     }
-    if (puts.empty()) co_return last_error;
+    if (puts.empty()) co_return anchor_ids.empty() || page.target_ids.empty() ? last_error : Status();
     const std::vector<Result<PutBlobRequest::Reply>> replies = co_await when_all(std::move(puts));
     for (size_t index = 0; index < targets.size(); ++index) {
       std::erase(candidates, targets[index]);

@@ -71,7 +71,7 @@ Task<> visit_pages(ClusterConnection& connection, PageLister& lister, PageVisito
 uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page);
 
 // Stores the missing copies, and adds their targets to `page`. With `anchor_ids`, it uses only those, and
-// ends once one of them has a copy.
+// ends once two of them have a copy. One copy is a success if no other anchor takes it.
 Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, ByteChain data,
                                std::vector<TargetId> anchor_ids = {});
 

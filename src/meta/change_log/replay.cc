@@ -42,27 +42,29 @@ class Replay {
 
  private:
   // For an overridden shard without a log: the discarded history may have had the first backup. Returns true
-  // if the log has pages to replay. Otherwise it ends the replay, so a cluster without backups waits for no
-  // target.
+  // if the log has pages to replay. Otherwise it ends the replay.
   Task<bool> enable_discarded_log() {
-    PageLister lister(connection_, first_blob_id_);
-    const bool has_pages =
-        !(co_await lister.list_next_pages()).empty() || lister.get_last_damaged_blob_id() != BlobId{};
-    if (has_pages) {
-      const BackgroundTransaction transaction(state_.leadership);
-      state_.changes.modify_state(state_.leadership);
-      co_return true;
+    bool has_waited = false;
+    for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
+      PageLister lister(connection_, first_blob_id_);
+      if (!(co_await lister.list_next_pages()).empty() || lister.get_last_damaged_blob_id() != BlobId{}) {
+        const BackgroundTransaction transaction(state_.leadership);
+        state_.changes.modify_state(state_.leadership);
+        co_return true;
+      }
+      unread_target_ids_.clear();
+      const Status status = check_unread_targets(lister);
+      if (status) break;
+      has_waited = true;
+      report_delay(status.error());
     }
-    for (const TargetId target_id : lister.get_unread_target_ids()) {
-      if (!state_.shard.get_map().find_target(target_id)->is_declared_lost)
-        unread_target_ids_.insert(target_id);
-    }
-    if (unread_target_ids_.empty()) {
+    if (!has_waited || unread_target_ids_.empty()) {
       const ChangeLogState log{.newer_blob_retention = state_.changes.get_state().newer_blob_retention,
                                .is_disabled = true};
       BackgroundTransaction(state_.leadership)->put(make_key(KeyPrefix::kChangeLogState), encode(log));
     } else {
-      // The unread targets may hold every page, so the log starts, after any page number that they can have.
+      // The targets that were just declared lost may return with pages, so the log starts, after any page
+      // number that they can have.
       last_blob_id_ = get_page_blob_id(shard_id_, get_initial_page_number(state_.leadership.get_term()));
       finish_replay();
     }
@@ -70,17 +72,20 @@ class Replay {
   }
 
   Task<> replay_log() {
-    TimePoint warning_time = get_time() + kFirstWarningDelay;
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
       Status status = co_await find_last_page();
       if (status) status = co_await apply_pages();
       if (status) status = co_await report_targets(true);
       if (status) break;
-      if (get_time() < warning_time) continue;
-      warning_time = get_time() + kWarningInterval;
-      spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, status.error().message);
+      report_delay(status.error());
     }
     finish_replay();
+  }
+
+  void report_delay(const Error& cause) {
+    if (get_time() < warning_time_) return;
+    warning_time_ = get_time() + kWarningInterval;
+    spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, cause.message);
   }
 
   // Makes the map have every target that the last page counts.
@@ -204,6 +209,7 @@ class Replay {
   const uint64_t backup_sequence_ = state_.changes.get_state().restored_end_sequence;
   const BlobId first_blob_id_ = get_page_blob_id(shard_id_, state_.changes.get_state().next_page_number);
 
+  TimePoint warning_time_ = get_time() + kFirstWarningDelay;
   BlobId last_blob_id_ = first_blob_id_;
   ChangeLogPage last_page_{.evacuated_target_ids = state_.changes.get_state().evacuated_target_ids};
   absl::btree_set<TargetId> unread_target_ids_;

@@ -114,13 +114,13 @@ def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
     cluster.run("resync", "resume")
     cluster.wait_for_resync()
     wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
+    # A backup returns once the change log is sealed, so the diff must be complete.
+    cluster.run("backup", "create", cluster.directory / "later-backup")
     cluster.run_local("wipe", "meta-0")
     run_ridge("backup", "restore", cluster.directory / "backup", "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0")
     cluster.run_local("up")
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
-    # The change log of format 1 does not show whether its end is missing.
-    diff = cluster.run("backup", "diff", cluster.directory / "backup", exit_code=None)
-    assert diff.stdout == b"" and (diff.returncode == 0 or b"sealed page" in diff.stderr)
+    assert cluster.run("backup", "diff", cluster.directory / "backup").stdout == b""
     cluster.run("fsck")

@@ -17,7 +17,7 @@ struct Incarnations : RestoreTest {
   }
 
   // The other two nodes return with empty disks, or with those of the discarded history.
-  Task<> override_survivor(bool should_keep_disks = false) {
+  Task<> start_override(bool should_keep_disks = false) {
     for (const char* name : {"meta-0", "meta-1"}) {
       cluster.get_host(name).kill();
       if (!should_keep_disks) cluster.wipe_node(name);
@@ -32,7 +32,19 @@ struct Incarnations : RestoreTest {
     co_await sleep_for(2s);
     for (const char* name : {"meta-0", "meta-1"}) cluster.start_node(name);
     co_await sleep_for(10s);
+  }
+
+  Task<> override_survivor(bool should_keep_disks = false) {
+    co_await start_override(should_keep_disks);
     CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  }
+
+  // The storage servers start after the override.
+  Task<> override_survivor_without_targets() {
+    for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+    co_await start_override();
+    co_await sleep_for(20s);
+    for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
   }
 
   // Each node leads once or is needed for a quorum, after a restart.
@@ -141,14 +153,40 @@ SIMULATION_TEST_F(Incarnations, OverrideContinuesTheChangeLogWhileAllTargetsAreD
   co_await start_cluster();
   co_await stop_survivor();
   co_await back_up("/backups/1");
-  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
-  co_await override_survivor();
-  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  co_await override_survivor_without_targets();
   co_await wait_for_restore();
   CO_ASSERT_OK(co_await put_file("/created", "new"));
   co_await sleep_for(30s);
   co_await restore({"/backups/1"});
   EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /created"));
+}
+
+SIMULATION_TEST_F(Incarnations, OverrideReplaysAFirstChangeLogWhoseTargetsReturnLater) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
+  inode_ids = {file.inode_id};
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await stop_survivor();
+  co_await back_up("/backups/1");
+  co_await convert_files({.geometry = {2, 1}});
+  co_await sleep_for(30s);
+  co_await override_survivor_without_targets();
+  co_await wait_for_restore();
+  // Blobs that the shard does not reference now are collected after 24 hours.
+  co_await expect_intact_files();
+  co_await restore({"/backups/1"});
+  co_await expect_intact_files();
+}
+
+SIMULATION_TEST_F(Incarnations, OverrideWithoutABackupEndsOnceItsDownTargetIsDeclaredLost) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  cluster.get_host("storage-0").kill();
+  co_await start_override();
+  CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
+                                              ChangeServerRequest{"storage-0", ServerAction::kFail}));
+  co_await wait_for_restore();
+  CO_ASSERT_OK(co_await put_file("/created", "new"));
 }
 
 SIMULATION_TEST_F(Incarnations, RootOverrideReusesNoTargetId) {

@@ -14,12 +14,50 @@ struct RepeatedRestore : RestoreTest {
   Task<std::vector<StoredPage>> list_pages() {
     EXPECT_OK(co_await cluster.get_connection().refresh_map());
     PageLister lister(cluster.get_connection(), get_page_blob_id(ShardId{1}, 0));
-    co_return co_await lister.list_next_pages();
+    std::vector<StoredPage> all_pages;
+    for (auto pages = co_await lister.list_next_pages(); !pages.empty();
+         pages = co_await lister.list_next_pages())
+      std::ranges::move(pages, std::back_inserter(all_pages));
+    co_return all_pages;
   }
 
   Task<> change_server(std::string name, ServerAction action) {
     CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
                                                 ChangeServerRequest{std::move(name), action}));
+  }
+
+  Task<std::vector<Mirror>> fetch_mirrors() {
+    const auto page = co_await LayoutFetcher(client->get_shard_caller(), {}).fetch_page(inode_ids[0], 0, 1);
+    EXPECT_OK(page);
+    co_return page ? page->layout->mirrors : std::vector<Mirror>();
+  }
+
+  // The missing pages stand for format version 1, which logged no layouts.
+  Task<> back_up_file_before_log_gap(ChunkIndex chunk_count) {
+    co_await start_cluster();
+    co_await back_up("/backups/0");
+    CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+    CO_ASSERT_ASSIGN(const Attributes attributes, co_await put_file("/large", ""));
+    inode_ids = {attributes.inode_id};
+    {
+      CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, attributes.inode_id, O_WRONLY));
+      for (ChunkIndex index = 0; index < chunk_count; ++index)
+        CO_ASSERT_OK(co_await file.write(index * kChunkSize, Bytes::copy_from("data")));
+      CO_ASSERT_OK(co_await file.close());
+    }
+    CO_ASSERT_OK(co_await create_backup(cluster.get_connection(), "/backups/1"));
+    const size_t kept_page_count = (co_await list_pages()).size();
+    CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+    CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+    co_await sleep_for(5s);
+    const std::vector<StoredPage> pages = co_await list_pages();
+    CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                            cluster.get_connection_options({.role = Role::kServer})));
+    for (const StoredPage& page : std::span(pages).subspan(kept_page_count)) {
+      const DeleteBlobsRequest request{std::vector(1, page.blob.blob_id)};
+      for (const TargetId target_id : page.target_ids)
+        CO_ASSERT_OK(co_await server->call_target(target_id, request));
+    }
   }
 };
 
@@ -61,38 +99,57 @@ SIMULATION_TEST_F(RepeatedRestore, RepairWaitCoversPagesThatAnOldDiskLacks) {
   for (const StoredPage& page : pages) EXPECT_GE(page.target_ids.size(), kChangeLogCopyCount);
 }
 
-// The missing pages stand for format version 1, which logged no layouts.
 SIMULATION_TEST_F(RepeatedRestore, LargeFileSurvivesAGapInItsLayoutChanges) {
-  constexpr ChunkIndex kChunkCount = 70;
-  co_await start_cluster();
-  co_await back_up("/backups/0");
-  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
-  CO_ASSERT_ASSIGN(const Attributes attributes, co_await put_file("/large", ""));
-  {
-    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, attributes.inode_id, O_WRONLY));
-    for (ChunkIndex index = 0; index < kChunkCount; ++index)
-      CO_ASSERT_OK(co_await file.write(index * kChunkSize, Bytes::copy_from("data")));
-    CO_ASSERT_OK(co_await file.close());
-  }
-  CO_ASSERT_OK(co_await create_backup(cluster.get_connection(), "/backups/1"));
-  const size_t kept_page_count = (co_await list_pages()).size();
-  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
-  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
-  co_await sleep_for(5s);
-  const std::vector<StoredPage> pages = co_await list_pages();
-  CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
-                                          cluster.get_connection_options({.role = Role::kServer})));
-  for (const StoredPage& page : std::span(pages).subspan(kept_page_count)) {
-    const DeleteBlobsRequest request{std::vector(1, page.blob.blob_id)};
-    for (const TargetId target_id : page.target_ids)
-      CO_ASSERT_OK(co_await server->call_target(target_id, request));
-  }
+  co_await back_up_file_before_log_gap(70);
   co_await change_server("storage-0", ServerAction::kDrain);
   CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
   co_await sleep_for(30s);
   co_await restore({"/backups/1"});
   EXPECT_THAT(co_await list_lost_paths(), testing::IsEmpty());
   co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(RepeatedRestore, HugeFileSurvivesAConversionAfterAGapInItsLayoutChanges) {
+  co_await back_up_file_before_log_gap(4100);
+  FileAdmin admin(client->get_shard_caller(), {});
+  CO_ASSERT_OK(
+      co_await admin.change_mirrors(inode_ids[0], {.action = MirrorAction::kAddDataMirrors, .count = 1}));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  for (const MirrorId mirror_id : {MirrorId{1}, MirrorId{2}})
+    CO_ASSERT_OK(co_await admin.change_mirrors(inode_ids[0],
+                                               {.action = MirrorAction::kDelete, .mirror_id = mirror_id}));
+  co_await convert_files({.geometry = {2, 1}});
+  co_await sleep_for(30s);
+  const std::vector<Mirror> expected_mirrors = co_await fetch_mirrors();
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    co_await restore({"/backups/1"});
+    EXPECT_THAT(co_await list_lost_paths(), testing::IsEmpty());
+    EXPECT_TRUE(co_await fetch_mirrors() == expected_mirrors);
+    co_await expect_consistency();
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, inode_ids[0], O_RDONLY));
+    CO_ASSERT_ASSIGN(const ByteChain data, co_await file.read(4099 * kChunkSize, 4));
+    EXPECT_EQ(data.to_string(), "data");
+  }
+}
+
+// Otherwise one old disk could hide an acknowledged change from a restore.
+SIMULATION_TEST_F(RepeatedRestore, AcknowledgedPageHasTwoCopiesAlthoughPutsFail) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  co_await sleep_for(5s);
+  for (int index = 0; index < 12; ++index) {
+    for (const char* name : {"storage-0", "storage-1"})
+      cluster.get_host(name).get_disk().set_conditions({.latency = {3s, 3s}});
+    for (const char* name : {"storage-2", "storage-3"})
+      cluster.get_host(name).get_disk().set_conditions({.latency = {20ms, 20ms}});
+    CO_ASSERT_OK(
+        co_await client->get_namespace().make_directory({}, kRootInode, std::to_string(index), 0755));
+    const std::vector<StoredPage> pages = co_await list_pages();
+    EXPECT_GE(pages.back().target_ids.size(), 2) << index;
+    for (const std::string& name : cluster.get_storage_names())
+      cluster.get_host(name).get_disk().set_conditions({});
+    co_await sleep_for(10s);
+  }
 }
 
 }  // namespace

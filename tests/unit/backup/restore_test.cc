@@ -237,21 +237,24 @@ SIMULATION_TEST_F(RestoreTest, DiffNamesACrossShardChangeOfTheLastMomentOrFails)
 SIMULATION_TEST(Restore, FullTargetsAllowDeletionsAndDiffReportsThatItMayLackThem) {
   RestoreTest test({.target = {.capacity_bytes = 4 * kMiB}});
   co_await test.back_up_new_files();
+  // The deletion of empty files frees no space, so the log cannot catch up.
+  for (int index = 0; index < 20; ++index)
+    CO_ASSERT_OK(co_await test.put_file(fmt::format("/empty-{}", index), ""));
+  co_await test.back_up("/backups/2");
   co_await sleep_for(30s);
   co_await fill_storage_disks(test.cluster);
-  for (size_t index = 0; index < test.inode_ids.size(); ++index) {
-    CO_ASSERT_OK(co_await test.client->get_namespace().unlink({}, kRootInode, std::to_string(index)));
+  for (int index = 0; index < 20; ++index) {
+    CO_ASSERT_OK(
+        co_await test.client->get_namespace().unlink({}, kRootInode, fmt::format("empty-{}", index)));
     co_await sleep_for(100ms);
   }
   test.client.reset();
-  co_await restore_metadata(test.cluster, {"/backups/1"});
+  co_await restore_metadata(test.cluster, {"/backups/2"});
   for (const std::string& name : test.cluster.get_storage_names())
     test.cluster.get_host(name).get_disk().set_conditions({});
   co_await test.wait_for_restore();
-  // The deletions free space, so the log may have caught up.
-  EXPECT_THAT(co_await test.list_changes("/backups/1"),
-              testing::AnyOf(testing::Contains(RestoreTest::describe_error(ErrorCode::kDataUnavailable)),
-                             testing::SizeIs(test.inode_ids.size())));
+  EXPECT_THAT(co_await test.list_changes("/backups/2"),
+              ElementsAre(RestoreTest::describe_error(ErrorCode::kDataUnavailable)));
 }
 
 SIMULATION_TEST_F(RestoreTest, DiffNamesAChangeThatFollowsAnOutageOfAllTargets) {
