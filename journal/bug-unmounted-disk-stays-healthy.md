@@ -8,7 +8,5 @@ Found by a model that did not write the code, in the fix of B5.
   The superblock alone cannot be the evidence, because scrub restores a deleted one.
 - **Failed attempt.** Checking only the `lock` file closed intact targets after `find -empty -delete`, as another tester found
   (`test_deleted_lock_file_does_not_close_the_target`).
-- **Limit.** Another target's disk that is mounted at the same path between two probes, 4 s apart, is not noticed by this check.
-  Nor is the deletion of only the segments.
 - **Test.** `test_absent_target_directory_does_not_count_and_stays_empty`.
 - **Cost.** One more `open` for each probe and each new segment.

@@ -32,12 +32,13 @@ Task<Result<std::unique_ptr<DiskFile>>> lock_directory(const std::string& direct
 }
 
 // Returns the name of an entry that an empty data directory does not have, or an empty string.
-Result<std::string> find_existing_entry(const std::string& directory) {
-  RIDGE_ASSIGN(const auto names, get_runtime().get_file_system().list_directory(directory));
+Task<Result<std::string>> find_existing_entry(std::string directory) {
+  RIDGE_CO_ASSIGN(const auto names,
+                  co_await get_runtime().get_file_system().list_directory(std::move(directory)));
   const auto name = std::ranges::find_if(names, [](const auto& entry) {
     return entry != "lock" && entry != "node.tmp" && entry != "lost+found";
   });
-  return name == names.end() ? std::string() : *name;
+  co_return name == names.end() ? std::string() : *name;
 }
 
 Task<Status> write_identity(const MetaNodeOptions& options, const MetaIdentity& identity) {
@@ -67,7 +68,7 @@ Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::st
 }
 
 Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
-  RIDGE_CO_ASSIGN(const std::string existing_entry, find_existing_entry(options.data_directory));
+  RIDGE_CO_ASSIGN(const std::string existing_entry, co_await find_existing_entry(options.data_directory));
   if (!existing_entry.empty()) {
     co_return make_error(
         ErrorCode::kInvalidArgument,
@@ -103,7 +104,7 @@ Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat
     co_return make_error(ErrorCode::kInvalidArgument, "{} is not an initial metadata node",
                          options.node.name);
   RIDGE_CO_ASSIGN(const auto lock_file, co_await lock_directory(options.data_directory));
-  RIDGE_CO_ASSIGN(const std::string existing_entry, find_existing_entry(options.data_directory));
+  RIDGE_CO_ASSIGN(const std::string existing_entry, co_await find_existing_entry(options.data_directory));
   if (!existing_entry.empty()) {
     co_return make_error(ErrorCode::kAlreadyExists, "cannot format {}: it contains {:?}",
                          options.data_directory, existing_entry);

@@ -50,7 +50,7 @@ Task<Status> empty_directory(std::string directory, std::string destination_dire
   const bool should_move = !destination_directory.empty();
   RIDGE_CO_TRY(co_await file_system.create_directories(directory));
   if (should_move) RIDGE_CO_TRY(co_await file_system.create_directories(destination_directory));
-  RIDGE_CO_ASSIGN(const std::vector<std::string> names, file_system.list_directory(directory));
+  RIDGE_CO_ASSIGN(const std::vector<std::string> names, co_await file_system.list_directory(directory));
   for (const std::string& name : names) {
     const std::string path = fmt::format("{}/{}", directory, name);
     RIDGE_CO_TRY(co_await (should_move

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "node/meta_thread.h"
@@ -16,6 +17,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMemoryReleaseInterval = 5s;
+constexpr Duration kExitTimeout = 10s;
 // Names the index of the thread whose store had a failed read before the process restarted itself.
 constexpr char kSuspectThreadVariable[] = "RIDGE_VERIFY_THREAD";
 
@@ -25,7 +27,9 @@ using ThreadBody = std::function<Task<Status>(uint32_t thread_index)>;
 // or the first error cancels all of them.
 class ThreadGroup {
  public:
-  explicit ThreadGroup(const NodeOptions& options) : options_(options) {}
+  // `handle_stop` gets the result of run() before that waits for the pending disk operations.
+  explicit ThreadGroup(const NodeOptions& options, std::function<void(const Status&)> handle_stop = {})
+      : options_(options), handle_stop_(std::move(handle_stop)) {}
 
   // Returns kInterrupted after a signal, and succeeds once every task has.
   Status run(uint32_t thread_count, const ThreadBody& body, const BackgroundTaskFactory& create_task = {}) {
@@ -42,6 +46,7 @@ class ThreadGroup {
     main_runtime_.run(run_main_loop(body, create_task));
     for (Worker& worker : workers) worker.runtime.post([&worker] { worker.stop.set(); });
     for (Worker& worker : workers) worker.thread.join();
+    if (handle_stop_) handle_stop_(status_);
     return status_;
   }
 
@@ -87,6 +92,7 @@ class ThreadGroup {
   }
 
   const NodeOptions& options_;
+  std::function<void(const Status&)> handle_stop_;
   RealRuntime main_runtime_;
   // Only the calling thread uses these.
   std::optional<Event> main_stop_;
@@ -97,6 +103,27 @@ class ThreadGroup {
 Status ignore_interruption(const Status& status) {
   return status.has_error_code(ErrorCode::kInterrupted) ? Status() : status;
 }
+
+// Ends the process unless it is destroyed within kExitTimeout of start_timer().
+class ExitWatchdog {
+ public:
+  ~ExitWatchdog() { destroyed_.set_value(); }
+
+  void start_timer(const Status& stop_status) {
+    thread_ = std::jthread([stop_status, destroyed = destroyed_.get_future()] {
+      if (destroyed.wait_for(kExitTimeout) == std::future_status::ready) return;
+      if (const Status status = ignore_interruption(stop_status); !status)
+        spdlog::error("{}", status.error().message);
+      spdlog::warn("exiting although a disk operation is still pending after {} s", kExitTimeout / 1s);
+      spdlog::default_logger()->flush();
+      _exit(stop_status.has_error_code(ErrorCode::kInterrupted) ? EXIT_SUCCESS : EXIT_FAILURE);
+    });
+  }
+
+ private:
+  std::promise<void> destroyed_;
+  std::jthread thread_;
+};
 
 // A transaction can neither continue without a value nor be undone, so the whole process starts again.
 [[noreturn]] void restart_after_read_failure(uint32_t thread_index, const Error& error) {
@@ -159,13 +186,15 @@ Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory creat
 
 Status run_storage_server(const StorageServerOptions& options, BackgroundTaskFactory create_task) {
   RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  const Status status =
-      ThreadGroup(options.node)
-          .run(
-              thread_count, [&](uint32_t thread_index) { return run_storage_thread(options, thread_index); },
-              create_task);
-  if (status)
-    return make_error(ErrorCode::kIo, "none of the {} targets can be opened", options.targets.size());
+  std::atomic<size_t> failed_disk_count = 0;
+  ExitWatchdog watchdog;
+  const Status status = ThreadGroup(options.node, std::bind_front(&ExitWatchdog::start_timer, &watchdog))
+                            .run(
+                                thread_count,
+                                [&](uint32_t thread_index) {
+                                  return run_storage_thread(options, thread_index, failed_disk_count);
+                                },
+                                create_task);
   return ignore_interruption(status);
 }
 

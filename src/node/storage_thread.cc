@@ -6,6 +6,7 @@
 
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
+#include "node/target_revocations.h"
 #include "node/target_supervisor.h"
 #include "protocol/disk_messages.h"
 #include "protocol/monitoring_messages.h"
@@ -31,8 +32,10 @@ bool is_disk_failure(ErrorCode code) {
 
 class StorageThread {
  public:
-  StorageThread(const StorageServerOptions& options, std::unique_ptr<Listener> listener)
+  StorageThread(const StorageServerOptions& options, std::unique_ptr<Listener> listener,
+                std::atomic<size_t>& failed_disk_count)
       : options_(options),
+        failed_disk_count_(failed_disk_count),
         server_(std::move(listener), options.node.cluster_secret, options.node.transport),
         registration_{.server_name = options.node.name,
                       .domain_name = get_domain_name(options),
@@ -61,6 +64,11 @@ class StorageThread {
   }
 
  private:
+  auto get_targets() const {
+    return supervisors_ | std::views::transform(&TargetSupervisor::get_target) |
+           std::views::filter([](const Target* target) { return target != nullptr; });
+  }
+
   void stop_thread(Status status) {
     if (!stopped_.is_set()) exit_status_ = std::move(status);
     stopped_.set();
@@ -72,12 +80,16 @@ class StorageThread {
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(options_.node));
     connection_->get_rpc_client().set_local_server(registration_.address, server_);
     revocations_.emplace(server_, *connection_);
+    target_revocations_.emplace(server_, *connection_, [this] {
+      auto targets = get_targets();
+      return std::vector<Target*>(targets.begin(), targets.end());
+    });
 
     node_service_.emplace(server_, kNodeRoute);
     resync_worker_.emplace(*connection_, *node_service_, [this] { return get_writer_idle_time(); });
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
     node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);
-    node_service_->add_handler(&*revocations_, &RevocationFollower::apply_revocations);
+    node_service_->add_handler(this, &StorageThread::apply_revocations);
     node_service_->add_handler(this, &StorageThread::detach_disk);
     node_service_->add_handler(this, &StorageThread::attach_disk);
     connected_.set();
@@ -98,7 +110,9 @@ class StorageThread {
     if (status) co_return;
     if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
     spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
-    if (++failed_disk_count_ == supervisors_.size()) stop_thread({});
+    if (++failed_disk_count_ == options_.targets.size())
+      stop_thread(
+          make_error(ErrorCode::kIo, "none of the {} targets can be opened", options_.targets.size()));
   }
 
   Task<Status> start_target(const std::string& directory, Target& target) {
@@ -114,6 +128,7 @@ class StorageThread {
     while (!co_await connection_->require_map_epoch(reply.epoch)) co_await sleep_for(1s);
     RIDGE_CO_TRY(co_await target.assign_id(reply.target_ids.front()));
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));  // A copy may have started meanwhile.
+    target_revocations_->add_target(target);
     target.start(server_, *connection_);
     // A registration makes the root group probe the target at once.
     next_registration_time_ = TimePoint::min();
@@ -139,16 +154,18 @@ class StorageThread {
     return targets;
   }
 
-  auto get_targets() const {
-    return supervisors_ | std::views::transform(&TargetSupervisor::get_target) |
-           std::views::filter([](const Target* target) { return target != nullptr; });
-  }
-
   Result<TargetSupervisor*> find_supervisor(const std::string& directory) {
     const auto supervisor = std::ranges::find(supervisors_, directory, &TargetSupervisor::get_directory);
     if (supervisor != supervisors_.end()) return &*supervisor;
     return make_error(ErrorCode::kNotDirectory, "{} has no target directory {:?}; its directories are {}",
                       options_.node.name, directory, fmt::join(registration_.server_directories, ", "));
+  }
+
+  Task<Result<EmptyReply>> apply_revocations(const Identity& caller, ApplyRevocationsRequest request) {
+    if (request.follows_restore) RIDGE_CO_TRY(co_await target_revocations_->report_to_root());
+    RIDGE_CO_TRY(co_await revocations_->apply_revocations(caller, request));
+    co_await target_revocations_->wait_for_disks();
+    co_return EmptyReply{};
   }
 
   Task<Result<EmptyReply>> detach_disk(const Identity& /*caller*/, DetachDiskRequest request) {
@@ -177,7 +194,9 @@ class StorageThread {
     });
     if (!needs_registration && next_registration_time_ != TimePoint::min())
       next_registration_time_ = get_time() + kProbeTimeout;
-    ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};
+    ProbeTargetsReply reply{.incarnation = incarnation_,
+                            .has_lost_root = !connection_->has_root_leader(),
+                            .server_name = options_.node.name};
     for (Target* target : get_targets()) {
       target->request_scrub(connection_->get_settings().scrub_sequence);
       reply.targets.push_back({target->get_id(), target->get_status()});
@@ -199,12 +218,13 @@ class StorageThread {
   Event connected_;
   Event stopped_;
   Status exit_status_;
-  size_t failed_disk_count_ = 0;
+  std::atomic<size_t>& failed_disk_count_;
   RpcServer server_;
   RegisterTargetsRequest registration_;  // Without targets.
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;
   std::deque<TargetSupervisor> supervisors_;
+  std::optional<TargetRevocations> target_revocations_;
   std::optional<ResyncWorker> resync_worker_;
   std::optional<RpcService> node_service_;
 };
@@ -225,10 +245,11 @@ Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options) {
   return thread_count;
 }
 
-Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index) {
+Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index,
+                                std::atomic<size_t>& failed_disk_count) {
   RIDGE_CO_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
   RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-  StorageThread thread(options, std::move(listener));
+  StorageThread thread(options, std::move(listener), failed_disk_count);
   co_return co_await thread.run(thread_index, thread_count);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "node/options.h"
 
 namespace ridge {
@@ -10,8 +12,9 @@ Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options);
 // Runs one thread of a storage server on the calling runtime, with the targets whose index modulo the thread
 // count is `thread_index`. Cancel it to stop it. `options` outlives the task.
 //
-// A server with several targets goes on without one that is damaged or unreadable. The task succeeds if that
-// leaves the thread with none; otherwise it returns only with an error.
-Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index);
+// A server with several targets goes on without one that is damaged or unreadable. Its threads share
+// `failed_disk_count`, and one of them fails if no target is left. The task returns only with an error.
+Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index,
+                                std::atomic<size_t>& failed_disk_count);
 
 }  // namespace ridge

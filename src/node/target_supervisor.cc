@@ -19,7 +19,8 @@ Task<Status> TargetSupervisor::attach_disk() {
   if (target_) co_return {};
   recovery_task_.cancel_all();
   const Status status = co_await open_target(true);
-  recovery_task_.spawn(recover_from_errors());
+  is_detached_ &= !status;
+  if (!is_detached_) recovery_task_.spawn(recover_from_errors());
   co_return status;
 }
 
@@ -27,6 +28,7 @@ Task<> TargetSupervisor::detach_disk() {
   const Semaphore::Permit lock = co_await command_mutex_.acquire();
   recovery_task_.cancel_all();
   target_.reset();
+  is_detached_ = true;
   spdlog::info("closed the target in {}", options_.directory);
 }
 
@@ -49,9 +51,12 @@ Task<> TargetSupervisor::recover_from_errors() {
     do {
       co_await sleep_for(kMinCheckInterval);
       if (target_ && co_await target_->is_disk_dead()) {
-        spdlog::error("closed the target in {}: its disk fails reads and writes", options_.directory);
+        spdlog::error("closed the target in {}: its disk is absent, or fails reads and writes",
+                      options_.directory);
         target_.reset();
       }
+      // After a failed listing, the next check tries again.
+      if (target_) std::ignore = co_await target_->check_segments();
     } while (target_ && get_time() < check_time);
     if (target_) {
       if (target_->get_status().write_failure.empty()) continue;

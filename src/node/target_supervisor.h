@@ -19,7 +19,7 @@ class TargetSupervisor {
   // Opens and starts the target unless it runs, and formats an empty directory. After a failure it keeps
   // trying in the background, but never formats: the directory may be the mount point of a missing disk.
   Task<Status> attach_disk();
-  // Closes the target until attach_disk().
+  // Closes the target until attach_disk() succeeds.
   Task<> detach_disk();
 
   const std::string& get_directory() const { return options_.directory; }
@@ -34,6 +34,7 @@ class TargetSupervisor {
   uint64_t cluster_id_;
   Starter start_target_;
   Semaphore command_mutex_{1};
+  bool is_detached_ = false;
   std::unique_ptr<Target> target_;
   TaskGroup recovery_task_;
 };

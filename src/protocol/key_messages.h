@@ -54,6 +54,8 @@ struct ApplyRevocationsRequest {
   using Reply = EmptyReply;
 
   uint64_t map_epoch = 0;
+  // A storage server first repeats the revocations that its targets have and the root group lacks.
+  bool follows_restore = false;
 };
 
 }  // namespace ridge

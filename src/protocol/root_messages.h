@@ -117,6 +117,8 @@ struct TargetReport {
   std::string health_reason;  // Why TargetInfo::health is not kHealthy.
   bool is_drained_by_operator = false;
   bool is_removed = false;
+  // Its server answered the last probe, with or without it. False for a target that is declared lost.
+  bool is_server_reachable = false;
 };
 
 struct GetClusterStatusReply {
@@ -223,6 +225,7 @@ struct ProbeTargetsReply {
   uint64_t incarnation = 0;  // Random for each start of the thread.
   std::vector<ProbedTarget> targets;
   bool has_lost_root = false;  // The thread is searching for the leader of the root group.
+  std::string server_name;
 };
 
 // The heartbeat, from the root group to one thread of a storage server. Safe to retry.

@@ -37,7 +37,7 @@ struct PutBlobRequest {
   uint32_t checksum = 0;
   uint64_t unit_set_id = 0;  // Parity only.
   IoClass io_class = IoClass::kClient;
-  bool may_use_reserve = false;  // With kResync: it may take space that is kept for compaction.
+  bool may_use_reserve = false;  // With kResync: it takes preallocated space, so a full target accepts it.
   // The size of the copies and parity of this blob that will be stored after its commit.
   uint64_t redundancy_bytes = 0;
   ByteChain data;           // 1 byte to kChunkSize.

@@ -118,7 +118,7 @@ Task<Result<absl::btree_map<ShardId, raft::LogRecord>>> LogFile::replay(
     absl::btree_map<ShardId, raft::Position> applied) {
   FileSystem& file_system = get_runtime().get_file_system();
   RIDGE_CO_TRY(co_await file_system.create_directories(directory_));
-  RIDGE_CO_ASSIGN(const std::vector<std::string> names, file_system.list_directory(directory_));
+  RIDGE_CO_ASSIGN(const std::vector<std::string> names, co_await file_system.list_directory(directory_));
   std::vector<uint64_t> sequences;
   for (absl::string_view name : names) {
     uint64_t sequence = 0;

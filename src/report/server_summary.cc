@@ -39,8 +39,9 @@ std::vector<FailedDisk> list_failed_disks(const GetClusterStatusReply& status) {
   for (const auto& [directory, index] : target_indexes) {
     const TargetInfo& target = status.map.targets[index];
     const TargetReport& report = status.targets[index];
-    if (report.is_drained_by_operator || servers[to_integer(target.server_id) - 1].up_target_count == 0)
-      continue;
+    const bool is_server_running =
+        report.is_server_reachable || servers[to_integer(target.server_id) - 1].up_target_count > 0;
+    if (report.is_drained_by_operator || !is_server_running) continue;
     if (target.state == TargetState::kFailed) {
       disks.push_back({target.id, "it is failed, so its blobs are rebuilt elsewhere"});
     } else if (target.state == TargetState::kDown || !report.is_reachable) {

@@ -144,7 +144,9 @@ class RootService final : public LeaderService {
                                 .settings = state_.get_header().settings,
                                 .is_mass_outage = is_mass_outage(targets)};
     for (const TargetRecord& target : targets) reply.targets.push_back(monitor_.get_report(target.info.id));
-    for (TargetReport& report : reply.targets) report.is_reachable &= !skipped_ids.contains(report.id);
+    for (TargetReport& report : reply.targets) {
+      if (skipped_ids.contains(report.id)) report.is_reachable = report.is_server_reachable = false;
+    }
     co_await state_.commit();
     co_return reply;
   }

@@ -88,10 +88,12 @@ Task<std::set<TargetId>> StorageMonitor::refresh_targets(std::vector<TargetId> i
 TargetReport StorageMonitor::get_report(TargetId id) {
   const TargetRecord& target = state_.get_target(id);
   const Observation& observation = get_observation(id);
-  TargetReport report{.id = id,
-                      .directory = target.directory,
-                      .is_drained_by_operator = target.is_drained_by_operator,
-                      .is_removed = target.is_removed};
+  TargetReport report{
+      .id = id,
+      .directory = target.directory,
+      .is_drained_by_operator = target.is_drained_by_operator,
+      .is_removed = target.is_removed,
+      .is_server_reachable = observation.is_server_reachable && !target.info.is_declared_lost};
   if (target.info.state == TargetState::kDown)
     report.down_duration = target.down_duration + observation.unsaved_down_duration;
   if (target.info.state != TargetState::kFailed) {
@@ -152,11 +154,15 @@ void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& 
                              (observation.is_reachable && status->live_bytes > observation.status.live_bytes);
     sample.has_lost_root = reply->has_lost_root;
     observation = {.is_reachable = true, .status = *status, .health_sample = sample};
+    observation.is_server_reachable = true;
     apply_probe_answer(target, reply->incarnation, *status);
     put_target(std::move(target), "it answers");
     return;
   }
   observation.is_reachable = false;
+  // Another server may have taken over the address.
+  const ServerRecord* server = reply ? state_.find_server(reply->server_name) : nullptr;
+  observation.is_server_reachable = server != nullptr && server->info.id == target.info.server_id;
   // Requested probes can follow each other quickly, and must not mark a target down sooner.
   if (get_time() < observation.next_counted_failure_time) return;
   observation.next_counted_failure_time = get_time() + kProbeRetryInterval / 2;
@@ -165,9 +171,12 @@ void StorageMonitor::record_probe(TargetId id, const Result<ProbeTargetsReply>& 
   put_target(std::move(target), status.error().message);
 }
 
-bool StorageMonitor::needs_probes(TargetId id, const Address& address) const {
+bool StorageMonitor::needs_probes(TargetId id, const Address& address) {
   const TargetRecord& target = state_.get_target(id);
-  return target.info.address == address && target.info.state != TargetState::kFailed;
+  if (target.info.address != address) return false;
+  if (target.info.state != TargetState::kFailed) return true;
+  // The status names a failed disk for as long as its server runs.
+  return !target.info.is_declared_lost && (!was_probed(id) || get_observation(id).is_server_reachable);
 }
 
 void StorageMonitor::put_target(TargetRecord target, std::string_view reason) {

@@ -41,6 +41,7 @@ class StorageMonitor {
   };
 
   struct Observation {
+    bool is_server_reachable = false;
     bool is_reachable = false;
     uint32_t failed_probe_count = 0;
     TimePoint next_counted_failure_time = TimePoint::min();
@@ -53,7 +54,7 @@ class StorageMonitor {
 
   Task<> probe_endpoint(Address address);
   void record_probe(TargetId id, const Result<ProbeTargetsReply>& reply, Duration latency);
-  bool needs_probes(TargetId id, const Address& address) const;
+  bool needs_probes(TargetId id, const Address& address);
   void put_target(TargetRecord target, std::string_view reason);
   Task<> run_failure_timer();
   Task<> run_health_rounds();

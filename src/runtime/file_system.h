@@ -46,7 +46,8 @@ struct DiskSpace {
 };
 
 // Creating, renaming and removing a name is durable only after sync_directory() of its directory.
-// A lack of descriptors is kBusy. On a read-only file system a file still opens, and its writes fail.
+// A lack of descriptors is kBusy, and an exceeded disk quota is kNoSpace.
+// On a read-only file system a file still opens, and its writes fail.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -58,7 +59,7 @@ class FileSystem {
   // Creates the directory with mode 0700, and its missing parents, durably.
   virtual Task<Status> create_directories(std::string path) = 0;
   // Returns the sorted names.
-  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
   virtual Task<Result<DiskSpace>> query_space(std::string directory) = 0;
   // Returns memory that a direct write uses without a copy. It is pooled, so do not keep it for long.
   virtual Buffer allocate_buffer(size_t size) { return {size, kDiskBlockSize}; }

@@ -174,7 +174,11 @@ Task<Status> SimulatedDisk::create_directories(std::string path) {
   co_return {};
 }
 
-Result<std::vector<std::string>> SimulatedDisk::list_directory(const std::string& path) {
+Task<Result<std::vector<std::string>>> SimulatedDisk::list_directory(std::string path) {
+  co_return list_names(path);
+}
+
+Result<std::vector<std::string>> SimulatedDisk::list_names(const std::string& path) const {
   const std::string directory = normalize_path(path);
   if (!directories_.contains(directory)) return make_system_error(ENOENT, path);
   std::vector<std::string> names;

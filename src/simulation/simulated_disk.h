@@ -40,9 +40,10 @@ class SimulatedDisk final : public FileSystem {
   Task<Status> rename(std::string old_path, std::string new_path) override;
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
-  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
 
+  Result<std::vector<std::string>> list_names(const std::string& path) const;
   Result<DiskSpace> get_space(const std::string& path);
   void set_conditions(DiskConditions conditions, const std::string& directory = "/");
   // Keeps, drops or tears each unsynced write and directory change. No file may be open.

@@ -29,7 +29,7 @@ bool BlobIndex::is_current(const IndexedBlob& blob) const {
 void BlobIndex::insert_blob(const IndexedBlob& blob) {
   const auto [entry, is_new] = blobs_.try_emplace(blob.blob_id, blob.location);
   if (!is_new) {
-    damage_sequence_ += damaged_blob_ids_.erase(blob.blob_id);
+    if (damaged_blob_ids_.erase(blob.blob_id) > 0) raise_damage_sequence();
     release_location(std::exchange(entry->second, blob.location));
   }
   SegmentInfo& segment = segments_.at(blob.location.segment_id);
@@ -50,6 +50,7 @@ void BlobIndex::erase_blob(BlobId blob_id) {
 void BlobIndex::release_location(const BlobLocation& location) {
   SegmentInfo& segment = segments_.at(location.segment_id);
   --segment.blob_count;
+  segment.damaged_blob_count -= location.is_damaged;
   segment.needed_bytes -= get_stored_size(location.blob_size);
   segment.is_compaction_output = false;
   segment.last_deletion_time = get_time();
@@ -63,28 +64,49 @@ bool BlobIndex::set_damaged(const IndexedBlob& blob, bool is_damaged) {
   BlobLocation& location = blobs_.at(blob.blob_id);
   if (location.is_damaged == is_damaged) return false;
   location.is_damaged = is_damaged;
-  segments_.at(location.segment_id).has_damage = true;
-  ++damage_sequence_;
+  SegmentInfo& segment = segments_.at(location.segment_id);
+  segment.has_damage = true;
   if (is_damaged) {
+    ++segment.damaged_blob_count;
     damaged_blob_ids_.insert(blob.blob_id);
     damage_found_.notify_all();
   } else {
+    --segment.damaged_blob_count;
     damaged_blob_ids_.erase(blob.blob_id);
   }
+  raise_damage_sequence();
   return true;
+}
+
+void BlobIndex::raise_damage_sequence() {
+  ++damage_sequence_;
+  if (damage_observer_) damage_observer_();
+}
+
+template <typename Visitor>
+Task<> BlobIndex::scan_blobs(Visitor visitor) const {
+  auto entry = blobs_.begin();
+  for (size_t visited_count = 1; entry != blobs_.end(); ++visited_count) {
+    const auto [blob_id, location] = *entry++;
+    visitor(IndexedBlob{blob_id, location});
+    if (visited_count % kScanStepSize != 0) continue;
+    co_await yield_now();
+    entry = blobs_.upper_bound(blob_id);
+  }
+}
+
+Task<> BlobIndex::set_segments_damaged(absl::btree_set<SegmentId> segment_ids) {
+  co_await scan_blobs([&](const IndexedBlob& blob) {
+    if (segment_ids.contains(blob.location.segment_id)) set_damaged(blob, true);
+  });
 }
 
 // A scan of the index needs no memory for each blob, and works for a segment without an intact footer.
 Task<std::vector<IndexedBlob>> BlobIndex::list_segment_blobs(SegmentId segment_id) const {
   std::vector<IndexedBlob> result;
-  auto entry = blobs_.begin();
-  for (size_t visited_count = 1; entry != blobs_.end(); ++visited_count) {
-    const auto [blob_id, location] = *entry++;
-    if (location.segment_id == segment_id) result.push_back({blob_id, location});
-    if (visited_count % kScanStepSize != 0) continue;
-    co_await yield_now();
-    entry = blobs_.upper_bound(blob_id);
-  }
+  co_await scan_blobs([&](const IndexedBlob& blob) {
+    if (blob.location.segment_id == segment_id) result.push_back(blob);
+  });
   std::ranges::sort(result, {}, [](const IndexedBlob& blob) { return blob.location.offset; });
   co_return result;
 }

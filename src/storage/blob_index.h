@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -39,6 +40,7 @@ struct SegmentInfo {
   uint64_t stored_bytes = 0;  // Includes the footer entries that an open segment will need.
   uint64_t needed_bytes = 0;  // The sum of get_stored_size() over its live blobs.
   uint32_t blob_count = 0;
+  uint32_t damaged_blob_count = 0;
   // True while it holds only blobs that compaction moved here, and has lost none of them.
   bool is_compaction_output = true;
   bool has_damage = false;  // A read of it has failed.
@@ -66,6 +68,9 @@ class BlobIndex {
   void erase_blob(BlobId blob_id);
   // Returns true if it changed the flag. It ignores a blob that is not current.
   bool set_damaged(const IndexedBlob& blob, bool is_damaged);
+  Task<> set_segments_damaged(absl::btree_set<SegmentId> segment_ids);
+  // `observer` is called when the damage sequence rises.
+  void set_damage_observer(std::function<void()> observer) { damage_observer_ = std::move(observer); }
   // Returns the blobs of a segment, sorted by offset. Some may no longer be current.
   Task<std::vector<IndexedBlob>> list_segment_blobs(SegmentId segment_id) const;
 
@@ -89,6 +94,10 @@ class BlobIndex {
 
  private:
   void release_location(const BlobLocation& location);
+  void raise_damage_sequence();
+  // Calls visitor(IndexedBlob) for all blobs, in several iterations of the event loop.
+  template <typename Visitor>
+  Task<> scan_blobs(Visitor visitor) const;
 
   BlobMap blobs_;
   SegmentMap segments_;
@@ -97,6 +106,7 @@ class BlobIndex {
   uint64_t live_bytes_ = 0;
   uint64_t damage_sequence_ = 0;
   absl::btree_set<BlobId> damaged_blob_ids_;
+  std::function<void()> damage_observer_;
   Condition damage_found_;
   Condition changed_;
 };

@@ -65,6 +65,7 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, 
   directory->limit_cached_segments(options.max_cached_segment_count);
   BlobIndex index;
   RIDGE_CO_TRY(co_await recover_index(*directory, index));
+  co_await load_damage_file(*directory, index);
   const ScrubState scrub_state = co_await Scrubber::load_state(*directory);
   auto store =
       std::make_unique<BlobStore>(std::move(options), std::move(directory), std::move(index), scrub_state);
@@ -125,7 +126,8 @@ Task<Status> BlobStore::write_blob(Record& record, const PutBlobRequest& request
   const BlobId blob_id = record.header.blob_id;
   const uint32_t blob_size = record.header.blob_size;
   const uint64_t required_bytes = round_up(get_stored_size(blob_size), kDiskBlockSize);
-  RIDGE_CO_TRY(co_await wait_for_space(required_bytes, request));
+  const bool uses_reserve = request.may_use_reserve && request.io_class == IoClass::kResync;
+  if (!uses_reserve) RIDGE_CO_TRY(co_await wait_for_space(required_bytes, request));
   const SpaceBudget::Claim claim = engine_.budget.claim_space(required_bytes);
   // The put may replace a damaged blob with this id.
   read_cache_.remove_blob(blob_id);
@@ -133,12 +135,13 @@ Task<Status> BlobStore::write_blob(Record& record, const PutBlobRequest& request
   if (request.should_cache && record.header.unit_set_id == 0) resync_cache_.add_blob(blob_id, record.data);
 
   const Status status =
-      co_await append_record(record, get_disk_class(request.io_class, DiskClass::kClientWrite));
+      co_await append_record(record, get_disk_class(request.io_class, DiskClass::kClientWrite),
+                             uses_reserve ? DataAge::kReserved : DataAge::kNew);
   if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
 }
 
-Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class) {
+Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class, DataAge age) {
   std::optional<DiskScheduler::Permit> permit;
   auto admission = engine_.scheduler.acquire_write(disk_class, record.header.blob_size);
   if (options_.shares_server && engine_.budget.get_claimed_bytes() > kLongQueueBytes)
@@ -152,14 +155,13 @@ Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class) {
   const auto measurement = write_meter_.track_write(record.header.blob_size);
   NewRecordList records(1);
   records.front().record = std::move(record);
-  co_return co_await engine_.writer.append_records(std::move(records), DataAge::kNew);
+  co_return co_await engine_.writer.append_records(std::move(records), age);
 }
 
 Task<Status> BlobStore::wait_for_space(uint64_t byte_count, const PutBlobRequest& request) {
   std::optional<TimePoint> deadline;
   while (true) {
     const uint64_t available_bytes = request.io_class == IoClass::kClient ? engine_.budget.get_client_bytes()
-                                     : request.may_use_reserve            ? engine_.budget.get_free_bytes()
                                                                           : engine_.budget.get_resync_bytes();
     if (byte_count <= available_bytes) co_return {};
     if (!deadline) {

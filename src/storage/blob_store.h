@@ -31,6 +31,14 @@ class BlobStore {
   void delete_blob(BlobId blob_id);
   Task<Result<CheckBlobsReply>> check_blobs(CheckBlobsRequest request);
   ListBlobsReply list_blobs(const ListBlobsRequest& request) const;
+  // These three count in TargetStatus::oldest_io_age, so that an idle disk that hangs goes down too.
+  Task<Status> probe_disk() { return engine_.run_maintenance(engine_.directory->probe_disk()); }
+  Task<Status> rewrite_superblock() {
+    return engine_.run_maintenance(engine_.directory->rewrite_superblock());
+  }
+  Task<Status> check_segments() {
+    return engine_.run_maintenance(find_missing_segments(*engine_.directory, engine_.index));
+  }
 
   TargetStatus get_status();
   // Keeps ClusterSettings::reserved_bytes from clients.
@@ -50,7 +58,7 @@ class BlobStore {
   Task<Result<bool>> find_duplicate(const Record& record, DiskClass disk_class);
   Task<Status> wait_for_space(uint64_t byte_count, const PutBlobRequest& request);
   Task<Status> write_blob(Record& record, const PutBlobRequest& request);
-  Task<Status> append_record(Record& record, DiskClass disk_class);
+  Task<Status> append_record(Record& record, DiskClass disk_class, DataAge age);
   Task<> verify_blob(BlobId blob_id, Status& status);
   bool is_intact(BlobId blob_id) const;
 

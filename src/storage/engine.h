@@ -4,6 +4,7 @@
 
 #include "storage/blob_index.h"
 #include "storage/blob_reader.h"
+#include "storage/damage_tracking.h"
 #include "storage/disk_scheduler.h"
 #include "storage/segment_writer.h"
 #include "storage/space_budget.h"
@@ -18,13 +19,22 @@ struct Engine {
         index(std::move(recovered_index)),
         budget(directory->get_path(), capacity_bytes, index),
         reader(*directory, index, scheduler),
-        writer(*directory, index, budget) {}
+        writer(*directory, index, budget) {
+    index.set_damage_observer([this] { damage_file.request_write(); });
+  }
+
+  // Runs a small disk operation with a permit of the scheduler.
+  Task<Status> run_maintenance(Task<Status> operation) {
+    const DiskScheduler::Permit permit = co_await scheduler.acquire_read(DiskClass::kScrub, kDiskBlockSize);
+    co_return co_await operation;
+  }
 
   std::unique_ptr<TargetDirectory> directory;
   BlobIndex index;
   SpaceBudget budget;
   DiskScheduler scheduler;
   BlobReader reader;
+  ListFile damage_file = make_damage_file(*directory, index);
   SegmentWriter writer;
 };
 

@@ -186,7 +186,7 @@ void add_segment(BlobIndex& index, SegmentId segment_id, const RecoveredSegment&
 }  // namespace
 
 Task<Status> recover_index(TargetDirectory& directory, BlobIndex& index) {
-  RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, directory.list_segments());
+  RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, co_await directory.list_segments());
   for (size_t first = 0; first < segment_ids.size(); first += kMaxConcurrentSegmentCount) {
     const size_t count = std::min(kMaxConcurrentSegmentCount, segment_ids.size() - first);
     std::vector<Task<Result<RecoveredSegment>>> tasks;

@@ -89,7 +89,7 @@ Task<> Scrubber::run_passes() {
       continue;
     }
     if (std::exchange(is_superblock_due_, false)) {
-      const Status status = co_await engine_.directory->rewrite_superblock();
+      const Status status = co_await engine_.run_maintenance(engine_.directory->rewrite_superblock());
       engine_.directory->record_write_status(status);
       if (!status) spdlog::warn("cannot rewrite the superblock: {}", status.error().message);
       continue;
@@ -147,7 +147,11 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
 Task<> Scrubber::save_state() {
   next_save_time_ = get_time() + kSaveInterval;
   if (engine_.directory->get_write_failure()) co_return;
-  const Status status = co_await write_state_file(get_state_path(*engine_.directory), state_);
+  // A pass that resumes at this position does not find the earlier damage again.
+  co_await engine_.damage_file.wait_for_write();
+  Status status = co_await engine_.directory->check_presence();
+  if (status)
+    status = co_await engine_.run_maintenance(write_state_file(get_state_path(*engine_.directory), state_));
   if (!status) spdlog::warn("cannot save the scrub position: {}", status.error().message);
 }
 

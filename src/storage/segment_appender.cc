@@ -45,13 +45,14 @@ bool SegmentAppender::can_take_batch(uint64_t byte_count, uint64_t record_count)
              budget_.get_segment_size_limit();
 }
 
-Task<Status> SegmentAppender::create_segment(SegmentId segment_id) {
+Task<Status> SegmentAppender::create_segment(SegmentId segment_id, bool should_use_reserve) {
+  if (should_use_reserve) RIDGE_CO_TRY(co_await directory_.move_reserve_to_segment(segment_id));
   Result<std::unique_ptr<DiskFile>> file = co_await directory_.open_segment(segment_id, true);
   if (!file) {
     directory_.record_write_status(file.error());
     co_return file.error();
   }
-  segment_ = {segment_id, std::move(*file)};
+  segment_ = {.id = segment_id, .file = std::move(*file), .is_preallocated = should_use_reserve};
   index_.set_segment_size(segment_id, 0);
   co_return {};
 }
@@ -130,7 +131,7 @@ Task<Status> SegmentAppender::write_batch(std::span<NewRecord> records) {
 Task<Status> SegmentAppender::write_durably(ByteChain contents) {
   burst_byte_count_ += contents.size();
   const uint64_t required_size = segment_->end_offset + contents.size();
-  if (required_size > segment_->file_size) co_await extend_file(required_size);
+  if (required_size > segment_->file_size && !segment_->is_preallocated) co_await extend_file(required_size);
   if (RIDGE_IS_BUG_PLANTED("acknowledge-before-sync"))
     co_return co_await segment_->file->write(segment_->end_offset, contents);
   co_return co_await segment_->file->write_durably(segment_->end_offset, std::move(contents));
@@ -148,7 +149,9 @@ Task<> SegmentAppender::extend_file(uint64_t required_size) {
 
 Task<> SegmentAppender::trim_file() {
   burst_byte_count_ = 0;
-  if (!segment_ || segment_->file_size == segment_->end_offset || directory_.get_write_failure()) co_return;
+  if (!segment_ || segment_->is_preallocated || segment_->file_size == segment_->end_offset ||
+      directory_.get_write_failure())
+    co_return;
   directory_.record_write_status(co_await segment_->file->truncate(segment_->end_offset));
   segment_->file_size = segment_->end_offset;
 }

@@ -32,8 +32,9 @@ class SegmentAppender {
   // True if a batch of this size fits in the open segment, or in a new one if none is open.
   bool can_take_batch(uint64_t byte_count, uint64_t record_count) const;
 
-  // No segment is open.
-  Task<Status> create_segment(SegmentId segment_id);
+  // No segment is open. With `should_use_reserve`, the segment takes the space of
+  // TargetDirectory::allocate_reserve(), and keeps it until it is closed.
+  Task<Status> create_segment(SegmentId segment_id, bool should_use_reserve);
   // Returns once the records are durable and in the index. After an error no segment is open.
   Task<Status> write_batch(std::span<NewRecord> records);
   // The footer is written concurrently with the next batches.
@@ -48,6 +49,7 @@ class SegmentAppender {
     uint64_t end_offset = 0;
     uint64_t file_size = 0;
     std::vector<FooterEntry> entries;
+    bool is_preallocated = false;
   };
 
   ByteChain encode_batch(std::span<NewRecord> records, std::vector<uint32_t>& offsets) const;

@@ -24,7 +24,8 @@ SegmentWriter::SegmentWriter(TargetDirectory& directory, BlobIndex& index, Space
                                                         : to_integer(index.get_segments().rbegin()->first)) {
   for (size_t count = 0; count < kMaxParallelStreamCount; ++count)
     streams_.emplace_back(queues_[to_integer(DataAge::kNew)], count == 0, directory, index, budget);
-  streams_.emplace_back(queues_[to_integer(DataAge::kOld)], true, directory, index, budget);
+  for (const DataAge age : {DataAge::kOld, DataAge::kReserved})
+    streams_.emplace_back(queues_[to_integer(age)], true, directory, index, budget);
   for (Stream& stream : streams_) tasks_.spawn(run_stream(stream));
 }
 
@@ -105,9 +106,10 @@ Task<> SegmentWriter::write_next_batch(Stream& stream) {
   wake_streams();
 
   const std::optional<Error>& failure = directory_.get_write_failure();
+  const bool should_use_reserve = &queue == &queues_[to_integer(DataAge::kReserved)];
   Status status = failure ? Status(*failure) : Status();
   if (status && stream.appender.get_segment_id() == SegmentId{})
-    status = co_await stream.appender.create_segment(SegmentId{++last_segment_number_});
+    status = co_await stream.appender.create_segment(SegmentId{++last_segment_number_}, should_use_reserve);
   const TimePoint start_time = get_time();
   if (status) status = co_await stream.appender.write_batch(records);
   if (get_time() - start_time >= kMaxFastBatchDuration)

@@ -15,7 +15,11 @@ using NewRecordList = std::vector<NewRecord>;
 
 // Data that is moved has outlived the data that was written with it, so it gets segments of its own. Deleting
 // a checkpoint then empties whole segments (journal/253-segments-by-lifetime.md).
-enum class DataAge : uint8_t { kNew = 0, kOld };
+enum class DataAge : uint8_t {
+  kNew = 0,
+  kOld,
+  kReserved,  // New data that takes the space of TargetDirectory::allocate_reserve().
+};
 
 // Appends records to open segments with group commit: all that arrives while one batch is being written and
 // synced forms the next batch. A fast disk with a long queue gets several batches at once, each in its own
@@ -68,7 +72,7 @@ class SegmentWriter {
   TargetDirectory& directory_;
   BlobIndex& index_;
   uint32_t last_segment_number_;
-  std::array<Queue, 2> queues_;  // By DataAge.
+  std::array<Queue, 3> queues_;  // By DataAge.
   std::deque<Stream> streams_;
   TaskGroup tasks_;
 };

@@ -42,13 +42,14 @@ Task<Status> write_state_payload(std::string path, std::string payload) {
   return replace_file(std::move(path), copy + copy);
 }
 
-Task<Result<std::string>> read_state_payload(std::string path) {
+Task<Result<std::string>> read_state_payload(std::string path, bool may_rewrite) {
   RIDGE_CO_ASSIGN(const std::string contents, co_await read_whole_file(path));
   const std::string_view first_copy = std::string_view(contents).substr(0, kCopySize);
   const std::string_view second_copy = std::string_view(contents).substr(first_copy.size());
   Result<StateCopy> copy = decode_copy(first_copy, path);
   if (copy.has_error_code(ErrorCode::kCorrupt)) copy = decode_copy(second_copy, path);
   RIDGE_CO_TRY(copy);
+  if (!may_rewrite) co_return std::move(copy->payload);
   if (copy->format_version < kMaxFormatVersion) {
     RIDGE_CO_TRY(co_await write_state_payload(path, copy->payload));
   } else if (first_copy != second_copy) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/connection.h"
+#include "protocol/change_log.h"
 #include "protocol/receipt_authority.h"
 #include "protocol/space_messages.h"
 #include "rpc/capability.h"
@@ -18,6 +19,13 @@ namespace {
 constexpr size_t kDeletionStepSize = 4096;
 constexpr Duration kMapFetchTimeout = 200ms;
 constexpr Duration kSpaceCheckInterval = 50ms;
+// For the page that unseals a shard's change log on full targets, and one retry.
+constexpr uint64_t kReserveBytesPerShard = 2 * kDiskBlockSize;
+constexpr std::string_view kRevocationFileName = "revoked";
+
+struct RevokedKeyList {
+  std::vector<uint64_t> key_ids;
+};
 
 Status authorize_io_class(const Identity& caller, IoClass io_class) {
   if (io_class > IoClass::kScrub)
@@ -75,6 +83,11 @@ class TargetService {
     if (shard_id == kRootShard || to_integer(shard_id) > connection_.get_map()->get_shard_count()) {
       co_return make_error(ErrorCode::kInvalidArgument, "blob {} names shard {}, which holds no files",
                            blob_id, shard_id);
+    }
+    if (blob_id >= get_first_change_log_blob_id(shard_id) && !request.may_use_reserve) {
+      // After a failure the put reports the state of the disk, and the next page tries again.
+      std::ignore = co_await store_.get_directory().allocate_reserve(
+          connection_.get_map()->get_shard_count() * kReserveBytesPerShard);
     }
     if (request.io_class == IoClass::kClient) last_client_put_time_ = get_time();
     const uint64_t redundancy_bytes = request.redundancy_bytes;
@@ -198,12 +211,19 @@ class TargetService {
 class Target::Implementation {
  public:
   std::unique_ptr<storage::BlobStore> store;
+  RevokedKeyList revoked_keys;
+  std::optional<storage::ListFile> revocation_file;
   std::optional<TargetService> service;
 };
 
 Task<Result<std::unique_ptr<Target>>> Target::open(TargetOptions options, uint64_t cluster_id) {
   auto implementation = std::make_unique<Implementation>();
   RIDGE_CO_ASSIGN(implementation->store, co_await storage::BlobStore::open(std::move(options), cluster_id));
+  const storage::TargetDirectory& directory = implementation->store->get_directory();
+  RevokedKeyList& revoked_keys = implementation->revoked_keys;
+  revoked_keys = co_await storage::ListFile::read_contents<RevokedKeyList>(directory, kRevocationFileName);
+  implementation->revocation_file.emplace(directory, kRevocationFileName,
+                                          [&revoked_keys] { return encode(revoked_keys); });
   co_return std::unique_ptr<Target>(new Target(std::move(implementation)));
 }
 
@@ -226,15 +246,28 @@ void Target::start(RpcServer& server, ClusterConnection& connection) {
   implementation_->service.emplace(*implementation_->store, get_id(), server, connection);
 }
 
-Task<Status> Target::test_disk() { return implementation_->store->get_directory().rewrite_superblock(); }
+Task<Status> Target::test_disk() { return implementation_->store->rewrite_superblock(); }
 
 Task<bool> Target::is_disk_dead() {
-  const storage::TargetDirectory& directory = implementation_->store->get_directory();
-  if (!(co_await directory.probe_disk()).has_error_code(ErrorCode::kIo)) co_return false;
+  if (!(co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo)) co_return false;
   // The write moves the superblock off a bad sector.
   if (!(co_await test_disk()).has_error_code(ErrorCode::kIo)) co_return false;
-  co_return (co_await directory.probe_disk()).has_error_code(ErrorCode::kIo);
+  co_return (co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo);
 }
+
+Task<Status> Target::check_segments() { return implementation_->store->check_segments(); }
+
+const std::vector<uint64_t>& Target::get_revoked_key_ids() const {
+  return implementation_->revoked_keys.key_ids;
+}
+
+void Target::set_revoked_key_ids(std::vector<uint64_t> key_ids) {
+  if (key_ids == get_revoked_key_ids()) return;
+  implementation_->revoked_keys.key_ids = std::move(key_ids);
+  implementation_->revocation_file->request_write();
+}
+
+bool Target::is_storing_revocations() const { return implementation_->revocation_file->is_write_pending(); }
 
 TargetStatus Target::get_status() { return implementation_->store->get_status(); }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -60,6 +61,14 @@ class Target {
   Task<Status> test_disk();
   // True if the disk fails both reads and writes with an I/O error. A working disk serves one read.
   Task<bool> is_disk_dead();
+  // Marks the blobs of deleted segment files as damaged.
+  Task<Status> check_segments();
+
+  // The target keeps a copy of the cluster's key revocations, which outlives the metadata. Sorted.
+  const std::vector<uint64_t>& get_revoked_key_ids() const;
+  // Stores them in the background.
+  void set_revoked_key_ids(std::vector<uint64_t> key_ids);
+  bool is_storing_revocations() const;
 
   // Cheap enough for each heartbeat.
   TargetStatus get_status();

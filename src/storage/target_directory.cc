@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 
 #include "runtime/runtime.h"
@@ -45,7 +44,7 @@ Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string
 Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id, bool may_format) {
   Result<Superblock> stored = co_await read_state_file<Superblock>(get_superblock_path());
   if (may_format && stored.has_error_code(ErrorCode::kNotFound)) {
-    RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, list_segments());
+    RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, co_await list_segments());
     if (!segment_ids.empty()) {
       co_return make_error(ErrorCode::kCorrupt,
                            "target directory {} has {} segments but no superblock; restore it, or empty the "
@@ -88,12 +87,14 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 }
 
 Task<Status> TargetDirectory::check_presence() const {
-  // The deletion of one of them does no harm.
-  const std::array paths{get_lock_path(path_), get_superblock_path()};
-  for (const std::string& path : paths) {
-    const auto file = co_await get_file_system().open(path, {});
-    if (!file.has_error_code(ErrorCode::kNotFound)) co_return {};
-  }
+  const Result<Superblock> stored = co_await read_state_file<Superblock>(get_superblock_path(), false);
+  if (stored && stored->disk_id != superblock_.disk_id)
+    co_return make_error(ErrorCode::kIo, "target directory {} now holds another disk, target {}", path_,
+                         stored->target_id);
+  // The deletion of either the superblock or the lock file does no harm.
+  if (!stored.has_error_code(ErrorCode::kNotFound)) co_return {};
+  const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
+  if (!lock_file.has_error_code(ErrorCode::kNotFound)) co_return {};
   co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or erased", path_);
 }
 
@@ -113,15 +114,15 @@ DiskPosition TargetDirectory::get_position(SegmentId segment_id, uint64_t offset
   return {superblock_.salt, segment_id, static_cast<uint32_t>(offset)};
 }
 
-Result<std::vector<SegmentId>> TargetDirectory::list_segments() const {
-  RIDGE_ASSIGN(const std::vector<std::string> names, get_file_system().list_directory(path_));
+Task<Result<std::vector<SegmentId>>> TargetDirectory::list_segments() const {
+  RIDGE_CO_ASSIGN(const std::vector<std::string> names, co_await get_file_system().list_directory(path_));
   std::vector<SegmentId> segment_ids;
   for (const std::string& name : names) {
     uint32_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number, 16);
     if (name == get_segment_name(SegmentId{number})) segment_ids.push_back(SegmentId{number});
   }
-  return segment_ids;
+  co_return segment_ids;
 }
 
 Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId segment_id,
@@ -154,6 +155,7 @@ void TargetDirectory::close_segment(SegmentId segment_id) {
 }
 
 Task<Status> TargetDirectory::remove_segment(SegmentId segment_id) {
+  RIDGE_CO_TRY(co_await check_presence());
   // The last reference frees the blocks. That should be the asynchronous removal, not a blocking close.
   close_segment(segment_id);
   const Status status = co_await get_file_system().remove(get_segment_path(segment_id));
@@ -162,6 +164,27 @@ Task<Status> TargetDirectory::remove_segment(SegmentId segment_id) {
 }
 
 Task<Status> TargetDirectory::sync_names() { return get_file_system().sync_directory(path_); }
+
+Task<Status> TargetDirectory::allocate_reserve(uint64_t size) {
+  const Semaphore::Permit lock = co_await reserve_mutex_.acquire();
+  if (reserve_size_ >= size) co_return {};
+  RIDGE_CO_TRY(co_await check_presence());
+  RIDGE_CO_ASSIGN(const auto file,
+                  co_await get_file_system().open(get_reserve_path(), {.should_create = true}));
+  RIDGE_CO_TRY(co_await file->allocate(size));
+  RIDGE_CO_TRY(co_await file->sync());
+  RIDGE_CO_TRY(co_await sync_names());
+  reserve_size_ = size;
+  co_return {};
+}
+
+Task<Status> TargetDirectory::move_reserve_to_segment(SegmentId segment_id) {
+  const Semaphore::Permit lock = co_await reserve_mutex_.acquire();
+  RIDGE_CO_TRY(co_await check_presence());
+  reserve_size_ = 0;
+  const Status status = co_await get_file_system().rename(get_reserve_path(), get_segment_path(segment_id));
+  co_return status.has_error_code(ErrorCode::kNotFound) ? Status() : status;
+}
 
 // The kernel may drop data after a failed write or sync and report success later, so only a recovery can tell
 // what is durable.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/file_system.h"
+#include "runtime/synchronization.h"
 #include "storage/segment_format.h"
 
 namespace ridge::storage {
@@ -31,13 +32,16 @@ class TargetDirectory {
   Task<Status> assign_target_id(TargetId target_id);
   // Restores both copies from memory. A check by reading could be answered from the page cache.
   Task<Status> rewrite_superblock();
+  // Fails with kIo if the path no longer leads to the target. It precedes each change of a name, so that
+  // neither a bare mount point nor another target's disk is changed.
+  Task<Status> check_presence() const;
   // Reads the superblock's block from the disk, bypassing the page cache.
   Task<Status> probe_disk() const;
 
   std::string get_segment_path(SegmentId segment_id) const;
   DiskPosition get_position(SegmentId segment_id, uint64_t offset) const;
   // Sorted.
-  Result<std::vector<SegmentId>> list_segments() const;
+  Task<Result<std::vector<SegmentId>>> list_segments() const;
 
   Task<Result<std::unique_ptr<DiskFile>>> open_segment(SegmentId segment_id, bool should_create = false);
   // Returns a cached handle, for reading.
@@ -50,6 +54,11 @@ class TargetDirectory {
   // Makes the names of the segments durable.
   Task<Status> sync_names();
 
+  // Extends the file "reserve" to `size` bytes, which stay writable if other programs fill the file system.
+  Task<Status> allocate_reserve(uint64_t size);
+  // Makes that file, if it exists, a new segment without records.
+  Task<Status> move_reserve_to_segment(SegmentId segment_id);
+
   // Takes the result of a write or sync. Any error but a lack of space or descriptors stops all writing.
   void record_write_status(const Status& status);
   const std::optional<Error>& get_write_failure() const { return write_failure_; }
@@ -61,10 +70,8 @@ class TargetDirectory {
   };
 
   Task<Status> load_superblock(uint64_t cluster_id, bool may_format);
-  // Fails with kIo if the path no longer leads to the target, so that no file is created in a bare mount
-  // point.
-  Task<Status> check_presence() const;
   std::string get_superblock_path() const { return path_ + "/superblock"; }
+  std::string get_reserve_path() const { return path_ + "/reserve"; }
 
   std::string path_;
   std::unique_ptr<DiskFile> lock_file_;
@@ -74,6 +81,8 @@ class TargetDirectory {
   size_t max_cached_count_ = 128;
   uint64_t use_count_ = 0;
   uint64_t close_count_ = 0;
+  uint64_t reserve_size_ = 0;  // A lower bound.
+  Semaphore reserve_mutex_{1};
 };
 
 // Reads a range at any alignment from a file that was opened for direct I/O. A file that ends early is

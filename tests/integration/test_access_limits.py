@@ -3,9 +3,8 @@
 import os
 import subprocess
 
-import pytest
-
 from harness import run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
 from test_backup import restore_node
 from test_monitoring import fetch_page, get_http_address
 from test_security import KeyHolder, create_user, make_public_directory
@@ -56,7 +55,20 @@ def test_user_key_sees_only_its_own_load(shared_cluster, store_directory):
         process.communicate()
 
 
-@pytest.mark.xfail(reason="Known issue: restoring a backup undoes the revocations made after it", strict=True)
+@mark_known_issue("a restored root group learns of later revocations from the storage servers")
+def test_restored_root_group_refuses_revoked_key_without_storage(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    admin = KeyHolder(cluster, "create", "--role", "admin")
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run("key", "revoke", admin.key_id)
+    cluster.run_local("wipe", "meta-0")
+    cluster.run_local("down")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.spawn("local", "start", cluster.directory, "meta-0")
+    wait_until(lambda: cluster.run("key", "list", exit_code=None).returncode == 0, "the root group serves")
+    check_outcome(admin.run("key", "list", exit_code=None).returncode, 1)
+
+
 def test_revocation_survives_restore(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     user = create_user(cluster, 1001)

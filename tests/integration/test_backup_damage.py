@@ -76,9 +76,7 @@ def test_diff_names_files_that_were_being_renamed_by_their_restored_paths(start_
                    "the restored paths are those of the diff", timeout_s=30)
 
 
-@pytest.mark.slow
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount tmpfs")
-@pytest.mark.xfail(reason="Known issue: once a backup exists, full file systems block deletion", strict=False)
 def test_files_are_deletable_on_full_file_systems_after_a_backup(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     directory = cluster.directory / "storage-0"

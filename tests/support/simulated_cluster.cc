@@ -40,8 +40,9 @@ Task<Status> run_meta(MetaNodeOptions options) {
 
 Task<Status> run_storage(StorageServerOptions options) {
   RIDGE_CO_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  co_return co_await run_threads(thread_count,
-                                 [&](uint32_t index) { return run_storage_thread(options, index); });
+  std::atomic<size_t> failed_disk_count = 0;
+  co_return co_await run_threads(
+      thread_count, [&](uint32_t index) { return run_storage_thread(options, index, failed_disk_count); });
 }
 
 }  // namespace

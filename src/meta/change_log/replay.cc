@@ -6,6 +6,7 @@
 #include "meta/change_log/layout_replay.h"
 #include "meta/change_log/page_store.h"
 #include "meta/namespace/inode_allocator.h"
+#include "protocol/key_messages.h"
 
 namespace ridge {
 namespace {
@@ -75,6 +76,7 @@ class Replay {
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
       Status status = co_await find_last_page();
       if (status) status = co_await apply_pages();
+      if (status) status = co_await restore_revocations();
       if (status) status = co_await report_targets(true);
       if (status) break;
       report_delay(status.error());
@@ -86,6 +88,20 @@ class Replay {
     if (get_time() < warning_time_) return;
     warning_time_ = get_time() + kWarningInterval;
     spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, cause.message);
+  }
+
+  // The shard must not serve a key that was revoked after the backup.
+  Task<Status> restore_revocations() {
+    absl::btree_set<Address> addresses;
+    for (const TargetInfo& target : state_.shard.get_map().targets) {
+      if (target.state == TargetState::kUp) addresses.insert(target.address);
+    }
+    std::vector<Task<Result<EmptyReply>>> calls;
+    for (const Address& address : addresses)
+      calls.push_back(
+          connection_.call_node(address, kNodeRoute, ApplyRevocationsRequest{.follows_restore = true}));
+    for (const Result<EmptyReply>& reply : co_await when_all(std::move(calls))) RIDGE_CO_TRY(reply);
+    co_return {};
   }
 
   // Makes the map have every target that the last page counts.

@@ -161,8 +161,10 @@ Task<int64_t> DiskQueue::execute(DiskTransfer transfer) {
     auto attempt = ring_ ? ring_->execute(transfer)
                          : thread_pool_.run([transfer] { return execute_blocking(transfer); });
     const int64_t result = co_await attempt;
-    // These errors do not come from the device, and the retry repeats the whole transfer.
-    if ((result != -EINTR && result != -EAGAIN && result != -ENOMEM) || retry_count == kMaxRetryCount)
+    // These errors do not come from the device, and the retry repeats the whole transfer. io_uring gives
+    // ECANCELED if it cannot start a worker thread.
+    if ((result != -EINTR && result != -EAGAIN && result != -ENOMEM && result != -ECANCELED) ||
+        retry_count == kMaxRetryCount)
       co_return result;
     co_await sleep_for(kRetryDelay);
   }

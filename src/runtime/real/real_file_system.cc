@@ -19,6 +19,7 @@ constexpr Duration kPoolShrinkInterval = 5s;
 Error make_file_error(int error_number, std::string_view action, std::string_view path) {
   Error error = make_system_error(error_number, fmt::format("cannot {} {}", action, path));
   if (error_number == EMFILE || error_number == ENFILE) error.code = ErrorCode::kBusy;
+  if (error_number == EDQUOT) error.code = ErrorCode::kNoSpace;
   return error;
 }
 
@@ -196,6 +197,18 @@ Status create_directories_blocking(const std::filesystem::path& path) {
   return sync_directory_blocking(parent.empty() ? "." : parent.string());
 }
 
+Result<std::vector<std::string>> list_directory_blocking(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_file_error(error.value(), "list directory", path);
+  std::ranges::sort(names);
+  return names;
+}
+
 }  // namespace
 
 DirectoryQueues& RealFileSystem::get_queues(const std::string& directory) {
@@ -243,16 +256,8 @@ Task<Status> RealFileSystem::create_directories(std::string path) {
                              [path] { return create_directories_blocking(path); });
 }
 
-Result<std::vector<std::string>> RealFileSystem::list_directory(const std::string& path) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
-  }
-  if (error) return make_file_error(error.value(), "list directory", path);
-  std::ranges::sort(names);
-  return names;
+Task<Result<std::vector<std::string>>> RealFileSystem::list_directory(std::string path) {
+  return get_queues(path).threads.run([path] { return list_directory_blocking(path); });
 }
 
 Task<Result<DiskSpace>> RealFileSystem::query_space(std::string directory) {

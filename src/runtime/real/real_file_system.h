@@ -27,7 +27,7 @@ class RealFileSystem final : public FileSystem {
   Task<Status> rename(std::string old_path, std::string new_path) override;
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
-  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
   Buffer allocate_buffer(size_t size) override;
 

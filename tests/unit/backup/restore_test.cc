@@ -4,6 +4,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/file_admin.h"
+#include "admin/key_admin.h"
 #include "admin/layout_fetcher.h"
 #include "backup/comparison.h"
 #include "backup/create.h"
@@ -257,6 +258,45 @@ SIMULATION_TEST(Restore, FullTargetsAllowDeletionsAndDiffReportsThatItMayLackThe
               ElementsAre(RestoreTest::describe_error(ErrorCode::kDataUnavailable)));
 }
 
+SIMULATION_TEST_F(RestoreTest, FullFileSystemsAllowDeletionsAlsoAfterARestart) {
+  co_await back_up_new_files();
+  co_await sleep_for(30s);
+  co_await collect_garbage();
+  // No deletion or truncation frees space on these disks.
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({.capacity_bytes = 1});
+  for (size_t index = 0; index < inode_ids.size(); ++index)
+    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, std::to_string(index)));
+  // The other shards unseal their logs later.
+  co_await sleep_for(30s);
+  for (int index = 0; index < 20; ++index)
+    CO_ASSERT_OK(
+        co_await client->get_namespace().make_directory({}, kRootInode, std::to_string(index), 0755));
+}
+
+SIMULATION_TEST_F(RestoreTest, RevocationAfterTheBackupSurvivesTheRestore) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  for (const bool should_restart_servers : {false, true}) {
+    const uint64_t key_id = should_restart_servers ? 7 : 8;
+    const ConnectionOptions options =
+        cluster.get_connection_options({.key_id = key_id, .role = Role::kMount});
+    CO_ASSERT_OK(co_await ClusterConnection::connect(options));
+    CO_ASSERT_OK(co_await revoke_key(cluster.get_connection(), {key_id}));
+    for (const std::string& name : cluster.get_storage_names()) {
+      if (should_restart_servers) cluster.get_host(name).crash();
+    }
+    client.reset();
+    co_await restore_metadata(cluster, {"/backups/1"});
+    for (const std::string& name : cluster.get_storage_names()) {
+      if (should_restart_servers) cluster.start_node(name);
+    }
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+    EXPECT_TRUE((co_await ClusterConnection::connect(options)).has_error_code(ErrorCode::kUnauthenticated))
+        << "key " << key_id << " is accepted";
+  }
+}
+
 SIMULATION_TEST_F(RestoreTest, DiffNamesAChangeThatFollowsAnOutageOfAllTargets) {
   co_await back_up_new_files();
   for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
@@ -491,7 +531,7 @@ SIMULATION_TEST_F(RestoreTest, FailedBackupLeavesNoFile) {
   cluster.get_host("meta-0").kill();
   cluster.get_host("meta-1").kill();
   EXPECT_FALSE(co_await create_backup(cluster.get_connection(), "/backups/1"));
-  EXPECT_THAT(*get_runtime().get_file_system().list_directory("/backups"), IsEmpty());
+  EXPECT_THAT(*co_await get_runtime().get_file_system().list_directory("/backups"), IsEmpty());
 }
 
 SIMULATION_TEST_F(RestoreTest, OnlyAdministratorsMayBackUp) {

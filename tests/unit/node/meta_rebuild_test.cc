@@ -19,7 +19,7 @@ struct MetaRebuild : ClusterFixture {
   }
 
   bool has_damaged_store(const std::string& name) {
-    const auto names = cluster->get_host(name).get_disk().list_directory(
+    const auto names = cluster->get_host(name).get_disk().list_names(
         get_thread_directory(cluster->get_meta_options(name), 0) + "/damaged-store");
     return names && !names->empty();
   }

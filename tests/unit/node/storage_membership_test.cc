@@ -198,5 +198,11 @@ SIMULATION_TEST_F(StorageMembership, ServerWithAWrongSecretExits) {
   EXPECT_ERROR(co_await run_node_until_exit("storage-4"), ErrorCode::kUnauthenticated);
 }
 
+SIMULATION_TEST_F(StorageMembership, IdleDiskThatHangsGoesDown) {
+  CO_ASSERT_OK(co_await start_cluster());
+  cluster->get_host("storage-0").get_disk().set_conditions({.latency = {1h, 1h}});
+  EXPECT_TRUE(co_await wait_for_target_count(kDown, 1, 90s));
+}
+
 }  // namespace
 }  // namespace ridge

@@ -152,7 +152,7 @@ SIMULATION_TEST_F(ReplicaHostTest, CommitsTransactionThatExceedsEveryBound) {
 SIMULATION_TEST_F(ReplicaHostTest, IdleGroupDoesNotPinTheLog) {
   co_await start_cluster(1, 2);
   for (int count = 0; count < 1000; ++count) co_await cluster.call_leader(ShardId{2}, kIncrement);
-  EXPECT_LE(cluster.get_host(0).get_disk().list_directory("/log")->size(), 2);
+  EXPECT_LE(cluster.get_host(0).get_disk().list_names("/log")->size(), 2);
   cluster.get_host(0).crash();
   cluster.start_node(0);
   EXPECT_EQ(co_await cluster.call_leader(kShard, {}), 1);

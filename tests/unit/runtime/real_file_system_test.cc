@@ -108,14 +108,14 @@ class RealFileSystemTest : public testing::TestWithParam<std::tuple<bool, bool>>
     EXPECT_EQ(fs::status(nested + "x").permissions(), fs::perms::owner_read | fs::perms::owner_write);
     CO_ASSERT_OK(co_await file_system.rename(nested + "x", nested + "y"));
     EXPECT_EQ(*co_await read_whole_file(nested + "y"), "contents");
-    EXPECT_THAT(*file_system.list_directory(nested), testing::ElementsAre("y"));
+    EXPECT_THAT(*co_await file_system.list_directory(nested), testing::ElementsAre("y"));
     EXPECT_FALSE(co_await file_system.create_directories(nested + "y"));
     CO_ASSERT_ASSIGN(auto locked, co_await file_system.open(nested + "y", {.should_lock = true}));
     EXPECT_ERROR(co_await file_system.open(nested + "y", {.should_lock = true}), ErrorCode::kWouldBlock);
     locked.reset();
     EXPECT_OK(co_await file_system.open(nested + "y", {.should_lock = true}));
     EXPECT_OK(co_await file_system.remove(nested + "y"));
-    EXPECT_TRUE(file_system.list_directory(nested)->empty());
+    EXPECT_TRUE((co_await file_system.list_directory(nested))->empty());
     EXPECT_GT((co_await file_system.query_space(nested))->total_bytes, 0U);
   }
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/storage/store_fixture.h"
 
 namespace ridge::storage {
@@ -7,7 +5,7 @@ namespace {
 
 struct DamageRestart : StoreFixture {};
 
-SIMULATION_TEST_F(DamageRestart, KnownIssueRestartForgetsADamagedBlob) {
+SIMULATION_TEST_F(DamageRestart, BlobStaysDamagedAcrossRestartsUntilItIsWrittenAgain) {
   const std::vector<TestBlob> blobs = make_test_blobs(100, 100000);
   options.capacity_bytes = 16 * kMiB;
   CO_ASSERT_OK(co_await open_store());
@@ -18,8 +16,11 @@ SIMULATION_TEST_F(DamageRestart, KnownIssueRestartForgetsADamagedBlob) {
   CO_ASSERT_OK(co_await open_store());
   const CheckBlobsRequest request{std::vector(1, blobs[0].get_id())};
   CO_ASSERT_ASSIGN(const CheckBlobsReply reply, co_await store->check_blobs(request));
-  // Known issue: the damage flag is only in memory.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.missing_blob_ids.size(), 1), "missing_blob_ids");
+  EXPECT_EQ(reply.missing_blob_ids, request.blob_ids);
+  EXPECT_EQ(store->get_index().get_damaged_blob_ids().size(), 1);
+  CO_ASSERT_OK(co_await store->put_blob(blobs[0].make_put()));
+  CO_ASSERT_OK(co_await reopen_after_power_loss());
+  EXPECT_TRUE(store->get_index().get_damaged_blob_ids().empty());
 }
 
 }  // namespace

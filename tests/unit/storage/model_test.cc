@@ -127,9 +127,9 @@ class ModelRun : StoreFixture {
     }
     co_await sleep_for(60s);
     co_await verify_model();
-    const std::vector<SegmentId> segment_ids = *store->get_directory().list_segments();
+    const std::vector<SegmentId> segment_ids = *co_await store->get_directory().list_segments();
     co_await sleep_for(60s);
-    EXPECT_EQ(*store->get_directory().list_segments(), segment_ids) << "compaction does not end";
+    EXPECT_EQ(*co_await store->get_directory().list_segments(), segment_ids) << "compaction does not end";
     EXPECT_LE(co_await measure_segment_files(), store->get_status().live_bytes * 11 / 10 + kDiskBlockSize);
   }
 

@@ -47,7 +47,7 @@ SIMULATION_TEST_F(Space, ReturnsAfterDeletionsInTheOpenSegment) {
     delete_blobs(blobs, stride);
     co_await expect_compact_store(blobs);
   }
-  EXPECT_TRUE(store->get_directory().list_segments()->empty());
+  EXPECT_TRUE((co_await store->get_directory().list_segments())->empty());
 }
 
 SIMULATION_TEST_F(Space, PaddingOfSmallBatchesIsCompacted) {
@@ -74,9 +74,9 @@ SIMULATION_TEST_F(Space, CompactionEndsAlthoughOverheadRemains) {
   CO_ASSERT_OK(co_await put_blobs(blobs));
   store->set_reserved_bytes(kMinCapacity);
   co_await sleep_for(60s);
-  const std::vector<SegmentId> segment_ids = *store->get_directory().list_segments();
+  const std::vector<SegmentId> segment_ids = *co_await store->get_directory().list_segments();
   co_await sleep_for(60s);
-  EXPECT_EQ(*store->get_directory().list_segments(), segment_ids);
+  EXPECT_EQ(*co_await store->get_directory().list_segments(), segment_ids);
 }
 
 SIMULATION_TEST_F(Space, StaysBoundedUnderContinuousLoad) {

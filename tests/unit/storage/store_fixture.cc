@@ -69,7 +69,7 @@ std::string StoreFixture::get_segment_path(TestBlob blob) const {
 }
 
 Task<uint64_t> StoreFixture::measure_segment_files() const {
-  const std::vector<SegmentId> segment_ids = *store->get_directory().list_segments();
+  const std::vector<SegmentId> segment_ids = *co_await store->get_directory().list_segments();
   uint64_t total_size = 0;
   for (const SegmentId segment_id : segment_ids) {
     if (const auto file = co_await store->get_directory().open_segment(segment_id))
