@@ -23,8 +23,10 @@ std::string get_identity_path(const MetaNodeOptions& options) { return options.d
 Task<Result<std::unique_ptr<DiskFile>>> lock_directory(const std::string& directory) {
   FileSystem& file_system = get_runtime().get_file_system();
   RIDGE_CO_TRY(co_await file_system.create_directories(directory));
-  auto file = co_await retry_while_in_use(
-      [&] { return file_system.open(directory + "/lock", {.should_create = true, .should_lock = true}); });
+  auto file = co_await retry_while_in_use([&] {
+    return file_system.open(directory + "/lock",
+                            {.should_create = true, .should_lock = true, .should_lock_directory = true});
+  });
   if (file.has_error_code(ErrorCode::kWouldBlock))
     co_return make_error(ErrorCode::kWouldBlock, "the data directory {} is in use by another process",
                          directory);

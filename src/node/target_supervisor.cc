@@ -36,6 +36,9 @@ Task<Status> TargetSupervisor::open_target(bool may_format) {
   options_.may_format = may_format;
   RIDGE_CO_ASSIGN(std::unique_ptr<Target> target,
                   co_await retry_while_in_use(std::bind_front(Target::open, options_, cluster_id_)));
+  // The opening may have read only from the page cache.
+  if (!may_format && co_await target->is_disk_dead())
+    co_return make_error(ErrorCode::kIo, "the disk of {} fails reads", options_.directory);
   RIDGE_CO_TRY(co_await start_target_(options_.directory, *target));
   target_ = std::move(target);
   // A recovery may have dropped blobs, so the next opening must change TargetStatus::damage_sequence.
@@ -51,8 +54,7 @@ Task<> TargetSupervisor::recover_from_errors() {
     do {
       co_await sleep_for(kMinCheckInterval);
       if (target_ && co_await target_->is_disk_dead()) {
-        spdlog::error("closed the target in {}: its disk is absent, or fails reads and writes",
-                      options_.directory);
+        spdlog::error("closed the target in {}: its disk is absent, or fails reads", options_.directory);
         target_.reset();
       }
       // After a failed listing, the next check tries again.

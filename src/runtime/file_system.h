@@ -32,12 +32,17 @@ class DiskFile {
   virtual Task<Status> allocate(uint64_t size) = 0;
   virtual Task<Status> truncate(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // Returns the numbers of its device and inode, which no other open file has.
+  virtual Result<std::pair<uint64_t, uint64_t>> get_identity() = 0;
 };
 
 struct DiskOpenOptions {
   bool should_create = false;  // With mode 0600, if the file does not exist.
   bool is_direct = false;      // Bypasses the page cache where the file system supports that.
   bool should_lock = false;    // Fails with kWouldBlock while another process has the file locked.
+  // With `should_lock`: also locks the parent directory, so that deleting the file does not end the
+  // exclusion.
+  bool should_lock_directory = false;
 };
 
 struct DiskSpace {

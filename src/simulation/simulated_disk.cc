@@ -81,6 +81,9 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   Task<Status> allocate(uint64_t size) override { return resize(size, false); }
   Task<Status> truncate(uint64_t size) override { return resize(size, true); }
   Result<uint64_t> get_size() override { return inode_->get_contents().get_size(); }
+  Result<std::pair<uint64_t, uint64_t>> get_identity() override {
+    return std::pair<uint64_t, uint64_t>(0, reinterpret_cast<uintptr_t>(inode_.get()));
+  }
 
  private:
   Task<Status> resize(uint64_t size, bool may_shrink) {

@@ -167,7 +167,14 @@ Task<Result<RecoveredSegment>> scan_and_seal(TargetDirectory& directory, DiskFil
 }
 
 Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, SegmentId segment_id) {
-  RIDGE_CO_ASSIGN(const std::unique_ptr<DiskFile> file, co_await directory.open_segment(segment_id));
+  Result<std::unique_ptr<DiskFile>> opened_file = co_await directory.open_segment(segment_id);
+  // ext4 gives ESTALE for the name of a cleared inode.
+  if (opened_file.has_error_code(ErrorCode::kIo) || opened_file.has_error_code(ErrorCode::kStaleHandle)) {
+    spdlog::error("{}; its blobs count as missing until a restart can read them",
+                  opened_file.error().message);
+    co_return RecoveredSegment{.state = SegmentState::kPinned};
+  }
+  RIDGE_CO_ASSIGN(const std::unique_ptr<DiskFile> file, std::move(opened_file));
   RIDGE_CO_ASSIGN(const uint64_t file_size, file->get_size());
   // No record lies further in a file that something else has extended.
   const DiskPosition file_end = directory.get_position(segment_id, std::min(file_size, kMaxSegmentSize));

@@ -51,7 +51,10 @@ Task<Result<std::string>> read_state_payload(std::string path, bool may_rewrite)
   RIDGE_CO_TRY(copy);
   if (!may_rewrite) co_return std::move(copy->payload);
   if (copy->format_version < kMaxFormatVersion) {
-    RIDGE_CO_TRY(co_await write_state_payload(path, copy->payload));
+    // A full or read-only disk must still serve its blobs. All versions have the same segments.
+    const Status status = co_await write_state_payload(path, copy->payload);
+    if (!status)
+      spdlog::warn("{} keeps format version {}: {}", path, copy->format_version, status.error().message);
   } else if (first_copy != second_copy) {
     const Status status = co_await write_state_payload(path, copy->payload);
     spdlog::warn("one copy in {} was damaged: {}", path, status ? "restored it" : status.error().message);

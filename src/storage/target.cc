@@ -251,7 +251,8 @@ Task<Status> Target::test_disk() { return implementation_->store->rewrite_superb
 Task<bool> Target::is_disk_dead() {
   if (!(co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo)) co_return false;
   // The write moves the superblock off a bad sector.
-  if (!(co_await test_disk()).has_error_code(ErrorCode::kIo)) co_return false;
+  if (const Status status = co_await test_disk(); !status && status.error().code != ErrorCode::kIo)
+    co_return false;
   co_return (co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo);
 }
 

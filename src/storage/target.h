@@ -59,7 +59,7 @@ class Target {
 
   // Succeeds if the disk takes a durable write. A target with a write failure must then be opened again.
   Task<Status> test_disk();
-  // True if the disk fails both reads and writes with an I/O error. A working disk serves one read.
+  // True if the disk fails to read its superblock, also after a rewrite. A working disk serves one read.
   Task<bool> is_disk_dead();
   // Marks the blobs of deleted segment files as damaged.
   Task<Status> check_segments();

@@ -30,8 +30,8 @@ uint64_t generate_nonzero_number() {
 Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id,
                                                                      bool may_format) {
   if (may_format) RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
-  auto lock_file = co_await get_file_system().open(get_lock_path(path),
-                                                   {.should_create = may_format, .should_lock = true});
+  auto lock_file = co_await get_file_system().open(
+      get_lock_path(path), {.should_create = may_format, .should_lock = true, .should_lock_directory = true});
   if (lock_file.has_error_code(ErrorCode::kWouldBlock))
     co_return make_error(ErrorCode::kWouldBlock, "target directory {} is in use by another process", path);
   auto directory = std::make_unique<TargetDirectory>();
@@ -87,14 +87,18 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 }
 
 Task<Status> TargetDirectory::check_presence() const {
+  const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
+  if (lock_file) {
+    RIDGE_CO_ASSIGN(const auto identity, (*lock_file)->get_identity());
+    RIDGE_CO_ASSIGN(const auto expected_identity, lock_file_->get_identity());
+    if (identity == expected_identity) co_return {};
+  }
+  // Another program may have deleted the lock file.
   const Result<Superblock> stored = co_await read_state_file<Superblock>(get_superblock_path(), false);
   if (stored && stored->disk_id != superblock_.disk_id)
     co_return make_error(ErrorCode::kIo, "target directory {} now holds another disk, target {}", path_,
                          stored->target_id);
-  // The deletion of either the superblock or the lock file does no harm.
   if (!stored.has_error_code(ErrorCode::kNotFound)) co_return {};
-  const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
-  if (!lock_file.has_error_code(ErrorCode::kNotFound)) co_return {};
   co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or erased", path_);
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import stat
 import subprocess
 import sys
 
@@ -183,3 +184,24 @@ def test_error_that_is_not_from_the_device_does_not_fail_the_disk(start_cluster,
                    "the file is written")
         assert error_name in trace_path.read_text()
     assert "takes no writes" not in (cluster.directory / "logs/storage-0.log").read_text()
+
+
+def test_second_server_is_refused_after_the_lock_file_is_deleted(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    cluster.run_local("kill", "storage-1")
+    running, stopped = (cluster.directory / f"storage-{index}/target-0" for index in range(2))
+    (running / "lock").unlink()
+    stopped.rename(cluster.directory / "unused")
+    stopped.symlink_to(running)
+    cluster.run("local", "start", cluster.directory, "storage-1", exit_code=1)
+    assert "in use by another process" in (cluster.directory / "logs/storage-1.log").read_text()
+
+
+def test_segment_that_cannot_be_opened_leaves_the_others_readable(start_cluster):
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"contents")
+    cluster.run_local("kill", "storage-0")
+    # Opening a socket fails with ENXIO.
+    os.mknod(cluster.directory / "storage-0/target-0/00000009.segment", stat.S_IFSOCK | 0o600)
+    cluster.run_local("start", "storage-0")
+    assert cluster.read_file("/file") == b"contents"

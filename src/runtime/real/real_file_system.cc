@@ -49,6 +49,7 @@ struct OpenFile {
   std::string path;
   bool is_read_only = false;
   bool is_direct = false;
+  UniqueDescriptor locked_directory;
 };
 
 class RealDiskFile final : public DiskFile {
@@ -121,6 +122,12 @@ class RealDiskFile final : public DiskFile {
     return static_cast<uint64_t>(status.st_size);
   }
 
+  Result<std::pair<uint64_t, uint64_t>> get_identity() override {
+    struct stat status{};
+    RIDGE_TRY(check_system_call(::fstat(file_->descriptor.get(), &status), "get the inode of", file_->path));
+    return std::pair<uint64_t, uint64_t>(status.st_dev, status.st_ino);
+  }
+
  private:
   Task<Status> write_fully(uint64_t offset, ByteChain data, int flags) {
     if (file_->is_read_only) co_return make_transfer_error(-EROFS, "write", offset, data.size());
@@ -156,6 +163,13 @@ class RealDiskFile final : public DiskFile {
   ThreadPool& thread_pool_;
 };
 
+Status lock_descriptor(const UniqueDescriptor& descriptor, const std::string& path) {
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno == EWOULDBLOCK)
+    return make_error(ErrorCode::kWouldBlock, "{} is locked by another process", path);
+  return make_file_error(errno, "lock", path);
+}
+
 Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
   UniqueDescriptor descriptor(
       ::open(path.c_str(), O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0), 0600));
@@ -165,16 +179,19 @@ Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
     if (!descriptor.is_valid() && options.should_create) return make_file_error(EROFS, "create", path);
   }
   RIDGE_TRY(check_system_call(descriptor.get(), "open", path));
-  if (options.should_lock && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno == EWOULDBLOCK)
-      return make_error(ErrorCode::kWouldBlock, "{} is locked by another process", path);
-    return make_file_error(errno, "lock", path);
+  if (options.should_lock) RIDGE_TRY(lock_descriptor(descriptor, path));
+  UniqueDescriptor directory;
+  if (options.should_lock_directory) {
+    const std::string directory_path = std::filesystem::path(path).parent_path();
+    directory = UniqueDescriptor(::open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    RIDGE_TRY(check_system_call(directory.get(), "open directory", directory_path));
+    RIDGE_TRY(lock_descriptor(directory, directory_path));
   }
   const bool is_direct = options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0;
   // A read that updates the access time can wait for the file system's journal. Only the file's owner may set
   // this flag, so a failure is ignored.
   ::fcntl(descriptor.get(), F_SETFL, O_NOATIME | (is_direct ? O_DIRECT : 0));
-  return OpenFile{std::move(descriptor), path, is_read_only, is_direct};
+  return OpenFile{std::move(descriptor), path, is_read_only, is_direct, std::move(directory)};
 }
 
 Status sync_directory_blocking(const std::string& path) {

@@ -124,3 +124,11 @@ def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
     assert cluster.run("backup", "diff", cluster.directory / "backup").stdout == b""
     cluster.run("fsck")
+
+
+def test_target_whose_version_cannot_be_raised_serves_reads(tmp_path: Path) -> None:
+    with extract_cluster("0.3.0", tmp_path / "cluster") as cluster:
+        for path in list(cluster.directory.glob("storage-*/**/superblock")):
+            path.with_suffix(".tmp").mkdir()
+        cluster.run_local("up")
+        assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())

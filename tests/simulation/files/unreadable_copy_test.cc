@@ -89,5 +89,17 @@ SIMULATION_TEST_F(UnreadableCopy, IdleDeadDiskIsRepaired) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(UnreadableCopy, IdleDiskThatFailsOnlyReadsIsRepaired) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 3});
+  const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
+  const std::string first_server = co_await get_server(file, 1);
+  co_await sleep_for(30s);
+  (co_await get_disk(file, 2))->set_conditions({.read_error_probability = 1});
+  co_await sleep_for(10s);
+  EXPECT_EQ(co_await wait_for_repair(30min), WaitOutcome::kProtected);
+  co_await destroy_server(first_server);
+  co_await expect_contents(file);
+}
+
 }  // namespace
 }  // namespace ridge
