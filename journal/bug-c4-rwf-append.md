@@ -12,7 +12,11 @@ request's file and bytes. A matching positional entry wins over an append.
 
 The submitter of an asynchronous overwrite does not wait, so its flags cannot be read. But an append starts at the kernel's size. The
 mount keeps the set of sizes that the kernel can have had since the previous write. A write at any other offset, below the kernel's
-present size, is no append. Both conditions are required, so that a gap in that set does not turn `O_APPEND` into an overwrite.
+present size, is no append, if also another write arrives or a helper thread gets the inode's lock before the reply.
+
+The first version lacked that last condition, and a model that did not write it found a gap in the set: the kernel zeroes its size some time after the reply to
+`O_TRUNC`. Plain appends then overwrote the start of 22 of 40 files; no release has this. The set now keeps all sizes during such an open, and another gap would only
+delay a synchronous append by 10 s. The test is `test_appends_beside_a_truncating_open_overwrite_nothing`.
 
 **Open.**
 

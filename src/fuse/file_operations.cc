@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
 // The messages of a larger file cost little beside its bytes.
 constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
+constexpr Duration kInodeLockTimeout = 10s;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
@@ -148,24 +149,45 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   co_return {};
 }
 
+Task<bool> wait_for_event(std::shared_ptr<Event> event) {
+  co_await event->wait();
+  co_return true;
+}
+
+// An append holds the inode's lock until its reply. Returns true if another call gets that lock first, or
+// another write arrives. Neither can happen during a synchronous write.
+Task<bool> is_inode_unlocked(InodeRefresher& refresher, InodeId inode_id, std::shared_ptr<Event> next_write) {
+  std::optional<bool> result;
+  Event finished;
+  TaskGroup probes;
+  probes.spawn(store_result(wait_for_event(std::move(next_write)), result, &finished));
+  if (!result) probes.spawn(store_result(refresher.wait_for_inode_lock(inode_id), result, &finished));
+  co_await finished.wait_until(get_time() + kInodeLockTimeout);
+  co_return result.value_or(false);
+}
+
 Task<bool> is_append_request(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
   // The write of a killed caller fails in the kernel before its handler has ended.
   const bool is_at_possible_size =
       context.page_cache.record_write_request(transfer.inode_id,
                                               {transfer.offset, transfer.offset + transfer.size}) ||
       !context.abandoned_changes.empty();
+  const auto next_write =
+      is_at_possible_size ? nullptr : context.page_cache.get_next_write_event(transfer.inode_id);
   const std::optional<bool> flag =
       co_await find_append_flag(transfer, std::move(data), is_at_possible_size, context.notification_threads);
   const bool is_append = flag.value_or((open_flags & O_APPEND) != 0);
   if (!is_append || is_at_possible_size) co_return is_append;
   // The submitter of an asynchronous overwrite does not wait, so its flags may be missed or another call's.
   const Result<uint64_t> kernel_size = co_await context.refresher.read_kernel_size(transfer.inode_id);
-  co_return !kernel_size || *kernel_size <= transfer.offset;
+  if (!kernel_size || *kernel_size <= transfer.offset) co_return true;
+  co_return !co_await is_inode_unlocked(context.refresher, transfer.inode_id, next_write);
 }
 
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
   const DirectTransfer transfer{request.get_thread_id(), handle->leased_inode_id, offset, data.size()};
+  request.get_context().page_cache.end_resizing_open(transfer.inode_id, info.fh);
   // A failed write does not raise the kernel's size.
   absl::Cleanup restore_sizes = [&] {
     request.get_context().page_cache.record_possible_sizes(transfer.inode_id,

@@ -192,6 +192,23 @@ Task<bool> InodeRefresher::open_file(InodeId inode_id, bool may_be_dirty) {
   co_return result.has_value();
 }
 
+Task<bool> InodeRefresher::wait_for_inode_lock(InodeId inode_id) {
+  const auto has_locked = SharedResult<bool>::start_task(tasks_, seek_file(inode_id));
+  co_await has_locked->wait();
+  co_return has_locked->get_value();
+}
+
+Task<bool> InodeRefresher::seek_file(InodeId inode_id) {
+  const Semaphore::Permit permit = co_await stat_permits_.acquire();
+  const std::string name = generate_secret_name();
+  const auto attempt = attempts_[name] =
+      std::make_shared<Attempt>(inode_id, /*is_drop=*/true, /*should_keep_pages=*/true);
+  const Result<CachedAttributes> result =
+      co_await threads_.run(std::bind_front(access_path, make_path(name), Access::kSeek, attempt->thread_id));
+  attempts_.erase(name);
+  co_return result.has_value();
+}
+
 Task<Result<uint64_t>> InodeRefresher::read_kernel_size(InodeId inode_id) {
   RIDGE_CO_ASSIGN(const CachedAttributes cached, co_await read_kernel_attributes(inode_id, threads_));
   co_return cached.size;

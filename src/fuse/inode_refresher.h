@@ -65,6 +65,8 @@ class InodeRefresher {
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
   Task<bool> drop_pages(InodeId inode_id, bool may_be_dirty);
+  // Returns true once a helper thread has had the kernel's lock of the inode, or false if it cannot reach it.
+  Task<bool> wait_for_inode_lock(InodeId inode_id);
   // Returns the kernel's cached size without changing it.
   Task<Result<uint64_t>> read_kernel_size(InodeId inode_id);
   // A caller that a refresh may be waiting for must not pass the refresher's `threads`.
@@ -149,6 +151,7 @@ class InodeRefresher {
   Task<Status> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_with_permit(InodeId inode_id);
   Task<bool> open_file(InodeId inode_id, bool may_be_dirty);
+  Task<bool> seek_file(InodeId inode_id);
   Attempt* find_attempt(pid_t thread_id) const;
   std::string make_path(const std::string& name) const {
     return mount_point_ + "/" + directory_name_ + "/" + name;

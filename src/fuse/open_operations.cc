@@ -23,6 +23,8 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
   info.fh = context.files.add(handle);
+  if ((info.flags & (O_TRUNC | O_CREAT)) != 0)
+    context.page_cache.begin_resizing_open(lease.inode_id, info.fh);
   if ((info.flags & O_ACCMODE) == O_RDWR) context.read_write_handle_ids.emplace(lease.inode_id, info.fh);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
@@ -125,7 +127,6 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   }
   if (is_truncating) {
     context.refresher.record_truncating_open(inode_id);
-    context.page_cache.record_possible_sizes(inode_id, {0, 1});
   }
   register_file(request, std::move(file), lease, info);
   finish_open(context, info.fh, request.reply(fuse_reply_open, &info), lease.has_changed && is_truncating);
@@ -244,6 +245,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
   context.read_write_handle_ids.erase({handle->leased_inode_id, handle_id});
+  context.page_cache.end_resizing_open(handle->leased_inode_id, handle_id);
   context.page_cache.remove_file(handle->leased_inode_id);
   return handle;
 }

@@ -76,10 +76,27 @@ bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
   RangeList& sizes = file->possible_sizes;
   const bool may_be_append = !intersect_ranges(sizes, {{range.begin, range.begin + 1}}).empty();
   if (sizes.front().begin < range.end) {
-    sizes = subtract_ranges(sizes, {{0, range.end}});
+    if (file->resizing_handle_ids.empty()) sizes = subtract_ranges(sizes, {{0, range.end}});
     file->add_possible_size(range.end);
   }
+  if (file->next_write_event) std::exchange(file->next_write_event, nullptr)->set();
   return may_be_append;
+}
+
+std::shared_ptr<Event> PageCache::get_next_write_event(InodeId inode_id) {
+  std::shared_ptr<Event>& event = files_.at(inode_id)->next_write_event;
+  if (!event) event = std::make_shared<Event>();
+  return event;
+}
+
+void PageCache::begin_resizing_open(InodeId inode_id, uint64_t handle_id) {
+  File& file = *files_.at(inode_id);
+  file.add_possible_size(0);
+  file.resizing_handle_ids.insert(handle_id);
+}
+
+void PageCache::end_resizing_open(InodeId inode_id, uint64_t handle_id) {
+  files_.at(inode_id)->resizing_handle_ids.erase(handle_id);
 }
 
 void PageCache::File::add_thread(pid_t thread_id) {

@@ -52,6 +52,11 @@ class PageCache final : private ExternalCache {
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);
+  // Call it right after record_write_request(). The event is set by its next call.
+  std::shared_ptr<Event> get_next_write_event(InodeId inode_id);
+  // The kernel applies the size of an open with O_TRUNC or O_CREAT at any time between these two calls.
+  void begin_resizing_open(InodeId inode_id, uint64_t handle_id);
+  void end_resizing_open(InodeId inode_id, uint64_t handle_id);
   // For `sizes` that the kernel may take without one of the calls above.
   void record_possible_sizes(InodeId inode_id, ByteRange sizes);
   Task<> drop_pages(InodeId inode_id) override;
@@ -118,6 +123,8 @@ class PageCache final : private ExternalCache {
     uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
     RangeList recently_read_ranges;  // Since the last run_write().
     RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
+    absl::btree_set<uint64_t> resizing_handle_ids;
+    std::shared_ptr<Event> next_write_event;
     std::list<ByteRange> changing_ranges;
     uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
     Condition discard_finished;

@@ -3,10 +3,13 @@
 import contextlib
 import errno
 import fcntl
+import itertools
 import os
 import random
 import re
 import struct
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -192,6 +195,36 @@ def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
             assert os.lseek(writer, 0, os.SEEK_END) == size
             os.write(writer, b"x")
             fcntl.flock(writer, fcntl.LOCK_UN)
+
+
+def test_appends_beside_a_truncating_open_overwrite_nothing(directories):
+    def append_records(path, name, is_stopped):
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer:
+            for index in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count()):
+                os.write(writer, b"%s %d\n" % (name, index))
+
+    def poll_size(path, is_stopped):
+        while not is_stopped.is_set():
+            path.stat()
+
+    names = [b"a", b"bb", b"ccc"]
+    for round_index in range(30):
+        path, is_stopped = directories[0] / str(round_index), threading.Event()
+        path.touch()
+        with ThreadPoolExecutor(4) as pool, contextlib.ExitStack() as stack:
+            stack.callback(is_stopped.set)
+            tasks = [pool.submit(append_records, path, name, is_stopped) for name in names]
+            tasks.append(pool.submit(poll_size, path, is_stopped))
+            time.sleep(0.03)
+            path.write_bytes(b"")
+            time.sleep(0.02)
+        for task in tasks:
+            task.result()
+        records = (directories[1] / path.name).read_bytes().splitlines()
+        assert all(re.fullmatch(rb"(a|bb|ccc) \d+", record) for record in records)
+        for name in names:
+            indexes = [int(record.split()[1]) for record in records if record.startswith(name)]
+            assert all(second == first + 1 for first, second in itertools.pairwise(indexes))
 
 
 def test_change_of_times_does_not_lower_the_kernel_size(directories):
