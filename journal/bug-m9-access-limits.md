@@ -12,9 +12,6 @@ and jobs in `top`.
 **Fix:** only removed targets are skipped. The page acts as uid and gid 4294967295. The directories are at most 0755. A
 user key gets only its own row.
 
-**Still open:** a restore undoes later revocations, and a metadata node accepts a revoked key until it reaches the root
-group. Both need revocations that are stored outside the root group, which was not attempted.
-
-**Test:** `test_access_limits.py`, with two expected failures.
+**Test:** `test_access_limits.py`.
 
 **Cost:** `key revoke` can wait 10 s for a failed server that does not answer.

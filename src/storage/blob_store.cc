@@ -18,6 +18,8 @@ constexpr Duration kMaxSpaceWait = 250ms;
 // A put behind this many bytes fails after the timeout, if other targets need the server's request memory.
 constexpr uint64_t kLongQueueBytes = 32 * kMiB;
 constexpr Duration kLongQueueTimeout = 300ms;
+// The blobs that an opening cannot read in this time stay damaged until the scrubber has read them.
+constexpr Duration kDamageCheckTimeout = 5s;
 constexpr size_t kMaxConcurrentCheckCount = 8;
 // Index lookups in one iteration of the event loop.
 constexpr size_t kCheckStepSize = 4096;
@@ -56,6 +58,13 @@ Error make_mismatch_error(BlobId blob_id, std::string_view field_name) {
   return make_error(ErrorCode::kCorrupt, "blob {} does not have the expected {}", blob_id, field_name);
 }
 
+// Their errors may have ended while the target was closed. The reader records each result in the index.
+Task<> read_damaged_blobs(Engine& engine) {
+  const absl::btree_set<BlobId> blob_ids = engine.index.get_damaged_blob_ids();
+  for (const BlobId blob_id : blob_ids)
+    std::ignore = co_await engine.reader.read_blob(blob_id, DiskClass::kScrub);
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, uint64_t cluster_id) {
@@ -70,6 +79,7 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, 
   auto store =
       std::make_unique<BlobStore>(std::move(options), std::move(directory), std::move(index), scrub_state);
   RIDGE_CO_TRY(co_await store->engine_.budget.query_disk_space());
+  co_await with_timeout(kDamageCheckTimeout, read_damaged_blobs(store->engine_));
   co_return store;
 }
 
