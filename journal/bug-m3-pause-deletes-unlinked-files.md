@@ -12,7 +12,7 @@ a new leader gets no report from a silent client.
 The first fix kept only the files that were unlinked before the silence. It also stored the end of the retention as a wall time. Simulation seed 10005620
 on bf94b79 showed that a clock that jumps back keeps the files for weeks. One that jumps ahead deleted them early. Leaders now count their run time, and store the rest every 30 minutes.
 
-**Open.** An open of the last 9 s is not stored yet, so a failover before the expiry forgets it. Closing that gap needs a log write in each open.
+**Open.** An open of the last 9 s is not stored yet, so a failover before the expiry forgets it. Closing that gap needs a log write in each open (`known_issue_new_open_of_silent_client`).
 
 **Test.** `Sessions.UnlinkedFileOfASilentClientLivesForTheRetentionTime`, `ExpiredSessionKeepsItsOpenFilesThatAreUnlinkedLater`, `RetentionIgnoresTheWallClock`,
 `test_unlinked_file_outlasts_the_session` and `test_open_file_survives_an_unlink_after_the_session_expired`. The first, and

@@ -11,9 +11,12 @@ contents, and a symbolic link was replaced.
 one's mirrors, parity, sync mode, owner, mode and extended attributes, and write permission is checked. A put that would
 lose hard links, mirror flags, mixed parity or the owner fails with `EFBIG` before it stores anything.
 
-**Still open:** such a put changes the inode number, so open descriptors keep the old contents and there is no retained
-snapshot. Keeping the inode needs a commit that spans transactions, which was not attempted.
+Open descriptors kept the old inode, and their later saves were lost with it. So the transaction that replaces the name also refuses
+if the file may be open. The put repeats it for 15 s, because a shard learns of a close late.
 
-**Test:** `WholeFile.OversizedPutKeepsLayoutAndMetadata`, and `test_huge_sparse_upload_keeps_inode`.
+**Still open:** such a put changes the inode number, and there is no retained snapshot. Chunks are keyed by inode, so keeping it needs
+a commit that spans transactions, which was not attempted.
+
+**Test:** `WholeFile.OversizedPutKeepsLayoutAndMetadata`, `OversizedPutDoesNotReplaceAnOpenFile`, and `test_huge_sparse_upload_keeps_inode`.
 
 **Cost:** those puts are refused.

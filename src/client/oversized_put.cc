@@ -45,7 +45,7 @@ Task<Status> copy_inode_metadata(NamespaceClient& names, const Credentials& cred
   co_return {};
 }
 
-Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& source) {
+Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& source, bool replaces_contents) {
   for (uint64_t offset = 0; offset < source.size; offset += kChunkSize) {
     RIDGE_CO_ASSIGN(ByteChain data,
                     co_await source.read_range({offset, std::min(offset + kChunkSize, source.size)}));
@@ -55,7 +55,13 @@ Task<Result<Attributes>> copy_and_publish(OpenFile& file, const FileSource& sour
     if (is_hole && offset % kGiB == 0) co_await yield_now();
   }
   RIDGE_CO_TRY(co_await file.truncate(source.size));
-  co_return co_await file.publish();
+  // A shard learns of a close within three keep-alives.
+  const TimePoint deadline = get_time() + 5 * kKeepAliveInterval;
+  while (true) {
+    Result<Attributes> attributes = co_await file.publish({}, /*should_keep_open_file=*/replaces_contents);
+    if (!attributes.has_error_code(ErrorCode::kTooLarge) || get_time() >= deadline) co_return attributes;
+    co_await sleep_for(kKeepAliveInterval / 3);
+  }
 }
 
 }  // namespace
@@ -80,7 +86,7 @@ Task<Result<Attributes>> put_oversized_file(Client& client, const Credentials& c
   RIDGE_CO_ASSIGN(OpenFile file, co_await client.create_unnamed_file(credentials, link, options));
   if (existing)
     RIDGE_CO_TRY(co_await copy_inode_metadata(names, credentials, *existing, file.get_inode_id()));
-  co_return co_await copy_and_publish(file, source);
+  co_return co_await copy_and_publish(file, source, options.create_mode == CreateMode::kOpenExisting);
 }
 
 }  // namespace ridge

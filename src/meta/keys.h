@@ -22,6 +22,7 @@ enum class KeyPrefix : uint8_t {
   kQuotaTable = 'q',
   kLeaseRecord = 'r',
   kSession = 's',
+  kNameReservations = 'v',
   kContentLeaseHolder = 'w',
   kXattr = 'x',
   kChangeBatch = 'y',

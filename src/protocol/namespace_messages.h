@@ -33,7 +33,7 @@ struct OpenOptions {
   // names then costs a recall, so it is for programs that walk a tree.
   bool should_lease_directory = false;
   // In a lookup, keeps an absent name absent until the session creates it without `reserved_id`, or for
-  // kNameReservationTime. Other requests that would add or reserve it wait. A failover ends the reservation.
+  // kNameReservationTime. Other requests that would add or reserve it wait. It survives one failover.
   bool should_reserve_name = false;
 };
 
@@ -158,6 +158,8 @@ struct LinkRequest {
   std::string name;
   InodeId target_id{};
   bool should_replace = false;  // Replaces any inode but a directory.
+  bool should_keep_open_file =
+      false;  // Replacing a file that may be open is kTooLarge, for a put in several commits.
 };
 
 enum class RenameMode : uint8_t { kReplace = 0, kNoReplace };

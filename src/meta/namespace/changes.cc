@@ -22,7 +22,7 @@ Status check_change(Namespace& services, RequestContext& context, const EntryCha
   }
   RIDGE_TRY(slot);
   RIDGE_TRY(check_access(context.caller, *slot->directory, kWriteAccess));
-  if (services.name_reservations.claim_name(slot->key, context.session_id)) return {};
+  if (services.name_reservations.claim_name(context.transaction, slot->key, context.session_id)) return {};
   return make_conflict_error(change.link.directory_id);
 }
 
@@ -70,6 +70,15 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
   if (!change.removed_link) return check_new_hard_link(*inode);
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
+  if (change.should_keep_open_file) {
+    // This adds the opens under a lease to the OpenTable.
+    services.shard.get_leases().recall_leases({inode->id, LeaseKind::kInode});
+    if (services.lifetime.may_be_open(inode->id)) {
+      return Error{ErrorCode::kTooLarge,
+                   "the contents are too large for one commit, and the file is open, so it cannot get a new "
+                   "inode; remove the file first, or open it and write in place"};
+    }
+  }
   const bool changes_parent = inode->directory && change.added_link &&
                               change.added_link->directory_id != change.removed_link->directory_id;
   return changes_parent ? check_access(context.caller, *inode, kWriteAccess) : Status{};
@@ -112,7 +121,7 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryC
     context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
   }
   for (const auto& [key, session_id] : creation.reserved_names)
-    std::ignore = services.name_reservations.reserve_name(key, session_id);
+    std::ignore = services.name_reservations.reserve_name(context.transaction, key, session_id);
 }
 
 Result<Inode*> load_planned_directory(Namespace& services, RequestContext& context, InodeId directory_id) {

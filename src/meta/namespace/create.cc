@@ -130,7 +130,8 @@ Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& con
   InodeId inode_id = request.reserved_id;
   // A mount sends a create with a reserved id outside the kernel's directory lock, for another thread.
   const SessionId claiming_session_id = inode_id == InodeId{} ? context.session_id : SessionId{};
-  if (is_named) RIDGE_TRY(services.name_reservations.claim_name(slot.key, claiming_session_id));
+  if (is_named)
+    RIDGE_TRY(services.name_reservations.claim_name(context.transaction, slot.key, claiming_session_id));
   if (inode_id == InodeId{}) {
     inode_id = services.allocator.allocate_id(context.transaction, context.session_id);
   } else {

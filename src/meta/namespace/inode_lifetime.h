@@ -40,9 +40,9 @@ class InodeLifetime {
   // An orphan got its first name. The caller stores it.
   void adopt_orphan(Transaction& transaction, Inode& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
+  bool may_be_open(InodeId inode_id) const;
 
  private:
-  bool may_be_open(InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
   void store_orphan(Transaction& transaction, InodeId inode_id);
   // Adds `inode_ids` to the stored list, and removes the files that are no longer open.

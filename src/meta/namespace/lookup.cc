@@ -87,7 +87,7 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
     RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, request.directory_id, request.name));
     if (!slot.entry.exists()) {
       if (request.open.should_reserve_name && check_access(context.caller, *slot.directory, kWriteAccess))
-        RIDGE_TRY(services.name_reservations.reserve_name(slot.key, context.session_id));
+        RIDGE_TRY(services.name_reservations.reserve_name(context.transaction, slot.key, context.session_id));
       return make_not_found_error(request.name);
     }
     const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};

@@ -30,7 +30,7 @@ struct Namespace final : InodeCreator {
   const uint32_t shard_count;
   DirectoryRouter router;
   InodeAllocator allocator;
-  NameReservations name_reservations;
+  NameReservations name_reservations{shard.get_leadership()};
   FileLocks file_locks;
   InodeLifetime lifetime;
   QuotaService quotas{shard};

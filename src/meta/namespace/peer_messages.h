@@ -38,7 +38,8 @@ struct LinkChange {
   InodeId inode_id{};
   std::optional<Link> removed_link;
   std::optional<Link> added_link;
-  bool requires_ownership = false;  // `removed_link` is in a sticky directory of another user.
+  bool requires_ownership = false;     // `removed_link` is in a sticky directory of another user.
+  bool should_keep_open_file = false;  // As in LinkRequest.
 };
 
 struct ReservedName {

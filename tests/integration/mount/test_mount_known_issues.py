@@ -1,5 +1,6 @@
 """Open bugs of the mount. The README lists them under "Known issues"."""
 
+import contextlib
 import os
 import time
 
@@ -44,3 +45,13 @@ def test_incremental_backup_sees_a_later_save(directories):
     if max(status.st_mtime_ns, status.st_ctime_ns) >= backup_time_ns:
         backup_contents = other_path.read_bytes()
     check_outcome(backup_contents, b"new")
+
+
+@mark_known_issue("the kernel checks a rename for a cycle in its cached tree")
+def test_former_parent_moves_into_a_working_directory(directories):
+    (directories[0] / "parent/child").mkdir(parents=True)
+    with open_descriptor(directories[0] / "parent/child", os.O_RDONLY) as child:
+        (directories[1] / "parent/child").rename(directories[1] / "child")
+        with contextlib.suppress(OSError):
+            os.rename(directories[0] / "parent", "moved", dst_dir_fd=child)
+    check_outcome(os.listdir(directories[1] / "child"), ["moved"])

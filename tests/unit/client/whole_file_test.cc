@@ -235,6 +235,20 @@ SIMULATION_TEST_F(WholeFile, OversizedPutKeepsLayoutAndMetadata) {
   EXPECT_ERROR(co_await client->put_file(root_user, in_root("a"), source), ErrorCode::kTooLarge);
 }
 
+SIMULATION_TEST_F(WholeFile, OversizedPutDoesNotReplaceAnOpenFile) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
+  const FileSource source{33 * kGiB + 100, std::bind_front(read_sparse_source, 33 * kGiB + 100)};
+  {
+    CO_ASSERT_ASSIGN(OpenFile file, co_await other_client->open_file(root_user, in_root("a"), O_RDWR));
+    EXPECT_ERROR(co_await client->put_file(root_user, in_root("a"), source), ErrorCode::kTooLarge);
+    CO_ASSERT_OK(co_await file.write(0, to_chain("new")));
+    CO_ASSERT_OK(co_await file.close());
+  }
+  EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root("a"), {0, 3}), "new"));
+  EXPECT_OK(co_await client->put_file(root_user, in_root("a"), source));
+}
+
 SIMULATION_TEST_F(WholeFile, CountsOptionalRedundancyAgainstTheBlobLimitOfACommit) {
   // Each chunk has up to 24 blobs.
   CO_ASSERT_OK(co_await start({.data_mirror_count = 4, .geometry = {4, 2}}));

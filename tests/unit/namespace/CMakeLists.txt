@@ -1,1 +1,8 @@
 ridge_add_test(namespace ridge_client ridge_test_cluster)
+
+# Expected to fail: see the known issues in README.md.
+add_test(NAME known_issue_new_open_of_silent_client
+         COMMAND namespace_test --gtest_also_run_disabled_tests
+                 --gtest_filter=Sessions.DISABLED_NewOpenOfASilentClientSurvivesAFailover)
+set_tests_properties(known_issue_new_open_of_silent_client PROPERTIES
+                     PASS_REGULAR_EXPRESSION "an open file was deleted")

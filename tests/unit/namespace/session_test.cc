@@ -183,6 +183,39 @@ SIMULATION_TEST_F(Sessions, RetentionIgnoresTheWallClock) {
   }
 }
 
+SIMULATION_TEST_F(Sessions, DISABLED_NewOpenOfASilentClientSurvivesAFailover) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  silent_client.reset();
+  co_await fail_over(kShard);
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(inode_id)) << "an open file was deleted";
+}
+
+SIMULATION_TEST_F(Sessions, NameReservationSurvivesAFailover) {
+  CO_ASSERT_OK(co_await start());
+  EXPECT_ERROR(co_await names->lookup(kRoot, kRootInode, "file", {.should_reserve_name = true}),
+               ErrorCode::kNotFound);
+  const std::unique_ptr<TestClient> other_client = co_await connect_client();
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(kShard));
+  cluster->get_host(leader_name).pause();
+  CO_ASSERT_OK(co_await other_client->names.get_inode(kRoot, kRootInode));
+  const CreateRequest request{.directory_id = kRootInode, .name = "file"};
+  std::optional<Result<InodeReply>> other_reply;
+  TaskGroup creation;
+  creation.spawn(store_result(other_client->names.create(request), other_reply));
+  co_await sleep_for(kNameReservationTime / 2);
+  // The connection that has found the new leader sends the create of the reserving session.
+  CreateRequest reserved_request = make_request(1, client->caller.get_session_id());
+  reserved_request.name = request.name;
+  EXPECT_OK(co_await other_client->connection->call_shard(kShard, reserved_request));
+  co_await creation.join();
+  EXPECT_ERROR(*other_reply, ErrorCode::kAlreadyExists);
+}
+
 SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {
   CO_ASSERT_OK(co_await start());
   const CreateRequest request{
