@@ -14,9 +14,13 @@ A limit that the manual stated, listed as a bug by a model that reviewed it.
 - Refreshes use a bind mount from `open_tree` that is in no namespace. A descriptor of the mount itself would make `umount` fail. The bind mount keeps the
   superblock alive, so it is closed once there is neither a mount point nor an open file.
 
+A model that tested this fix found two gaps. The watchdog exited with its mount and left the pages, which the kernel keeps for
+open files; it now drops them first (`test_ended_mount_leaves_no_mapped_pages`). A mount without `/proc/self` could not reach its
+bind mount; it now uses its mount point (`test_mount_without_proc_gets_the_saved_size`). Both tests failed before.
+
 **Open.**
 
-- A frozen cgroup stops both processes, and FUSE pages have no expiry.
+- A frozen cgroup stops both processes, and FUSE pages have no expiry. A killed watchdog is not restarted.
 - A paused or cut-off mount does not know the new size, and `filemap_splice_read` compares with `i_size` before any request. Journal 163 has why a larger size is no way out.
 - A file that is opened after the bind mount was closed. No call leads from a FUSE descriptor back to its mount.
 

@@ -53,6 +53,13 @@ class Invalidator {
   void add_range(InodeId inode_id, ByteRange range) { queued_jobs_.push_back({inode_id, range}); }
   bool is_busy() const { return !queued_jobs_.empty() || !running_jobs_.empty(); }
 
+  void add_files(const PageWatchdog::SharedState& state) {
+    for (const auto& file : std::span(state.files).first(state.file_count)) {
+      if (const uint64_t end_offset = file.end_offset; end_offset > 0)
+        add_range(file.inode_id, {0, end_offset});
+    }
+  }
+
   void cancel_queued_jobs() {
     queued_jobs_.clear();
     for (Job& job : running_jobs_) job.range = {};
@@ -131,15 +138,14 @@ void fail_requests(int device) {
       invalidator.cancel_queued_jobs();
       if (now >= deadline) {
         handled_deadline = deadline;
-        for (const auto& file : std::span(state.files).first(state.file_count)) {
-          if (const uint64_t end_offset = file.end_offset; end_offset > 0)
-            invalidator.add_range(file.inode_id, {0, end_offset});
-        }
+        invalidator.add_files(state);
       }
     }
     invalidator.advance_jobs();
   }
-  for (invalidator.cancel_queued_jobs(); invalidator.is_busy(); invalidator.advance_jobs()) {
+  // The kernel keeps the pages of open files after the connection has ended.
+  invalidator.cancel_queued_jobs();
+  for (invalidator.add_files(state); invalidator.is_busy(); invalidator.advance_jobs()) {
     fail_requests(device);
     ::poll(nullptr, 0, kBusyPollIntervalMs);
   }

@@ -22,6 +22,7 @@ constexpr Duration kUnmountPollInterval = 50ms;
 // process that shares the descriptor table makes the call.
 Result<UniqueDescriptor> clone_mount(const std::string& mount_point) {
   UniqueDescriptor root(::open("/", O_PATH | O_CLOEXEC));
+  if (::access("/proc/self/fd", X_OK) != 0) return make_system_error(errno, "/proc/self/fd");
   const uint64_t flags = CLONE_FILES | (::geteuid() == 0 ? 0 : CLONE_NEWUSER | CLONE_NEWNS);
   const auto child_id = static_cast<pid_t>(::syscall(SYS_clone, flags, nullptr, nullptr, nullptr, nullptr));
   if (child_id < 0) return make_system_error(errno, "clone");

@@ -4,12 +4,14 @@ import contextlib
 import ctypes
 import mmap
 import os
+import subprocess
 
 import pytest
+from harness import IS_SANITIZED, make_command, wait_until
 from kernel_reads import get_address
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, check_libc_result, kill_mount, libc, mount_in_foreground,
-                           open_descriptor, pause_processes, read_watchdog_pid)
+                           open_descriptor, pause_processes, read_watchdog_pid, requires_root)
 from test_mount_kernel_copies import get_kernel_size
 
 PAGE_COUNT = 100
@@ -27,7 +29,8 @@ def list_cached_pages(mapping):
 @contextlib.contextmanager
 def map_cached_file(directory, mount_point, flags):
     (directory / "file").write_bytes(b"o" * SIZE)
-    with (open_descriptor(mount_point / directory.name / "file", os.O_RDWR) as descriptor,
+    access_mode = os.O_RDWR if flags == mmap.MAP_SHARED else os.O_RDONLY
+    with (open_descriptor(mount_point / directory.name / "file", access_mode) as descriptor,
           mmap.mmap(descriptor, SIZE, flags) as mapping):
         assert mapping[:] == b"o" * SIZE
         yield mapping
@@ -51,6 +54,21 @@ def test_paused_mount_does_not_serve_old_mapped_pages(shared_cluster, directorie
             assert set(list_cached_pages(mapping)) <= set(dirty_pages)
     expected = b"".join(b"s" if index in dirty_pages else b"n" for index in range(PAGE_COUNT))
     assert (directories[0] / "file").read_bytes()[::mmap.PAGESIZE] == expected
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_ended_mount_leaves_no_mapped_pages(shared_cluster, directories, mount_point, is_killed):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    cached_pages = None
+    # The file's close fails.
+    with pytest.raises(OSError), map_cached_file(directories[0], mount_point, mmap.MAP_PRIVATE) as mapping:
+        if is_killed:
+            kill_mount(process)
+        else:
+            process.terminate()
+            process.wait()
+        cached_pages = list_cached_pages(mapping)
+    assert cached_pages == []
 
 
 @mark_known_issue("a mount that is paused together with its watchdog keeps its mapped pages")
@@ -79,3 +97,20 @@ def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, 
           pause_processes(process.pid)):
         overwrite_file(directories[0])
         check_outcome(get_kernel_size(reader) >= SIZE, True)
+
+
+@requires_root
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs /proc")
+def test_mount_without_proc_gets_the_saved_size(shared_cluster, directories, mount_point):
+    (directories[0] / "file").write_bytes(b"old")
+    command = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs empty /proc; exec "$@"', "sh",
+               *make_command("mount", "--foreground", mount_point)]
+    with subprocess.Popen(command, env=shared_cluster.environment) as process:
+        try:
+            path = f"/proc/{process.pid}/root{mount_point}/{directories[0].name}/file"
+            wait_until(lambda: os.path.exists(path) or process.poll() is not None, "it is mounted")
+            with open_descriptor(path, os.O_RDONLY) as descriptor:
+                (directories[0] / "file").write_bytes(b"n" * SIZE)
+                assert get_kernel_size(descriptor) == SIZE
+        finally:
+            process.terminate()
