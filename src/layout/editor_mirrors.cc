@@ -66,6 +66,7 @@ Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, s
 }  // namespace
 
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id) {
+  if (find_mirror(layout, mirror_id) == nullptr) return {};
   FileLayout new_layout = layout;
   std::erase_if(new_layout.mirrors, [&](const Mirror& mirror) {
     return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
