@@ -106,7 +106,9 @@ class StorageThread {
   }
 
   Task<> attach_initial_disk(TargetSupervisor& supervisor) {
+    ++starting_disk_count_;
     const Status status = co_await supervisor.attach_disk();
+    --starting_disk_count_;
     if (status) co_return;
     if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
     spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
@@ -194,9 +196,9 @@ class StorageThread {
     });
     if (!needs_registration && next_registration_time_ != TimePoint::min())
       next_registration_time_ = get_time() + kProbeTimeout;
-    ProbeTargetsReply reply{.incarnation = incarnation_,
-                            .has_lost_root = !connection_->has_root_leader(),
-                            .server_name = options_.node.name};
+    ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};
+    // Without the name, the status does not report a target that is still recovering as a failed disk.
+    if (starting_disk_count_ == 0) reply.server_name = options_.node.name;
     for (Target* target : get_targets()) {
       target->request_scrub(connection_->get_settings().scrub_sequence);
       reply.targets.push_back({target->get_id(), target->get_status()});
@@ -218,6 +220,7 @@ class StorageThread {
   Event connected_;
   Event stopped_;
   Status exit_status_;
+  size_t starting_disk_count_ = 0;
   std::atomic<size_t>& failed_disk_count_;
   RpcServer server_;
   RegisterTargetsRequest registration_;  // Without targets.

@@ -204,5 +204,16 @@ SIMULATION_TEST_F(StorageMembership, IdleDiskThatHangsGoesDown) {
   EXPECT_TRUE(co_await wait_for_target_count(kDown, 1, 90s));
 }
 
+SIMULATION_TEST_F(StorageMembership, ServerDoesNotCountAsRunningWithoutADiskThatItIsStillOpening) {
+  CO_ASSERT_OK(co_await start_cluster({.storage_count = 1}));
+  cluster->get_host("storage-0").kill();
+  cluster->get_host("storage-0").get_disk().set_conditions({.latency = {20s, 20s}});
+  cluster->start_node("storage-0");
+  co_await sleep_for(20s);
+  CO_ASSERT_ASSIGN(const auto status,
+                   co_await cluster->get_connection().call_shard(kRootShard, GetClusterStatusRequest{}));
+  EXPECT_FALSE(status.targets.at(0).is_server_reachable);
+}
+
 }  // namespace
 }  // namespace ridge
