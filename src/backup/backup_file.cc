@@ -133,13 +133,14 @@ Task<Result<BackupSummary>> BackupWriter::finish(BackupVerifier verify_file) {
   RIDGE_CO_TRY(co_await file_->sync());
   if (verify_file) RIDGE_CO_TRY(co_await verify_file(get_temporary_path(path_)));
   RIDGE_CO_TRY(co_await file_system.rename(get_temporary_path(path_), path_));
+  is_renamed_ = true;
   const std::filesystem::path directory = std::filesystem::path(path_).parent_path();
   RIDGE_CO_TRY(co_await file_system.sync_directory(directory.empty() ? "." : directory.string()));
   co_return summary_;
 }
 
 Task<Status> BackupWriter::discard() {
-  return get_runtime().get_file_system().remove(get_temporary_path(path_));
+  return get_runtime().get_file_system().remove(is_renamed_ ? path_ : get_temporary_path(path_));
 }
 
 Task<Result<BackupSummary>> read_backup(std::string path, BackupVisitor visitor) {

@@ -36,13 +36,14 @@ class BackupWriter {
   Task<Status> write_keys(ShardId shard_id, Bytes write_list);
   // Gives the file its name, durably, unless `verify_file` fails for it.
   Task<Result<BackupSummary>> finish(BackupVerifier verify_file = {});
-  // Removes the temporary file.
+  // Removes the file, also if finish() failed after renaming it.
   Task<Status> discard();
 
  private:
   Task<Status> write_frame(uint32_t tag, Bytes payload);
 
   std::string path_;
+  bool is_renamed_ = false;
   std::unique_ptr<DiskFile> file_;
   BackupSummary summary_;
   uint32_t previous_checksum_ = 0;

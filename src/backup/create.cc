@@ -135,8 +135,11 @@ class BackupJob {
 Task<Result<BackupSummary>> create_backup(ClusterConnection& connection, std::string path) {
   RIDGE_CO_ASSIGN(BackupWriter writer, co_await BackupWriter::create(std::move(path)));
   Result<BackupSummary> summary = co_await BackupJob(connection, writer).run();
-  if (!summary) (void)co_await writer.discard();  // The first error is the one to report.
-  co_return summary;
+  if (summary) co_return summary;
+  const Status removal = co_await writer.discard();
+  if (removal || removal.has_error_code(ErrorCode::kNotFound)) co_return summary;
+  co_return make_error(summary.error().code, "{}; the incomplete file remains: {}", summary.error().message,
+                       removal.error().message);
 }
 
 }  // namespace ridge

@@ -33,6 +33,18 @@ SIMULATION_TEST(BackupFile, DetectsEveryTruncationAndChangedByte) {
   }
 }
 
+Task<Result<BackupSummary>> fail_later_syncs(std::string /*path*/) {
+  get_simulator().get_host("test").get_disk().set_conditions({.sync_error_probability = 1});
+  co_return BackupSummary();
+}
+
+SIMULATION_TEST(BackupFile, DiscardRemovesTheFileAfterAFailedDirectorySync) {
+  CO_ASSERT_ASSIGN(BackupWriter writer, co_await BackupWriter::create("/backup"));
+  EXPECT_ERROR(co_await writer.finish(fail_later_syncs), ErrorCode::kIo);
+  EXPECT_OK(co_await writer.discard());
+  EXPECT_ERROR(co_await read_whole_file("/backup"), ErrorCode::kNotFound);
+}
+
 SIMULATION_TEST(BackupFile, RefusesExistingFile) {
   CO_ASSERT_OK(co_await replace_file("/backup", "other"));
   EXPECT_ERROR(co_await write_backup("/backup"), ErrorCode::kAlreadyExists);
