@@ -1,5 +1,6 @@
 #include "backup/change_log_reader.h"
 
+#include <map>
 #include <set>
 
 #include "meta/change_log/page_store.h"
@@ -34,10 +35,17 @@ struct ChangeLogReader {
     // A shard may store the first page after a restore more than once.
     if (page->follows_restore && page->first_sequence > restore_sequence) {
       restore_sequence = page->first_sequence;
+      includes_backup_by_sequence[restore_sequence + 1] =
+          includes_backup(page->restored_content_sequence.value_or(restore_sequence));
       has_lost_tail |= page->has_lost_tail || !is_sealed;
       unread_target_ids.insert(page->unread_target_ids.begin(), page->unread_target_ids.end());
     }
     is_sealed = !page->is_unsealed && blob_id >= get_page_blob_id(shard_id, 0);  // Format 1 has no seals.
+  }
+
+  // True if the shard's state at `content_sequence` descends from that of the backup.
+  bool includes_backup(uint64_t content_sequence) const {
+    return std::prev(includes_backup_by_sequence.upper_bound(content_sequence))->second;
   }
 
   Status check_completeness(uint64_t end_sequence) {
@@ -52,6 +60,14 @@ struct ChangeLogReader {
       }
       next_sequence = std::max(next_sequence, range.end_sequence);
     }
+    // The log has the values after each change, and so cannot tell what its reversal did.
+    if (!includes_backup(UINT64_MAX)) {
+      return make_error(
+          ErrorCode::kDataUnavailable,
+          "a restore or an override took shard {} back to before this backup, and the change log "
+          "does not record what that undid; create a new backup and compare the two backups",
+          shard_id);
+    }
     if (!has_lost_tail) return {};
     return make_error(
         ErrorCode::kDataUnavailable,
@@ -65,6 +81,8 @@ struct ChangeLogReader {
   InodeChangeVisitor visitor;
   std::set<PageRange> ranges;
   uint64_t restore_sequence = first_sequence;
+  // By the first content sequence of each incarnation.
+  std::map<uint64_t, bool> includes_backup_by_sequence{{0, false}, {first_sequence + 1, true}};
   bool is_sealed = false;  // By the page that was visited last.
   bool has_lost_tail = false;
   std::set<TargetId> unread_target_ids;  // By a restore.

@@ -150,6 +150,7 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   if (!log->is_disabled || !incarnation.marker) {
     // An override may interrupt the replay of an earlier incarnation.
     if (!log->needs_replay) log->restored_end_sequence = log->end_sequence;
+    if (!log->follows_restore) log->restored_content_sequence = log->is_disabled ? 0 : log->end_sequence + 1;
     log->first_sequence = log->end_sequence =
         skip_used_values(log->end_sequence, kMaxChangeBatchesPerSecond, incarnation);
     log->stored_fragment_count = 0;

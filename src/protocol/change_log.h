@@ -64,6 +64,9 @@ struct ChangeLogPage {
   uint64_t next_inode_sequence = 0;
   // With `follows_restore`: the targets that may hold later pages than the restore read.
   std::vector<TargetId> unread_target_ids;
+  // With `follows_restore`: ChangeLogState::end_sequence of the restored state plus one, or zero if that
+  // state had no log.
+  std::optional<uint64_t> restored_content_sequence;
 };
 
 // A shard stores it from the first backup on.
@@ -102,6 +105,7 @@ struct ChangeLogState {
   uint64_t checked_reconcile_sum = 0;
   // After an override of a shard without a log: only `newer_blob_retention` is in use.
   bool is_disabled = false;
+  std::optional<uint64_t> restored_content_sequence;  // For the next page.
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.

@@ -45,7 +45,8 @@ ChangeLogPage ChangeQueue::read_page(Transaction& transaction) const {
                      .restored_end_sequence = state_.restored_end_sequence,
                      .has_lost_tail = state_.has_lost_tail,
                      .evacuated_target_ids = state_.evacuated_target_ids,
-                     .unread_target_ids = state_.unread_target_ids};
+                     .unread_target_ids = state_.unread_target_ids,
+                     .restored_content_sequence = state_.restored_content_sequence};
   size_t page_bytes = 0;
   transaction.scan(make_batch_key(state_.first_sequence), make_batch_key(state_.end_sequence + 1),
                    [&](std::string_view /*key*/, std::string_view value) {
@@ -64,6 +65,7 @@ void ChangeQueue::erase_page(Leadership& leadership, Transaction& transaction, c
   }
   state.follows_restore = state.has_lost_tail = false;
   state.restored_end_sequence = 0;
+  state.restored_content_sequence.reset();
   state.announced_target_count = page.target_count;
   state.unannounced_target_ids = page.evacuated_target_ids;
   state.unread_target_ids.clear();
