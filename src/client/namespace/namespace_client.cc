@@ -125,10 +125,11 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
 Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials, InodeId inode_id,
                                                          AttributeChange change, OpenOptions open) {
   SetAttributesRequest request{{std::move(credentials)}, inode_id, change, open};
-  const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
+  ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
   LeaseCache::ChangeScope scope(leases_, get_shard_id(inode_id), request.header);
   scope.add_inode(inode_id);
-  Result<InodeReply> reply = co_await caller_.send_mutation(get_shard_id(inode_id), request);
+  Result<InodeReply> reply =
+      co_await caller_.send_mutation(get_shard_id(inode_id), request, /*is_fenced=*/true, &pending_open);
   if (reply) scope.mark_as_applied();
   finish_open(reply, open);
   co_return reply;
@@ -141,9 +142,10 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);
-    const ShardCaller::PendingOpen pending_open = begin_open(shard_id, request.open);
+    ShardCaller::PendingOpen pending_open = begin_open(shard_id, request.open);
     request.should_reserve_ids |= std::exchange(reserved_ids_[shard_id].should_refill, false);
-    Result<InodeReply> reply = co_await caller_.send_mutation(shard_id, request);
+    Result<InodeReply> reply =
+        co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/true, &pending_open);
     if (reply && reply->first_reserved_id != InodeId{}) {
       const uint64_t first_id = to_integer(reply->first_reserved_id);
       reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount};

@@ -106,6 +106,30 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   open_reference_counts_.erase(count);
   open_capabilities_.erase(inode_id);
   lock_fences_.remove_fence(inode_id);
+  if (open_orphan_ids_.erase(inode_id) == 0) return;
+  ++get_shard_session(get_shard_id(inode_id)).closed_orphan_count;
+  ++closed_orphan_count_;
+  expedite_reports();
+}
+
+void ShardCaller::record_orphan_change(const Attributes& attributes) {
+  if (attributes.link_count > 0)
+    open_orphan_ids_.erase(attributes.inode_id);
+  else if (attributes.size > 0 && is_open(attributes.inode_id))
+    open_orphan_ids_.insert(attributes.inode_id);
+}
+
+Task<> ShardCaller::wait_for_orphan_releases() {
+  const TimePoint deadline = get_time() + 4 * kKeepAliveInterval;
+  std::vector<std::pair<const ShardSession*, uint64_t>> closed_counts;
+  closed_counts.reserve(shard_sessions_.size());
+  for (const auto& [shard_id, session] : shard_sessions_)
+    closed_counts.emplace_back(session.get(), session->closed_orphan_count);
+  for (const auto& [session, closed_count] : closed_counts) {
+    while (session->released_orphan_count < closed_count) {
+      if (!co_await orphans_released_.wait_until(deadline)) co_return;
+    }
+  }
 }
 
 void ShardCaller::expedite_close_reports() {
@@ -117,14 +141,20 @@ void ShardCaller::expedite_close_reports() {
       if (available_bytes > kLowSpaceBytes * targets.size()) return;
     }
   }
+  expedite_reports();
+}
+
+void ShardCaller::expedite_reports() {
   // The first reply brings the timestamp with which the second report releases the files.
   expedited_report_count_ = 2;
   reports_expedited_.notify_all();
 }
 
 SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) {
-  if (session.received_timestamp && session.earlier_opens.expired())
+  if (session.received_timestamp && session.earlier_opens.expired()) {
     session.complete_until = *std::exchange(session.received_timestamp, std::nullopt);
+    session.reported_orphan_count = session.received_orphan_count;
+  }
   SessionReport report{shard_id, session.acknowledged_sequence, session.complete_until};
   for (auto open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
        open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
@@ -158,21 +188,26 @@ Task<> ShardCaller::send_keep_alives() {
     }
     const ClusterMap& map = *connection_.get_map();
     absl::btree_map<std::pair<std::string, uint16_t>, std::vector<SessionReport>> reports_by_address;
+    OrphanCountsByShard orphan_counts;
     for (const auto& [shard_id, session] : shard_sessions_) {
       if (to_integer(shard_id) >= map.shards.size()) continue;
       const SessionReport report = make_report(shard_id, *session);
+      if (session->closed_orphan_count > 0)
+        orphan_counts[shard_id] = {session->closed_orphan_count, session->reported_orphan_count};
       for (const Address& address : list_report_addresses(shard_id, *session))
         reports_by_address[{address.host, address.port}].push_back(report);
       ++session->unanswered_report_count;
     }
     for (auto& [address, reports] : reports_by_address) {
-      calls.spawn(send_keep_alive({address.first, address.second}, {session_id_, std::move(reports)}));
+      calls.spawn(
+          send_keep_alive({address.first, address.second}, {session_id_, std::move(reports)}, orphan_counts));
     }
   }
 }
 
 // A failure needs no handling: the session outlasts many intervals.
-Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
+Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request,
+                                    OrphanCountsByShard orphan_counts) {
   const Result<KeepAliveReply> reply = co_await connection_.call_node(
       address, kSessionRoute, request,
       {.timeout = 3 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
@@ -182,7 +217,18 @@ Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request) {
     if (reply->timestamps[index].term == 0) continue;
     session.leader_address = address;
     session.unanswered_report_count = 0;
+    const OrphanCounts counts = orphan_counts[request.reports[index].shard_id];
+    if (reply->timestamps[index].term == request.reports[index].complete_until.term &&
+        counts.reported_count > session.released_orphan_count) {
+      released_orphan_count_ += counts.reported_count - session.released_orphan_count;
+      session.released_orphan_count = counts.reported_count;
+      orphans_released_.notify_all();
+    }
     if (session.received_timestamp) continue;
+    session.received_orphan_count = counts.closed_count;
+    // A slow reply may have outlasted the expedited reports.
+    if (session.released_orphan_count < session.closed_orphan_count && expedited_report_count_ == 0)
+      expedite_reports();
     session.received_timestamp = reply->timestamps[index];
     session.earlier_opens = std::exchange(session.new_opens, std::make_shared<char>());
   }

@@ -24,6 +24,8 @@ constexpr bool is_shard_outage(ErrorCode code) {
 // destroying it.
 class ShardCaller {
  public:
+  using PendingOpen = std::shared_ptr<const void>;
+
   explicit ShardCaller(ClusterConnection& connection);
 
   SessionId get_session_id() const { return session_id_; }
@@ -39,37 +41,20 @@ class ShardCaller {
 
   // The same for a request that the caller keeps. If `is_fenced`, a request that names an inode of the shard
   // fails once this client has lost a lock on that inode. Any request fails once a lock of
-  // Credentials::lock_fences is lost.
+  // Credentials::lock_fences is lost. `pending_open` is the request's result of begin_open().
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
-                                                      bool is_fenced = true) {
-    uint64_t process_incarnation = 0;
-    for (const SessionFence& fence : request.header.credentials.lock_fences) {
-      if (fence.shard_id == shard_id && (process_incarnation == 0 || fence.incarnation < process_incarnation))
-        process_incarnation = fence.incarnation;
-    }
-    ShardSession& session = get_shard_session(shard_id);
-    while (session.is_window_full()) co_await session.window_advanced.wait();
-    session.mutation_started.notify_all();
-    const PendingMutation pending(session);
-    fill_header(session, pending.get_sequence(), request.header);
-    request.header.required_incarnation = process_incarnation;
-    if constexpr (requires { request.inode_id; }) {
-      const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
-      const uint64_t incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
-      if (incarnation != 0 && (process_incarnation == 0 || incarnation < process_incarnation))
-        request.header.required_incarnation = incarnation;
-      add_capabilities(request.inode_id, request.header);
-    }
-    auto reply = co_await connection_.call_shard(shard_id, request);
-    if constexpr (requires { reply->is_pending; }) {
-      while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
-    }
-    if constexpr (requires { reply->attributes; }) {
-      if (reply && request.header.required_incarnation != 0) lock_fences_.record_change(reply->attributes);
-    }
-    if (reply.has_error_code(ErrorCode::kSessionExpired)) co_await update_minimum_issue_time(shard_id);
-    co_return reply;
+                                                      bool is_fenced = true,
+                                                      PendingOpen* pending_open = nullptr) {
+    const uint64_t released_count = released_orphan_count_;
+    auto reply = co_await attempt_mutation(shard_id, request, is_fenced);
+    if (!reply.has_error_code(ErrorCode::kQuotaExceeded) || released_count == closed_orphan_count_)
+      co_return reply;
+    // A pending open would hold back the reports.
+    const bool is_opening = pending_open != nullptr && std::exchange(*pending_open, nullptr) != nullptr;
+    co_await wait_for_orphan_releases();
+    if (is_opening) *pending_open = begin_open(shard_id);
+    co_return co_await attempt_mutation(shard_id, request, is_fenced);
   }
 
   // The same for a request that is safe to retry, and so needs no sequence number.
@@ -89,7 +74,6 @@ class ShardCaller {
 
   // Keep the result from before a request that may open a file is sent, until add_open_reference() or its
   // failure. The shard keeps the file for that long, however late the reply is.
-  using PendingOpen = std::shared_ptr<const void>;
   [[nodiscard]] PendingOpen begin_open(ShardId shard_id) { return get_shard_session(shard_id).new_opens; }
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
@@ -125,12 +109,26 @@ class ShardCaller {
     std::optional<LeaderTimestamp> received_timestamp;
     std::weak_ptr<const void> earlier_opens;
     PendingOpen new_opens = std::make_shared<char>();
+
+    // Orphans are the files without a name that this client changed. They count in quotas until the shard
+    // learns of their close.
+    uint64_t closed_orphan_count = 0;
+    uint64_t received_orphan_count = 0;  // Closed before `received_timestamp`.
+    uint64_t reported_orphan_count = 0;  // Closed before `complete_until`.
+    uint64_t released_orphan_count = 0;
   };
 
   struct FileCapabilities {
     uint64_t open_capability = 0;
     uint64_t lookup_capability = 0;
   };
+
+  // Those of ShardSession when a report was made.
+  struct OrphanCounts {
+    uint64_t closed_count = 0;
+    uint64_t reported_count = 0;
+  };
+  using OrphanCountsByShard = absl::btree_map<ShardId, OrphanCounts>;
 
   // Holds a sequence number, and acknowledges it when it is destroyed.
   class PendingMutation {
@@ -145,6 +143,42 @@ class ShardCaller {
     uint64_t sequence_;
   };
 
+  template <RpcRequest Request>
+  Task<Result<typename Request::Reply>> attempt_mutation(ShardId shard_id, Request& request, bool is_fenced) {
+    uint64_t process_incarnation = 0;
+    for (const SessionFence& fence : request.header.credentials.lock_fences) {
+      if (fence.shard_id == shard_id && (process_incarnation == 0 || fence.incarnation < process_incarnation))
+        process_incarnation = fence.incarnation;
+    }
+    ShardSession& session = get_shard_session(shard_id);
+    while (session.is_window_full()) co_await session.window_advanced.wait();
+    session.mutation_started.notify_all();
+    const PendingMutation pending(session);
+    fill_header(session, pending.get_sequence(), request.header);
+    request.header.required_incarnation = process_incarnation;
+    if constexpr (requires { request.inode_id; }) {
+      const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
+      const uint64_t incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
+      if (incarnation != 0 && (process_incarnation == 0 || incarnation < process_incarnation))
+        request.header.required_incarnation = incarnation;
+      add_capabilities(request.inode_id, request.header);
+    }
+    auto reply = co_await connection_.call_shard(shard_id, request);
+    if constexpr (requires { reply->is_pending; }) {
+      while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
+    }
+    if constexpr (requires { reply->attributes; }) {
+      if (reply) record_orphan_change(reply->attributes);
+      if (reply && request.header.required_incarnation != 0) lock_fences_.record_change(reply->attributes);
+    }
+    if (reply.has_error_code(ErrorCode::kSessionExpired)) co_await update_minimum_issue_time(shard_id);
+    co_return reply;
+  }
+
+  void record_orphan_change(const Attributes& attributes);
+  // Waits, for a few keep-alive intervals at most, until the shards know of the earlier closes of orphans.
+  Task<> wait_for_orphan_releases();
+  void expedite_reports();
   ShardSession& get_shard_session(ShardId shard_id);
   void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
   void add_capabilities(InodeId inode_id, RequestHeader& header) const;
@@ -154,13 +188,18 @@ class ShardCaller {
   SessionReport make_report(ShardId shard_id, ShardSession& session);
   std::set<Address> list_report_addresses(ShardId shard_id, const ShardSession& session) const;
   Task<> send_keep_alives();
-  Task<> send_keep_alive(Address address, KeepAliveRequest request);
+  Task<> send_keep_alive(Address address, KeepAliveRequest request, OrphanCountsByShard orphan_counts);
 
   ClusterConnection& connection_;
   SessionId session_id_;
   absl::btree_map<ShardId, std::unique_ptr<ShardSession>> shard_sessions_;
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
   absl::btree_map<InodeId, FileCapabilities> open_capabilities_;
+  std::set<InodeId> open_orphan_ids_;
+  // The sums over all shards.
+  uint64_t closed_orphan_count_ = 0;
+  uint64_t released_orphan_count_ = 0;
+  Condition orphans_released_;
   LockFences lock_fences_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;

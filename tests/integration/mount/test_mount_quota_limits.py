@@ -2,6 +2,7 @@
 
 import errno
 import os
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -43,6 +44,19 @@ def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None
     for index in reversed(range(16)):
         (directory / str(index)).unlink()
         assert get_used_bytes(shared_cluster, directory) == index << 60
+
+
+@pytest.mark.parametrize("options", [[], ["-o", "deferred_creates"]], ids=["default", "deferred_creates"])
+def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]) -> None:
+    cluster = start_cluster(storage_count=2)
+    tree = cluster.mount(*options)
+    cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
+    data = b"x" * (LIMIT_BYTES * 3 // 4)
+    for _ in range(3):
+        with tempfile.TemporaryFile(dir=tree) as file:
+            file.write(data)
+        (tree / "file").write_bytes(data)
+        (tree / "file").unlink()
 
 
 def test_split_is_charged_with_the_size_of_its_mirror(start_cluster) -> None:
