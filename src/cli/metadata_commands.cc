@@ -123,7 +123,7 @@ Task<Result<std::vector<ReplicaReport>>> query_replicas(RpcClient& client, const
 }
 
 Json convert_replica_to_json(const ReplicaReport& replica) {
-  constexpr std::array kRoleNames = {"recovering", "learner", "follower", "leader"};
+  constexpr std::array kRoleNames = {"recovering", "learner", "follower", "leader", "stalled"};
   const GroupStatus& group = replica.group;
   std::vector<std::string> awaited_addresses;
   awaited_addresses.reserve(group.awaited_members.size());

@@ -64,7 +64,8 @@ Status check_group_health(const ClusterMap& map, const ShardInfo& shard,
     // The leader notices a restart only after a while, so the replica itself must agree.
     const GroupStatus* replica = find_replica_status(statuses, shard.id, id);
     if (replica == nullptr || replica->role == ReplicaRole::kRecovering ||
-        replica->role == ReplicaRole::kLearner || std::ranges::count(leader->lagging_members, id) > 0) {
+        replica->role == ReplicaRole::kLearner || replica->role == ReplicaRole::kStalled ||
+        std::ranges::count(leader->lagging_members, id) > 0) {
       return make_error(ErrorCode::kBusy, "the replica of metadata shard {} on {} is down or catching up",
                         shard.id, find_meta_node(map, id)->name);
     }

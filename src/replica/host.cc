@@ -17,6 +17,7 @@ namespace {
 // which carries the configuration.
 constexpr raft::Position kFormatPosition{1, 1};
 constexpr uint64_t kWaitWarningTicks = 100;
+constexpr Duration kStalledWriteAge = 10s;
 // Entries that the receiver of a snapshot will need may raise the retained log to this multiple of its bound.
 constexpr uint64_t kPinnedLogFactor = 8;
 
@@ -103,7 +104,13 @@ class ReplicaHost::Implementation {
   std::vector<GroupStatus> get_status() const {
     std::vector<GroupStatus> statuses;
     statuses.reserve(replicas_.size());
-    for (const auto& [shard_id, replica] : replicas_) statuses.push_back(replica->get_status());
+    const Duration write_age = log_write_start_time_ ? get_time() - *log_write_start_time_ : Duration{};
+    for (const auto& [shard_id, replica] : replicas_) {
+      GroupStatus& status = statuses.emplace_back(replica->get_status());
+      status.log_write_age = write_age;
+      if (write_age > kStalledWriteAge && status.role != ReplicaRole::kLeader)
+        status.role = ReplicaRole::kStalled;
+    }
     return statuses;
   }
 
@@ -271,7 +278,9 @@ class ReplicaHost::Implementation {
 
   Task<Status> write_log_until_failure() {
     while (true) {
+      log_write_start_time_.reset();
       while (unsaved_shards_.empty()) co_await has_unsaved_state_.wait();
+      log_write_start_time_ = get_time();
       while (std::exchange(context_.needs_store_flush, false)) RIDGE_CO_TRY(co_await context_.store.flush());
       const Semaphore::Permit permit = co_await log_mutex_.acquire();
       const bool is_segment_full = log_file_.is_segment_full(context_.options.segment_bytes);
@@ -358,6 +367,7 @@ class ReplicaHost::Implementation {
   ReplicaContext context_;
   LogFile log_file_;
   Semaphore log_mutex_{1};
+  std::optional<TimePoint> log_write_start_time_;
   Semaphore::Permit final_log_permit_;
   absl::btree_map<ShardId, raft::Configuration> desired_configurations_;
   absl::btree_set<ShardId> changed_shards_;

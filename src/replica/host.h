@@ -37,6 +37,7 @@ enum class ReplicaRole : uint8_t {
   kLearner,
   kFollower,  // Also while it campaigns.
   kLeader,
+  kStalled,  // Not the leader, and a write of the thread's log has been pending for 10 s.
 };
 
 // A struct for base/codec.h.
@@ -55,6 +56,7 @@ struct GroupStatus {
   std::vector<GroupMember> awaited_members;
   // kLeader: the members that are unreachable, recovering or catching up.
   std::vector<MetaNodeId> lagging_members;
+  Duration log_write_age{};  // Of the pending write of the thread's log, or zero.
 };
 
 struct ReplicaHostOptions {

@@ -188,6 +188,9 @@ Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id) {
                                           GetReplicaStatusRequest{}, kProbeCallOptions));
     if (reply.node_id != id)
       co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
+    const Duration write_age = reply.groups.empty() ? Duration{} : reply.groups.front().log_write_age;
+    if (write_age > options_.disk_timeout)
+      co_return make_error(ErrorCode::kIo, "a write of its log has been pending for {} s", write_age / 1s);
     disk_state = std::max(disk_state, reply.disk_state);
   }
   co_return disk_state;

@@ -41,6 +41,22 @@ SIMULATION_TEST_F(MetaMembership, HealthCheckFailsRightAfterAKill) {
   EXPECT_ERROR(co_await check_metadata_health(cluster->get_connection()), ErrorCode::kBusy);
 }
 
+SIMULATION_TEST_F(MetaMembership, NodeWithAHungDiskIsDownAndItsReplicaIsStalled) {
+  CO_ASSERT_OK(co_await start_cluster());
+  SimulatedDisk& disk = cluster->get_host("meta-2").get_disk();
+  disk.set_conditions({.latency = {100s, 100s}});
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  co_await sleep_for(80s);
+  EXPECT_FALSE(get_map().meta_nodes[2].is_up);
+  CO_ASSERT_ASSIGN(const auto status,
+                   co_await cluster->get_connection().call_node(get_map().meta_nodes[2].address, kNodeRoute,
+                                                                GetReplicaStatusRequest{}));
+  EXPECT_NE(status.groups.front().role, ReplicaRole::kFollower);
+  disk.set_conditions({});
+  EXPECT_TRUE(co_await wait_until([&] { return get_map().meta_nodes[2].is_up; }));
+  EXPECT_OK(co_await cluster->wait_until_ready());
+}
+
 SIMULATION_TEST_F(MetaMembership, EachOfThreeNodesCanBeWipedInTurn) {
   CO_ASSERT_OK(co_await start_cluster());
   CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
