@@ -6,6 +6,7 @@
 #include "backup/change_log_reader.h"
 #include "meta/inode.h"
 #include "meta/namespace/coordinator.h"
+#include "meta/namespace/participant.h"
 #include "meta/records.h"
 #include "replica/write_list.h"
 
@@ -20,12 +21,7 @@ struct InodeSummary {
   uint64_t link_sequence = 0;  // The batch of the change log that `link` is from.
 };
 
-// The value of KeyPrefix::kPreparedTransaction.
-struct PreparedRecord {
-  TransactionId transaction_id;
-  uint64_t token = 0;
-  ShardChanges changes;
-};
+using PreparedRecord = Participant::PreparedRecord;
 
 struct BackupInodes {
   absl::btree_map<InodeId, InodeSummary> summaries;  // Of the inodes that have a name.

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "meta/change_log/replay.h"
+#include "meta/files/restored_deletions.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
 
@@ -162,6 +163,7 @@ class ShardHost::Implementation {
         std::make_unique<ReplayService>(leadership, server_, connection_, options, file_options_);
     FileState& files = replay_service->files;
     service = std::move(replay_service);
+    co_await defer_restored_deletions(files);
     co_await replay_change_log(files);
     co_await yield_now();
     service.reset();

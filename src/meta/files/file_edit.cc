@@ -171,10 +171,11 @@ bool FileEdit::erase_file() {
           .chunks;
   for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
-  state_.drop_blobs(transaction_, 0, inode_.is_linkable);
+  const bool is_automatic = inode_.is_linkable || inode_.contents.is_deletion_restored;
+  state_.drop_blobs(transaction_, 0, is_automatic);
   update_derived_state({}, SessionId{});
   if (chunks.size() == inode_.contents.layout.chunk_counts.total) return true;
-  if (inode_.is_linkable) transaction_.put(make_key(FileKey::kDeletedFile, inode_.id), kNeverNamedValue);
+  if (is_automatic) transaction_.put(make_key(FileKey::kDeletedFile, inode_.id), kNeverNamedValue);
   return false;
 }
 

@@ -7,7 +7,7 @@
 
 namespace ridge {
 
-// The value of FileKey::kDeletedFile for an abandoned upload.
+// The value of FileKey::kDeletedFile for an abandoned upload, or a deletion from before a restore.
 inline constexpr char kNeverNamedValue[] = "never named";
 
 // How FileEdit::finish() places a file that still needs work. By default it becomes runnable, and keeps its

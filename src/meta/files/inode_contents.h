@@ -42,6 +42,7 @@ struct InodeContents {
   uint64_t content_sequence = 0;
   uint64_t layout_change_id = 0;  // Of the last LayoutChange of these contents, or zero.
   SaveHistory save_history;
+  bool is_deletion_restored = false;  // See defer_restored_deletions().
 };
 
 }  // namespace ridge

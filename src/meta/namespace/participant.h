@@ -14,6 +14,13 @@ struct Namespace;
 // is resolved by asking its coordinator.
 class Participant {
  public:
+  // The value of KeyPrefix::kPreparedTransaction.
+  struct PreparedRecord {
+    TransactionId transaction_id;
+    uint64_t token = 0;
+    ShardChanges changes;
+  };
+
   // Restores the locks of the transactions that earlier terms prepared.
   explicit Participant(Namespace& services);
 
@@ -21,11 +28,6 @@ class Participant {
   Task<Result<EmptyReply>> handle_finish(const Identity& identity, FinishRequest request);
 
  private:
-  struct PreparedRecord {
-    TransactionId transaction_id;
-    uint64_t token = 0;
-    ShardChanges changes;
-  };
   struct PreparedTransaction {
     PreparedRecord record;
     TimePoint next_query_time;
