@@ -9,6 +9,7 @@
 #include "meta/records.h"
 #include "meta/session_table.h"
 #include "protocol/change_log.h"
+#include "protocol/quota_messages.h"
 #include "protocol/session_messages.h"
 #include "raft/incarnation.h"
 #include "replica/group_store.h"
@@ -34,6 +35,7 @@ constexpr uint64_t kMaxVersionsPerSecond = uint64_t{1} << 19;  // Of one file.
 constexpr uint64_t kMaxGrantsPerSecond = uint64_t{1} << 9;
 constexpr uint64_t kMaxChangeBatchesPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxEpochsPerSecond = uint64_t{1} << 10;
+constexpr uint64_t kMaxQuotaChangesPerSecond = uint64_t{1} << 20;
 
 struct Incarnation {
   uint64_t number = 0;
@@ -101,6 +103,7 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   header->epoch += get_wall_time_s() * kMaxEpochsPerSecond;
   header->epoch = skip_used_values(header->epoch, kMaxEpochsPerSecond, incarnation);
   header->is_restored = true;
+  header->is_overridden = !incarnation.marker;
   // After a restore, no node can join before this term commits, so this node has the format.
   if (incarnation.marker) apply_format(transaction, format.value(), *header);
 
@@ -161,6 +164,15 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   log->newer_blob_retention =
       incarnation.marker ? incarnation.marker->newer_blob_retention : RestoreOptions().newer_blob_retention;
   transaction.put(change_log_key, encode(*log));
+}
+
+// The other shards adopt only a table that is newer than their copy, which may be of the discarded history.
+void skip_quota_versions(Transaction& transaction, const Incarnation& incarnation) {
+  const std::string key = make_key(KeyPrefix::kQuotaTable);
+  QuotaTable table = load_record<QuotaTable>(transaction, key).value_or(QuotaTable());
+  table.tree_version = table.version =
+      skip_used_values(table.version, kMaxQuotaChangesPerSecond, incarnation);
+  transaction.put(key, encode(table));
 }
 
 using GroupStores = absl::btree_map<ShardId, std::unique_ptr<GroupStore>>;
@@ -227,6 +239,8 @@ void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>
     adapt_root_keys(*transaction, format, incarnation);
   else
     adapt_shard_keys(*transaction, incarnation);
+  if (leadership.get_shard_id() == kQuotaShard && !incarnation.marker)
+    skip_quota_versions(*transaction, incarnation);
 }
 
 }  // namespace ridge

@@ -36,7 +36,11 @@ Result<ClusterMap> apply_map_changes(ClusterMap map, ClusterMap changes) {
   map.cluster_id = changes.cluster_id;
   map.meta_thread_count = changes.meta_thread_count;
   map.format_version = changes.format_version;
-  RIDGE_TRY(apply_entries(map.meta_nodes, changes.meta_nodes, 1));
+  for (MetaNodeInfo& change : changes.meta_nodes) {
+    auto node = std::ranges::lower_bound(map.meta_nodes, change.id, {}, &MetaNodeInfo::id);
+    if (node == map.meta_nodes.end() || node->id != change.id) node = map.meta_nodes.emplace(node);
+    *node = std::move(change);
+  }
   RIDGE_TRY(apply_entries(map.shards, changes.shards, 0));
   RIDGE_TRY(apply_entries(map.servers, changes.servers, 1));
   RIDGE_TRY(apply_entries(map.targets, changes.targets, 1));
@@ -46,8 +50,8 @@ Result<ClusterMap> apply_map_changes(ClusterMap map, ClusterMap changes) {
 }
 
 const MetaNodeInfo* find_meta_node(const ClusterMap& map, MetaNodeId id) {
-  const uint32_t index = to_integer(id) - 1;
-  return index < map.meta_nodes.size() ? &map.meta_nodes[index] : nullptr;
+  const auto node = std::ranges::lower_bound(map.meta_nodes, id, {}, &MetaNodeInfo::id);
+  return node != map.meta_nodes.end() && node->id == id ? &*node : nullptr;
 }
 
 const MetaNodeInfo* find_meta_node(const ClusterMap& map, const Address& thread_address) {

@@ -75,6 +75,7 @@ struct ShardInfo {
 
 // The membership of the cluster. Entries are never removed and ids are dense: the entry with id n is at
 // index n - 1, except in `shards`, where it is at index n because the root group comes first.
+// `meta_nodes` is only sorted by id, because a restore or an override skips ids.
 struct ClusterMap {
   uint64_t epoch = 0;
   uint64_t cluster_id = 0;

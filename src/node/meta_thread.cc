@@ -10,6 +10,7 @@
 #include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
+#include "raft/incarnation.h"
 #include "root/service.h"
 #include "runtime/task_group.h"
 
@@ -74,7 +75,10 @@ class MetaThread {
     connected_.set();
     TaskGroup tasks;
     tasks.spawn(follow_replica_lists());
-    if (thread_index_ == 0) RIDGE_CO_TRY(co_await register_node());
+    if (thread_index_ == 0) {
+      RIDGE_CO_TRY(co_await register_node());
+      tasks.spawn(repeat_registration());
+    }
     co_await tasks.join();
     co_return {};
   }
@@ -133,6 +137,23 @@ class MetaThread {
     spdlog::info("metadata node {} (id {}) serves {} threads from {}", request.name, request.id,
                  identity_.thread_count, format_address(address_));
     co_return {};
+  }
+
+  // An override of the root group may discard the registration. It gives each shard's entry a new epoch,
+  // which is above the incarnation's number.
+  Task<> repeat_registration() {
+    for (uint64_t registered_epoch = raft::kMinIncarnation;;) {
+      const std::shared_ptr<const ClusterMap> map = connection_->get_map();
+      const MetaNodeInfo* self = find_meta_node(*map, identity_.node_id);
+      if (map->shards.front().epoch <= registered_epoch || (self != nullptr && self->is_removed)) {
+        co_await connection_->wait_for_map_change(map->epoch);
+      } else if (const Status status = co_await register_node()) {
+        registered_epoch = map->shards.front().epoch;
+      } else {
+        spdlog::warn("cannot register again: {}", status.error().message);
+        co_await sleep_for(10s);
+      }
+    }
   }
 
   Task<> follow_replica_lists() {

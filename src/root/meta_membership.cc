@@ -20,16 +20,17 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
                                                                   RegisterMetaNodeRequest request) {
   RIDGE_CO_TRY(validate_node_name(request.name));
   RIDGE_CO_TRY(validate_meta_address(request.address, state_.get_header().thread_count));
-  if (request.id >= state_.get_next_id<MetaNodeRecord>() ||
-      (request.id == MetaNodeId{} && request.join_nonce == 0)) {
+  const MetaNodeRecord* record = state_.find_meta_node(request.id);
+  if (request.id == MetaNodeId{} ? request.join_nonce == 0
+                                 : record == nullptr && !state_.get_header().is_overridden) {
     co_await state_.commit();
     co_return make_error(ErrorCode::kRefused, "the cluster map has no metadata node with id {}", request.id);
   }
-  if (request.id != MetaNodeId{} && state_.get_meta_node(request.id).is_removed_by_operator)
+  if (record != nullptr && record->is_removed_by_operator)
     co_return RegisterMetaNodeReply{co_await state_.commit(), request.id};
 
   std::vector<MetaNodeId> displaced_ids = find_predecessors(request);
-  if (request.id != MetaNodeId{}) displaced_ids.push_back(request.id);
+  if (record != nullptr) displaced_ids.push_back(request.id);
   for (const MetaNodeId id : displaced_ids) {
     const MetaNodeInfo node = state_.get_meta_node(id).info;
     // A delayed request of a replaced node must not displace its successor at the same address.
@@ -71,14 +72,15 @@ std::vector<MetaNodeId> MetaMembership::find_predecessors(const RegisterMetaNode
 }
 
 MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& request) {
-  MetaNodeRecord node{
-      .info = {.id = state_.get_next_id<MetaNodeRecord>(), .address = request.address, .is_up = true},
-      .join_nonce = request.join_nonce};
   const MetaNodeId known_id = find_registered_id(request);
-  if (known_id != MetaNodeId{}) node = state_.get_meta_node(known_id);
-  const MetaNodeId id = node.info.id;
+  const MetaNodeId id = known_id != MetaNodeId{} ? known_id : state_.get_next_meta_node_id();
+  // Only the initial nodes have the nonce zero.
+  MetaNodeRecord node{.info = {.id = id, .address = request.address, .is_up = true},
+                      .join_nonce = std::max<uint64_t>(request.join_nonce, 1)};
+  const MetaNodeRecord* record = state_.find_meta_node(id);
+  if (record != nullptr) node = *record;
   if (node.is_removed_by_operator) return id;
-  const bool is_joining = known_id == MetaNodeId{} || node.info.is_removed;
+  const bool is_joining = record == nullptr || node.info.is_removed;
   const bool has_moved = node.info.address != request.address;
   const std::vector<MetaNodeId> predecessors = find_predecessors(request);
   node.info.name = request.name;

@@ -19,6 +19,7 @@ struct RootHeader {
   bool is_replica_count_fixed = false;
   bool is_restored = false;                  // From a backup, so disks may have ids that the map lacks.
   std::vector<ShardId> replaying_shard_ids;  // They have not sent their last ReportRestoredTargetsRequest.
+  bool is_overridden = false;  // Since the last restore, so metadata nodes may have ids that the map lacks.
 };
 
 struct MetaNodeRecord {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "raft/incarnation.h"
 #include "replica/stored_value.h"
 
 namespace ridge {
@@ -40,6 +41,18 @@ RootState::RootState(Leadership& leadership, const std::optional<ClusterFormat>&
     write_changes(transaction);
   }
   leadership_.commit_transaction_without_waiting();
+}
+
+const MetaNodeRecord* RootState::find_meta_node(MetaNodeId id) const {
+  const auto& nodes = get_records<MetaNodeRecord>();
+  const auto node = std::ranges::find(nodes, id, [](const MetaNodeRecord& record) { return record.info.id; });
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+MetaNodeId RootState::get_next_meta_node_id() const {
+  // The incarnation is a time in seconds, and less than one node joins in a second on average.
+  return MetaNodeId{std::max(to_integer(get_records<MetaNodeRecord>().back().info.id) + 1,
+                             static_cast<uint32_t>(raft::get_incarnation(leadership_.get_term())))};
 }
 
 const ServerRecord* RootState::find_server(std::string_view name) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <tuple>
 
 #include "base/key_encoding.h"
@@ -28,9 +29,11 @@ class RootState {
   const TargetRecord& get_target(TargetId id) const {
     return get_records<TargetRecord>()[to_integer(id) - 1];
   }
-  const MetaNodeRecord& get_meta_node(MetaNodeId id) const {
-    return get_records<MetaNodeRecord>()[to_integer(id) - 1];
-  }
+  // Returns null for an unknown id.
+  const MetaNodeRecord* find_meta_node(MetaNodeId id) const;
+  const MetaNodeRecord& get_meta_node(MetaNodeId id) const { return *find_meta_node(id); }
+  // Returns an id that no history which a restore or an override discarded has assigned.
+  MetaNodeId get_next_meta_node_id() const;
   template <typename Record>
   auto get_next_id() const {
     return static_cast<decltype(Record{}.info.id)>(get_records<Record>().size() + 1);
@@ -40,7 +43,7 @@ class RootState {
   // Returns the map with only the entries that changed after `known_epoch`.
   ClusterMap get_map_changes(uint64_t known_epoch) const;
 
-  // Replaces the record with the same id, or appends it with the next id. It sets `record.info.epoch`.
+  // Replaces the record with the same id, or adds it. It sets `record.info.epoch`.
   // Nothing is written for an unchanged record, and followers of the map see only changes of `info`.
   template <typename Record>
   void put_record(Record record, bool should_force_new_epoch = false);
@@ -82,9 +85,14 @@ Status check_command_order(uint64_t observed_epoch, uint64_t command_epoch);
 template <typename Record>
 void RootState::put_record(Record record, bool should_force_new_epoch) {
   auto& records = std::get<std::vector<Record>>(tables_);
-  const size_t index = to_integer(record.info.id) - (std::same_as<Record, ShardRecord> ? 0 : 1);
-  RIDGE_ASSERT(index <= records.size());
-  if (index == records.size()) records.emplace_back();
+  const auto position = std::ranges::lower_bound(records, record.info.id, {},
+                                                 [](const Record& entry) { return entry.info.id; });
+  const auto index = static_cast<size_t>(position - records.begin());
+  if constexpr (!std::same_as<Record, MetaNodeRecord>) {
+    constexpr size_t kFirstId = std::same_as<Record, ShardRecord> ? 0 : 1;
+    RIDGE_ASSERT(to_integer(record.info.id) == kFirstId + index);
+  }
+  if (position == records.end() || position->info.id != record.info.id) records.emplace(position);
   record.info.epoch = records[index].info.epoch;
   should_force_new_epoch |= record.info.epoch == 0;
   if (!should_force_new_epoch && encode(record) == encode(records[index])) return;

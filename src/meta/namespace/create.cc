@@ -1,3 +1,4 @@
+#include "cluster/map_changes.h"
 #include "meta/audit_scope.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -214,7 +215,7 @@ Task<Status> plan_named_file(Namespace& services, Plan& plan, const Link& link, 
 Status check_metadata_space(const Shard& shard) {
   const ClusterMap& map = shard.get_map();
   for (const MetaNodeId node_id : map.shards[to_integer(shard.get_id())].replicas) {
-    const MetaNodeInfo& node = map.meta_nodes[to_integer(node_id) - 1];
+    const MetaNodeInfo& node = *find_meta_node(map, node_id);
     if (node.disk_state != MetaDiskState::kFull) continue;
     return make_error(ErrorCode::kNoSpace,
                       "the metadata disk of {} is full; delete files, or enlarge that disk", node.name);

@@ -168,7 +168,7 @@ Task<> FaultInjector::empty_meta_disk(std::string host_name, Duration duration) 
 Task<bool> FaultInjector::may_have_new_replica(std::string host_name,
                                                std::shared_ptr<const ClusterMap> old_map) {
   const auto is_on_host = [&](MetaNodeId id) {
-    return old_map->meta_nodes[to_integer(id) - 1].name == host_name;
+    return std::ranges::find(old_map->meta_nodes, id, &MetaNodeInfo::id)->name == host_name;
   };
   ClusterConnection& connection = cluster_.get_connection();
   for (const ShardInfo& shard : old_map->shards) {
