@@ -10,4 +10,4 @@ Found by a model that did not write the code.
 - **Test.** `Incarnations.RootOverrideReusesNoTargetId`.
 - **Cost.** After an override of the root group, an empty disk joins only once every shard has a leader. In a cluster that was ever restored or overridden, a
   shard sends one more request to the root group in each term and after each change of its map entry.
-- **Not examined.** Metadata node ids may repeat in the same way.
+- **The same mistake elsewhere.** [Metadata node ids](bug-override-reuses-node-id.md).
