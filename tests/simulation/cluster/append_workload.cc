@@ -72,11 +72,12 @@ class AppendWorkload final : public Workload {
     if (file.hole_size > 0 && handle.get_cached_attributes().size < kChunkSize)
       co_await sleep_for(get_random_duration(0s, max_append_delay_));
     std::vector<AppendModel::RecordId> ids(draw_integer(1, 2));
+    WriteTracker tracker(handle.get_inode_id());
     for (AppendModel::RecordId& id : ids) {
       id = file.model.begin_append();
       RIDGE_CO_TRY(co_await handle.append(Bytes::take_string(file.model.make_record(id))));
     }
-    RIDGE_CO_TRY(co_await handle.close());
+    RIDGE_CO_TRY(tracker.record_result(co_await handle.close()));
     for (const AppendModel::RecordId id : ids) file.model.acknowledge_append(id);
     if (file.hole_size > 0) RIDGE_CO_TRY(co_await compare_mirrors(client, file.inode_id));
     co_return {};
@@ -95,8 +96,9 @@ class AppendWorkload final : public Workload {
     RIDGE_CO_TRY(co_await FileAdmin(client.get_shard_caller(), {}).resync_mirrors(inode_id));
     RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, inode_id, O_WRONLY));
     RIDGE_CO_TRY(co_await set_size(client, inode_id, new_size));
+    WriteTracker tracker(handle.get_inode_id());
     RIDGE_CO_TRY(co_await handle.append(Bytes::copy_from(record)));
-    RIDGE_CO_TRY(co_await handle.close());
+    RIDGE_CO_TRY(tracker.record_result(co_await handle.close()));
     RIDGE_CO_TRY(co_await compare_mirrors(client, inode_id));
     RIDGE_CO_ASSIGN(const FileContents contents, co_await client.get_file({}, link));
     EXPECT_TRUE(contents.data.slice(new_size, contents.data.size() - new_size).to_string() == record)

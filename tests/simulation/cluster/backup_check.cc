@@ -15,6 +15,8 @@ namespace ridge {
 namespace {
 
 constexpr char kBackupPath[] = "/backups/1";
+// An idle shard has sealed its change log after this time.
+constexpr Duration kIdleTime = 5s;
 
 std::string make_chunk_contents(const std::string& path, ChunkIndex index) {
   return fmt::format("{} {:*<20000}", path, index);
@@ -71,7 +73,8 @@ Task<> BackupCheck::make_last_changes() {
   for (const std::string& name : names) {
     if (has_outage && name != late_server_name_) cluster_.get_host(name).kill();
   }
-  if (!has_outage && draw_boolean(0.3)) co_await fill_storage_disks(cluster_);
+  const bool are_disks_full = !has_outage && draw_boolean(0.3);
+  if (are_disks_full) co_await fill_storage_disks(cluster_);
   co_await sleep_for(get_random_duration(0s, 5s));
 
   NamespaceClient& client = client_.get_namespace();
@@ -85,6 +88,8 @@ Task<> BackupCheck::make_last_changes() {
     if (reply && *reply) changed_paths_.insert("/created-last");
   }
   if (!late_server_name_.empty()) cluster_.get_host(late_server_name_).kill();
+  is_log_complete_ = !has_outage && !are_disks_full && draw_boolean(0.5);
+  if (is_log_complete_) co_await sleep_for(kIdleTime);
 }
 
 Task<> BackupCheck::recover_storage_servers() {
@@ -128,7 +133,12 @@ Task<> BackupCheck::check_restore() {
   const Status status = co_await compare_with_change_log(
       client->get_connection(), kBackupPath, {},
       [&](const std::string& path, std::string_view /*change*/) { changed_paths_.erase(path); });
-  if (!status) co_return;
+  if (is_log_complete_) increment_counter("check: backup diff of an idle cluster");
+  if (!status) {
+    EXPECT_TRUE(!is_log_complete_ && status.has_error_code(ErrorCode::kDataUnavailable))
+        << "backup diff fails without a cause: " << status.error().message;
+    co_return;
+  }
   increment_counter("check: complete backup diff");
   EXPECT_THAT(changed_paths_, testing::IsEmpty()) << "unsafe answer: backup diff omits a change";
 }

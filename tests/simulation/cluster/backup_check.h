@@ -36,6 +36,7 @@ class BackupCheck {
   std::vector<File> files_;
   std::string late_server_name_;         // It alone gets the last pages, and starts last after the restore.
   std::set<std::string> changed_paths_;  // By the acknowledged changes of make_last_changes().
+  bool is_log_complete_ = false;         // The cluster was idle and healthy when it lost its metadata.
   bool should_stop_ = false;
   TaskGroup conversions_;
 };

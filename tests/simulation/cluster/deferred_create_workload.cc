@@ -71,6 +71,7 @@ class DeferredCreateWorkload final : public Workload {
       RIDGE_CO_ASSIGN(handle, co_await client.open_file({}, link, O_WRONLY | O_CREAT));
     }
     File& file = files_.emplace_back(link, is_deferred && draw_boolean(0.8) ? link.name : "");
+    WriteTracker tracker(handle->get_inode_id());
     RIDGE_CO_TRY(co_await handle->write(0, Bytes::copy_from(file.contents)));
     if (is_deferred) {
       unprobed_files_.push_back(&file);
@@ -78,7 +79,7 @@ class DeferredCreateWorkload final : public Workload {
       co_await sleep_for(draw_value<Duration>({0ms, 50ms, 300ms}));
     }
     if (draw_boolean(0.2)) RIDGE_CO_TRY(co_await handle->truncate(file.contents.size()));
-    RIDGE_CO_TRY(co_await handle->close());
+    RIDGE_CO_TRY(tracker.record_result(co_await handle->close()));
     file.is_saved = true;
     file.confirmed_ids.push_back(handle->get_inode_id());
     co_return {};

@@ -71,8 +71,9 @@ Task<Status> overwrite_file(Client& client, SharedFile& file) {
   const uint32_t end_cell = std::min(first_cell + draw_integer(1, 3), kCellCount);
   const WriteId id = begin_write(file, {first_cell, end_cell, end_cell});
   RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, file.link, O_WRONLY | O_CREAT));
+  WriteTracker tracker(handle.get_inode_id());
   RIDGE_CO_TRY(co_await write_cells(handle, file.model, id, first_cell, end_cell));
-  RIDGE_CO_TRY(co_await (draw_boolean(0.5) ? handle.close() : handle.sync()));
+  RIDGE_CO_TRY(tracker.record_result(co_await (draw_boolean(0.5) ? handle.close() : handle.sync())));
   acknowledge_write(file, id);
   co_return {};
 }
@@ -83,8 +84,9 @@ Task<Status> rewrite_file(Client& client, SharedFile& file) {
   const WriteId id = begin_write(file, {0, cell_count, cell_count});
   RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, file.link, O_WRONLY | O_CREAT | O_TRUNC));
   acknowledge_write(file, truncation_id);
+  WriteTracker tracker(handle.get_inode_id());
   RIDGE_CO_TRY(co_await write_cells(handle, file.model, id, 0, cell_count));
-  RIDGE_CO_TRY(co_await handle.close());
+  RIDGE_CO_TRY(tracker.record_result(co_await handle.close()));
   acknowledge_write(file, id);
   co_return {};
 }
@@ -132,8 +134,9 @@ Task<Status> publish_file(Client& client, SharedFile& file) {
   const uint32_t cell_count = draw_integer(0, kCellCount);
   const WriteId id = begin_replacement(file, cell_count);
   RIDGE_CO_ASSIGN(OpenFile handle, co_await client.create_unnamed_file({}, file.link));
+  WriteTracker tracker(handle.get_inode_id());
   RIDGE_CO_TRY(co_await write_cells(handle, file.model, id, 0, cell_count));
-  RIDGE_CO_TRY(co_await handle.publish());
+  RIDGE_CO_TRY(tracker.record_result(co_await handle.publish()));
   acknowledge_write(file, id);
   co_return {};
 }
@@ -185,7 +188,9 @@ Task<Status> check_immediate_sync(Client& client, SharedFile& file) {
                   co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name,
                                                          {.access = kReadAccess}));
   // The mark of a failed save has no bytes to copy.
-  if (file.immediate_tolerance > 0 && !get_hooks().counters.contains("branch: failed save marked as lost"))
+  const bool may_have_mark = get_hooks().abandoned_inode_ids.contains(reply.attributes.inode_id) &&
+                             get_hooks().counters.contains("branch: failed save marked as lost");
+  if (file.immediate_tolerance > 0 && !may_have_mark)
     EXPECT_FALSE(has_stale_mirror(reply.layout.value()))
         << "exposed immediate file: " << file.model.get_path();
   co_return {};

@@ -83,7 +83,9 @@ class FinalChecker {
     for (const auto& [inode_id, file] : lost_files_) {
       spdlog::info("{} (inode {}) is lost: {}", file.path, inode_id, file.reason);
       // Its only lost bytes are those of a save that was never acknowledged.
-      if (file.reason.ends_with(", and their writer failed to save them")) continue;
+      if (get_hooks().abandoned_inode_ids.contains(inode_id) &&
+          file.reason.ends_with(", and their writer failed to save them"))
+        continue;
       EXPECT_GT(damaged_count, 0) << "data loss without damage: " << file.path << ": " << file.reason;
       for (const SharedFile& shared_file : run_.files.get_files()) {
         if (shared_file.model.get_path() == file.path && shared_file.immediate_tolerance > 0)

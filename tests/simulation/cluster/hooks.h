@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "runtime/synchronization.h"
 
@@ -22,9 +23,33 @@ struct SimulationHooks {
   Condition branch_reached;
   std::string_view last_branch_name;
   std::string last_branch_host_name;
+  // The files that may have the mark of a failed save in the present run. See WriteTracker.
+  std::set<InodeId> abandoned_inode_ids;
 };
 
 SimulationHooks& get_hooks();
+
+// Covers the writes of one handle. If it is destroyed before a sync or close has returned, no call could
+// report the failure of their save, and the file joins `abandoned_inode_ids`.
+class WriteTracker {
+ public:
+  explicit WriteTracker(InodeId inode_id) : inode_id_(inode_id) {}
+  WriteTracker(const WriteTracker&) = delete;
+  ~WriteTracker() {
+    if (!has_result_) get_hooks().abandoned_inode_ids.insert(inode_id_);
+  }
+
+  // Returns `result`, which is that of the sync or close.
+  template <typename Value>
+  Result<Value> record_result(Result<Value> result) {
+    has_result_ = true;
+    return result;
+  }
+
+ private:
+  InodeId inode_id_;
+  bool has_result_ = false;
+};
 
 void increment_counter(std::string_view name, uint64_t amount = 1);
 

@@ -57,8 +57,9 @@ class LockWorkload final : public Workload {
         holder, guarded_inode_id_, {.size = guarded.attributes.size + 1, .is_extension_only = true}));
     EXPECT_TRUE(guarded_sizes_.insert(guarded.attributes.size).second)
         << "two lock holders: both extended the guarded file from " << guarded.attributes.size;
+    WriteTracker tracker(file.get_inode_id());
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
-    RIDGE_CO_TRY(co_await file.sync());
+    RIDGE_CO_TRY(tracker.record_result(co_await file.sync()));
     EXPECT_TRUE(incremented_sizes_.insert(size).second) << "two lock holders: both incremented " << size;
     co_return {};
   }

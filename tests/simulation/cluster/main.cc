@@ -39,6 +39,7 @@ class FailureCollector final : public testing::EmptyTestEventListener {
 
 Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
   get_hooks().has_injected_fault = false;
+  get_hooks().abandoned_inode_ids.clear();
   const Scenario scenario = draw_scenario();
   spdlog::info("scenario: {}", format_scenario(scenario));
   SimulatedCluster cluster(simulator, scenario.cluster);

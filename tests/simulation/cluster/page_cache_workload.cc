@@ -104,9 +104,10 @@ class PageCacheWorkload final : public Workload {
       co_return co_await client.set_attributes({}, file.inode_id, {.size = last_set_size_ += kMiB});
     RIDGE_CO_ASSIGN(OpenFile handle,
                     co_await client.open_file({}, file.link, O_WRONLY | (kind == 2 ? O_TRUNC : 0)));
+    WriteTracker tracker(handle.get_inode_id());
     auto write = kind == 3 ? handle.append(data) : handle.write(0, data);
     RIDGE_CO_TRY(co_await write);
-    RIDGE_CO_TRY(co_await handle.close());
+    RIDGE_CO_TRY(tracker.record_result(co_await handle.close()));
     co_return handle.get_cached_attributes();
   }
 

@@ -37,10 +37,11 @@ class StridedWorkload final : public Workload {
   Task<Status> write_rank(Client& client, uint32_t rank) {
     RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, inode_id_, O_WRONLY));
     started_ranks_.insert(rank);
+    WriteTracker tracker(file.get_inode_id());
     for (uint64_t offset = rank; offset < kRankCount * kRecordCount; offset += kRankCount)
       RIDGE_CO_TRY(
           co_await file.write(offset, Bytes::take_string(std::string(1, get_expected_byte(offset)))));
-    RIDGE_CO_TRY(co_await file.close());
+    RIDGE_CO_TRY(tracker.record_result(co_await file.close()));
     saved_ranks_.insert(rank);
     co_return {};
   }

@@ -62,6 +62,7 @@ class UnsyncedWorkload final : public Workload {
     const Status status = co_await client.get_namespace().set_lock({}, inode_id, lock);
     if (!status.has_error_code(ErrorCode::kIo)) co_return status;
     RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
+    get_hooks().abandoned_inode_ids.insert(inode_id);
     RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new")));
     file.reset();
     co_await wait_for_outcome(client, link, saved);
@@ -77,6 +78,7 @@ class UnsyncedWorkload final : public Workload {
   Task<Status> write_and_drop_handle(Client& client, const Link& link, const Attributes& initial) {
     {
       RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, initial.inode_id, O_WRONLY));
+      get_hooks().abandoned_inode_ids.insert(initial.inode_id);
       const Bytes data = Bytes::copy_from("new");
       RIDGE_CO_TRY(co_await (draw_boolean(0.5) ? file.write(0, data) : file.append(data)));
     }
