@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "layout/health.h"
+#include "layout/placement.h"
 
 namespace ridge {
 namespace {
@@ -15,8 +16,9 @@ constexpr size_t kMaxTaskCount = 8;
 using TargetsByDomain = absl::btree_map<DomainId, std::vector<TargetId>>;
 
 // Returns the bytes of the chunk on `source_id`, or zero if they can move to none of the `destinations`. Adds
-// the destinations that would lower the chunk's fault tolerance to `excluded_target_ids`. The placement rule
-// alone allows that, because it lets one mirror's parity share a domain with another mirror.
+// the destinations that would lower the chunk's fault tolerance, or that resync would undo, to
+// `excluded_target_ids`. The placement rule alone allows that, because it lets one mirror's parity share a
+// domain with another mirror.
 uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const TargetsByDomain& destinations,
                    const ClusterMap& map, std::vector<TargetId>& excluded_target_ids) {
   uint64_t byte_count = 0;
@@ -30,6 +32,7 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
     }
   }
   const uint32_t tolerance = std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, map).fault_tolerance);
+  const size_t colocated_count = find_colocated_blobs(snapshot.layout, snapshot.chunk, map).size();
   size_t domain_count = destinations.size();
   for (const DomainId domain_id : used_domain_ids) {
     const std::vector<TargetId>& target_ids = destinations.at(domain_id);
@@ -37,7 +40,9 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
     visit_blobs(chunk, [&](BlobRef& blob) {
       if (blob.target_id == source_id) blob.target_id = target_ids.front();
     });
-    if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance) continue;
+    if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance &&
+        find_colocated_blobs(snapshot.layout, chunk, map).size() <= colocated_count)
+      continue;
     std::ranges::copy(target_ids, std::back_inserter(excluded_target_ids));
     --domain_count;
   }

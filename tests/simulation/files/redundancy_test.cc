@@ -98,5 +98,18 @@ SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterAnOutage) {
   co_await expect_clean_check();
 }
 
+// Six units use all five domains. After a move that frees one, resync would have to move a unit back.
+SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 5, .shard_count = 1});
+  const std::vector<TestFile> files = co_await put_files(20, 100'000, kTwoMirrorsWithParity);
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await set_paused(true);
+  const EvacuateTargetRequest request{TargetId{1}, kGiB, {}, {TargetId{1}}};
+  CO_ASSERT_ASSIGN(const EvacuateTargetReply reply,
+                   co_await get_connection().call_shard(ShardId{1}, request));
+  EXPECT_GT(reply.moved_bytes, 0);
+  for (const TestFile& moved_file : files) EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected);
+}
+
 }  // namespace
 }  // namespace ridge

@@ -1,0 +1,11 @@
+# Rebalancing made protected files unprotected
+
+Found by the cluster simulation: seeds 10017576 and 10023334 on bf94b79.
+
+**Symptom.** After `resync wait`, unchanged files with two mirrors and parity were reported as not protected for a moment.
+
+**Cause.** Rebalancing moved a unit into a domain of the other mirror, at the same fault tolerance. That left a domain unused, so resync queued the file to move a unit back.
+
+**Fix.** Rebalancing excludes the destinations that would give resync such work.
+
+**Test.** `Redundancy.RebalancingLeavesFilesProtected`.
