@@ -26,6 +26,11 @@ constexpr Duration kMaxDeletionDelay = 10s;
 constexpr uint64_t kMaxIdleQueueLength = 32;
 constexpr Duration kMaxYieldTime = 1min;
 constexpr Duration kYieldPollInterval = 1s;
+constexpr Duration kMinRequestInterval = 500ms;
+
+bool is_rebalancing_suspended(const ClusterConnection& connection) {
+  return connection.get_settings().is_resync_paused || has_down_target(*connection.get_map());
+}
 
 struct TargetFill {
   TargetId id{};
@@ -165,8 +170,7 @@ class Rebalancer {
     const Semaphore::Permit permit = co_await yield_mutex_.acquire();
     if (get_time() < next_poll_time_) co_return;
     const TimePoint deadline = get_time() + kMaxYieldTime;
-    while (connection_.get_settings().is_resync_paused || has_down_target(*connection_.get_map()) ||
-           (get_time() < deadline && co_await is_resync_busy())) {
+    while (is_rebalancing_suspended(connection_) || (get_time() < deadline && co_await is_resync_busy())) {
       co_await sleep_for(kYieldPollInterval);
     }
     next_poll_time_ = get_time() + kYieldPollInterval;
@@ -191,16 +195,46 @@ Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, R
   co_return co_await Rebalancer(connection, false).run(options);
 }
 
-Task<> rebalance_in_background(ClusterConnection& connection, Duration interval) {
+BackgroundRebalancer::BackgroundRebalancer(ClusterConnection& connection, Duration interval)
+    : connection_(connection), interval_(interval) {
+  if (interval_ > 0s) task_.spawn(run_checks());
+}
+
+Task<bool> BackgroundRebalancer::has_uneven_targets() {
+  const Result<RebalanceResult> result = co_await Rebalancer(connection_, true).run({.is_dry_run = true});
+  co_return result.has_value() && result->excess_bytes > 0;
+}
+
+Task<Result<StartRebalancingReply>> BackgroundRebalancer::start_rebalancing(
+    const Identity& /*caller*/, StartRebalancingRequest /*request*/) {
+  if (interval_ == 0s || is_rebalancing_suspended(connection_)) co_return StartRebalancingReply();
+  const Semaphore::Permit permit = co_await request_mutex_.acquire();
+  if (!is_running_ && get_time() >= next_request_time_) {
+    next_request_time_ = get_time() + kMinRequestInterval;
+    if (co_await has_uneven_targets()) {
+      is_running_ = true;
+      requested_.notify_all();
+    }
+  }
+  co_return StartRebalancingReply{is_running_};
+}
+
+Task<> BackgroundRebalancer::run_checks() {
   // The first check that finds the targets uneven only measures, because deletions may be about to end that.
   for (bool was_uneven = false;;) {
-    co_await sleep_for(interval);
-    const Result<RebalanceResult> result =
-        co_await Rebalancer(connection, true).run({.is_dry_run = !was_uneven});
-    was_uneven = !was_uneven && result && result->excess_bytes > 0;
+    if (!is_running_) co_await requested_.wait_for(interval_);
+    if (!std::exchange(was_uneven, false) && !is_running_) {
+      was_uneven = co_await has_uneven_targets();
+      continue;
+    }
+    is_running_ = true;
+    const Result<RebalanceResult> result = co_await Rebalancer(connection_, true).run({});
+    is_running_ = false;
     if (!result) spdlog::warn("background rebalancing is postponed: {}", result.error().message);
     if (result && result->moved_bytes > 0)
       spdlog::info("background rebalancing moved {} bytes", result->moved_bytes);
+    else
+      next_request_time_ = get_time() + interval_;
   }
 }
 

@@ -3,6 +3,8 @@
 // Moves blobs until each target holds its share: the same fraction of its capacity as the whole cluster.
 
 #include "cluster/connection.h"
+#include "protocol/space_messages.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 
@@ -23,7 +25,25 @@ struct RebalanceResult {
 Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
 
 // Checks the targets at each `interval`, and rebalances them if they stay uneven. It moves few blobs at a
-// time, and yields to resync and repair. It runs until it is cancelled.
-Task<> rebalance_in_background(ClusterConnection& connection, Duration interval);
+// time, and yields to resync and repair. An `interval` of zero turns it off.
+class BackgroundRebalancer {
+ public:
+  BackgroundRebalancer(ClusterConnection& connection, Duration interval);
+
+  Task<Result<StartRebalancingReply>> start_rebalancing(const Identity& caller,
+                                                        StartRebalancingRequest request);
+
+ private:
+  Task<bool> has_uneven_targets();
+  Task<> run_checks();
+
+  ClusterConnection& connection_;
+  Duration interval_;
+  bool is_running_ = false;
+  TimePoint next_request_time_ = TimePoint::min();  // An earlier request starts nothing.
+  Semaphore request_mutex_{1};
+  Condition requested_;
+  TaskGroup task_;
+};
 
 }  // namespace ridge

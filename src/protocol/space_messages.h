@@ -64,4 +64,17 @@ struct GetSpaceActivityRequest {
   using Reply = GetSpaceActivityReply;
 };
 
+struct StartRebalancingReply {
+  bool is_rebalancing = false;
+};
+
+// From a writer without space, to kRebalancingShard. Starts background rebalancing now, if it is due.
+struct StartRebalancingRequest {
+  static constexpr MethodId kMethod = 569;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = StartRebalancingReply;
+};
+
+inline constexpr ShardId kRebalancingShard{1};
+
 }  // namespace ridge

@@ -50,6 +50,13 @@ bool has_space_in_domains(const ClusterMap& map, uint32_t domain_count,
   return domain_ids.size() >= std::min(domain_count, count_usable_domains(map));
 }
 
+// Free space in too few failure domains is of no use until blobs have moved there. Returns true if they do.
+Task<bool> start_rebalancing(ClusterConnection& connection) {
+  const auto reply = co_await with_timeout(
+      kSpaceQueryTimeout, connection.call_shard(kRebalancingShard, StartRebalancingRequest{}));
+  co_return reply.has_value() && reply->has_value() && (*reply)->is_rebalancing;
+}
+
 }  // namespace
 
 Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
@@ -296,8 +303,10 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if ((!has_no_target && !is_target_failure(error.code)) || get_time() >= deadline) co_return error;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target) continue;
     if (!may_gain_space) co_return error;
+    const bool is_rebalancing =
+        options.io_class == IoClass::kClient && co_await start_rebalancing(connection_);
     const GetSpaceActivityReply activity = co_await get_space_activity();
-    may_gain_space = activity.is_deleting || activity.is_resyncing;
+    may_gain_space = activity.is_deleting || activity.is_resyncing || is_rebalancing;
     if (may_gain_space) RIDGE_RECORD_BRANCH("writer waited for space");
   }
 }

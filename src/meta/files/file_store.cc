@@ -21,8 +21,6 @@ class FileStore::Implementation {
  public:
   Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {
     tasks.spawn(report_target_counts(*state));
-    if (shard.get_id() == ShardId{1} && options.rebalance_interval > 0s)
-      tasks.spawn(rebalance_in_background(shard.get_connection(), options.rebalance_interval));
   }
 
   std::unique_ptr<FileState> state;
@@ -40,6 +38,8 @@ class FileStore::Implementation {
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
   MoveLog move_log{state->shard};
+  BackgroundRebalancer rebalancer{
+      state->connection, state->shard.get_id() == kRebalancingShard ? state->options.rebalance_interval : 0s};
   TaskGroup tasks;
 
  private:
@@ -67,6 +67,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->change_logger.add_handlers(service);
   implementation_->wait_service.add_handlers(service);
   implementation_->move_log.add_handlers(service);
+  service.add_handler(&implementation_->rebalancer, &BackgroundRebalancer::start_rebalancing);
 }
 
 Status FileStore::create_file(Transaction& transaction, Inode& inode, const Policy& policy,

@@ -193,5 +193,43 @@ SIMULATION_TEST_F(FullCluster, ReservationCoversTheOverheadOfTinyBlobs) {
   co_await expect_protection();
 }
 
+SIMULATION_TEST_F(FullCluster, WritersWaitForRebalancingIfOneDomainHasAllFreeSpace) {
+  co_await start_small_cluster(3);
+  const size_t file_count = co_await fill_cluster(kTwoMirrors);
+  cluster->start_node("storage-3");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_GT(co_await fill_cluster(kTwoMirrors), file_count / 4);
+  co_await expect_protection();
+}
+
+// The faults of journal/352-twenty-bursts.md.
+SIMULATION_TEST_F(FullCluster, BurstsContinueAt80PercentWithASlowDiskAndALostServer) {
+  constexpr Policy kPolicy{.data_mirror_count = 1, .geometry = {8, 2}};
+  constexpr uint64_t kDiskBytes = 32 * kMiB;
+  constexpr size_t kSize = 512 * kKiB;
+  constexpr size_t kBurstFileCount = 16 * kDiskBytes * 8 / 10 / (kSize * 10 / 8) / 4;
+  co_await start_cluster(
+      {.meta_count = 1, .storage_count = 16, .shard_count = 2, .target = {.capacity_bytes = kDiskBytes}});
+  const Bytes contents = Bytes::take_string(make_random_bytes(kSize));
+  for (int burst = 0; burst < 12; ++burst) {
+    if (burst == 4)
+      cluster->get_host("storage-0")
+          .get_disk()
+          .set_conditions({.latency = {300ms, 300ms}, .bytes_per_second = kMiB});
+    if (burst == 8) co_await destroy_server("storage-1");
+    if (burst == 11) {
+      for (const char* name : {"storage-16", "storage-17"}) cluster->start_node(name);
+    }
+    for (size_t index = 0; burst >= 4 && index < kBurstFileCount; ++index)
+      CO_ASSERT_OK(
+          co_await client->get_namespace().unlink({}, kRootInode, fmt::format("{}-{}", burst - 4, index)));
+    for (size_t index = 0; index < kBurstFileCount; ++index)
+      CO_ASSERT_OK(
+          co_await client->put_file({}, fmt::format("{}-{}", burst, index), contents, {.policy = kPolicy}));
+  }
+  co_await expect_protection();
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+}
+
 }  // namespace
 }  // namespace ridge

@@ -1,0 +1,16 @@
+# M4 and M10: ENOSPC while one server had free space
+
+Found by long runs: [twenty bursts](352-twenty-bursts.md) at 80% full, and `WritersWaitForTheSpaceOfDeletedFiles`, which failed with 7 of 120 seeds.
+
+**Cause.** The free space was in fewer failure domains than a file needs: on a slow disk that writers had avoided, on one new server, or, in the test,
+on a target that chance had left with 55 blobs beside three with 70. Background rebalancing would have freed the others within 20 s. Writers waited for deletions,
+resync and compaction, but not for that.
+
+**Wrong guess.** That the test's writer missed space that deletions were about to free. The full targets had no garbage.
+
+**Fix.** A writer without space asks the first shard to rebalance now, and waits while it does. After a run that moved nothing, requests start none for 10 s.
+
+**Tests.** `FullCluster.WritersWaitForRebalancingIfOneDomainHasAllFreeSpace` and `FullCluster.BurstsContinueAt80PercentWithASlowDiskAndALostServer`. The latter
+also checks that the backlog ends after servers join. The earlier test passes with seeds 1 to 150. The run of journal 352 was not repeated on real processes.
+
+**Cost.** One more request before ENOSPC. The wait is still at most 60 s.
