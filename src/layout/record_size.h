@@ -20,5 +20,7 @@ inline constexpr uint64_t kStepRecordBytes = 512 * kKiB;
 // These two return an upper bound of the encoded size of the copies.
 uint64_t estimate_copy_list_size(std::span<const ChunkCopy> copies);
 uint64_t estimate_record_size(const Chunk& chunk);
+// Returns what resync will add to both by copying the chunk's holes to its stale copies.
+uint64_t estimate_uncopied_hole_size(const Chunk& chunk);
 
 }  // namespace ridge

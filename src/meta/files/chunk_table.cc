@@ -20,8 +20,9 @@ bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimabl
 }  // namespace
 
 uint64_t get_patch_load_percent(const Chunk& chunk, const FileOptions& options) {
-  if (estimate_record_size(chunk) >= kMaxPatchedRecordBytes ||
-      estimate_copy_list_size(chunk.copies) >= kMaxCopyListBytes)
+  const uint64_t hole_bytes = estimate_uncopied_hole_size(chunk);
+  if (estimate_record_size(chunk) + hole_bytes >= kMaxPatchedRecordBytes ||
+      estimate_copy_list_size(chunk.copies) + hole_bytes >= kMaxCopyListBytes)
     return kFullRecordLoadPercent;
   uint64_t load_percent = 0;
   for (const ChunkCopy& copy : chunk.copies) {

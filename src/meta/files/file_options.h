@@ -27,7 +27,7 @@ struct FileOptions {
   // The same for one worker.
   uint32_t max_worker_task_count = 256;
   uint64_t worker_window_bytes = 48 * kMiB;
-  Duration task_timeout = 60s;
+  Duration task_timeout = 60s;  // For a chunk with few blobs.
   // How long the shard waits for the copies and parity that a writer has claimed, before it makes them
   // itself.
   Duration claim_timeout = 3s;

@@ -29,6 +29,16 @@ bool may_have_other_source(const ResyncChunkRequest& request) {
   return !request.chunk.flags.is_exposed || get_current_copy(request.chunk).layers.size() > 1;
 }
 
+// A worker replaces blobs one at a time, and a merge reads each layer. A task that times out is discarded, so
+// its timeout must grow with both numbers.
+Duration get_task_timeout(const ResyncChunkRequest& request, Duration base_timeout) {
+  constexpr size_t kReplacementsPerTimeout = 32;
+  constexpr size_t kLayersPerTimeout = 256;
+  const size_t factor = 1 + request.plan.replaced_blob_ids.size() / kReplacementsPerTimeout +
+                        get_current_copy(request.chunk).layers.size() / kLayersPerTimeout;
+  return base_timeout * static_cast<int64_t>(factor);
+}
+
 }  // namespace
 
 WorkerPool::Worker* WorkerPool::find_worker(TargetId target_id, bool should_include_avoided) {
@@ -129,7 +139,7 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
   Worker& worker = *slot.worker_;
   const CountGuard running(running_task_count_);
   const TimePoint start_time = get_time();
-  CallOptions options{.timeout = options_.task_timeout};
+  CallOptions options{.timeout = get_task_timeout(request, options_.task_timeout)};
   // A worker that has just failed gets the full timeout, because it may only be busy.
   if (may_have_other_source(request) &&
       (worker.avoided_until == TimePoint() || worker.avoided_until + kAvoidanceTime <= start_time))

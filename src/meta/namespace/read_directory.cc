@@ -1,3 +1,4 @@
+#include "layout/record_size.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -5,14 +6,26 @@
 namespace ridge {
 namespace {
 
-// The client fetches the attributes that are left out.
+// The client fetches the attributes that are left out. An inode holds chunk 0, which can be large, so the
+// page ends once those have kStepRecordBytes beyond the usual size.
 void add_local_attributes(Shard& shard, RequestContext& context, DirectoryPage& page) {
-  for (DirectoryEntry& entry : page.entries) {
+  constexpr uint64_t kUsualChunkBytes = 2 * kKiB;
+  uint64_t excess_bytes = 0;
+  for (size_t index = 0; index < page.entries.size(); ++index) {
+    DirectoryEntry& entry = page.entries[index];
+    if (excess_bytes >= kStepRecordBytes && page.entries[index - 1].next_cursor != entry.next_cursor) {
+      page.entries.resize(index);
+      page.next_cursor = page.entries.back().next_cursor;
+      break;
+    }
     if (get_shard_id(entry.inode_id) != shard.get_id()) continue;
     if (entry.type == FileType::kRegular)
       shard.get_file_reads().record_read(entry.inode_id, context.session_id);
     const Result<Inode> inode = load_unlocked_inode(shard, context.transaction, entry.inode_id);
     if (inode && check_directory_attributes(shard, *inode)) entry.attributes = get_attributes(*inode);
+    if (inode && inode->contents.first_chunk)
+      excess_bytes +=
+          std::max(estimate_record_size(*inode->contents.first_chunk), kUsualChunkBytes) - kUsualChunkBytes;
   }
   shard.get_intent_locks().take_wait_request();
 }
