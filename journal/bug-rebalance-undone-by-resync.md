@@ -5,7 +5,8 @@ Found by the cluster simulation: seeds 10017576 and 10023334 on bf94b79.
 **Symptom.** After `resync wait`, unchanged files with two mirrors and parity were reported as not protected for a moment.
 
 **Cause.** Rebalancing moved a unit into a domain of the other mirror, at the same fault tolerance. That left a domain unused, so resync queued the file to move a unit back.
+In both seeds, a domain had become usable after the chunk was stored. Any move then made the shard notice that the mirrors could be separated.
 
-**Fix.** Rebalancing excludes the destinations that would give resync such work.
+**Fix.** Rebalancing excludes the destinations that would give resync such work. If the work exists already, it does that instead of its own move.
 
 **Test.** `Redundancy.RebalancingLeavesFilesProtected`.

@@ -32,7 +32,6 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
     }
   }
   const uint32_t tolerance = std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, map).fault_tolerance);
-  const size_t colocated_count = find_colocated_blobs(snapshot.layout, snapshot.chunk, map).size();
   size_t domain_count = destinations.size();
   for (const DomainId domain_id : used_domain_ids) {
     const std::vector<TargetId>& target_ids = destinations.at(domain_id);
@@ -41,7 +40,7 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
       if (blob.target_id == source_id) blob.target_id = target_ids.front();
     });
     if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance &&
-        find_colocated_blobs(snapshot.layout, chunk, map).size() <= colocated_count)
+        find_colocated_blobs(snapshot.layout, chunk, map).empty())
       continue;
     std::ranges::copy(target_ids, std::back_inserter(excluded_target_ids));
     --domain_count;
@@ -90,6 +89,12 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
       if (moving_chunks_.contains({file.inode.id, chunk.index})) continue;
       const std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(file.inode.id, chunk.index);
       if (!snapshot) continue;
+      // A domain has become usable since the chunk was stored. Any other move would leave it needing resync.
+      if (!find_colocated_blobs(snapshot->layout, snapshot->chunk, state_.shard.get_map()).empty()) {
+        tasks.spawn(
+            move_chunk({.inode_id = file.inode.id, .index = chunk.index, .is_pausable = true}, 0, progress));
+        continue;
+      }
       ChunkAssignment task{file.inode.id, chunk.index, scope, false, request.excluded_target_ids};
       const uint64_t byte_count = plan_move(*snapshot, request.target_id, destinations,
                                             state_.shard.get_map(), task.excluded_target_ids);

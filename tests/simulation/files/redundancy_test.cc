@@ -98,17 +98,24 @@ SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterAnOutage) {
   co_await expect_clean_check();
 }
 
-// Six units use all five domains. After a move that frees one, resync would have to move a unit back.
+// Six units must use every domain. After a move that leaves one unused, resync would have to move another.
 SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
-  co_await start_cluster({.meta_count = 1, .storage_count = 5, .shard_count = 1});
-  const std::vector<TestFile> files = co_await put_files(20, 100'000, kTwoMirrorsWithParity);
-  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
-  co_await set_paused(true);
-  const EvacuateTargetRequest request{TargetId{1}, kGiB, {}, {TargetId{1}}};
-  CO_ASSERT_ASSIGN(const EvacuateTargetReply reply,
-                   co_await get_connection().call_shard(ShardId{1}, request));
-  EXPECT_GT(reply.moved_bytes, 0);
-  for (const TestFile& moved_file : files) EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected);
+  co_await start_cluster({.meta_count = 1, .storage_count = 4, .shard_count = 1});
+  const TestFile moved_file = co_await put_protected_file("moved", 100'000, kTwoMirrorsWithParity);
+  cluster->start_node("storage-4");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await sleep_for(3s);
+  for (const std::string& name : cluster->get_storage_names())
+    cluster->get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
+  uint64_t moved_bytes = 0;
+  for (uint32_t id = 1; id <= 4; ++id) {
+    const EvacuateTargetRequest request{TargetId{id}, kGiB, {}, {TargetId{id}}};
+    CO_ASSERT_ASSIGN(const EvacuateTargetReply reply,
+                     co_await get_connection().call_shard(ShardId{1}, request));
+    moved_bytes += reply.moved_bytes;
+    EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected) << "target " << id;
+  }
+  EXPECT_GT(moved_bytes, 0);
 }
 
 }  // namespace
