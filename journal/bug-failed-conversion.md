@@ -7,7 +7,8 @@ delayed their saves for ever.
 
 **Fix.** After a refusal, ENOSPC or unreadable data, the command restores the sync mode and deletes the mirrors that it added. It does so only
 while the file has exactly the mirrors that its additions left, so never after a removal or another command's change. The shard keeps an added mirror
-that has blobs if a remaining one is unreadable, and the error says so. A removal gives up after 24 holds that did not lower the number of stale chunks.
+that has blobs if a remaining one is unreadable, and the error says so. A removal gives up after 60 holds that did not lower the number of stale chunks. A bound of 12 failed
+`ConversionEndsAlthoughEachResyncTakesSeconds` with 3 of 8 seeds.
 
 **Tests.** `Conversion.Removes*`, `Conversion.KeepsItsParityIfAnOldMirrorIsUnreadable`, `BusyFile.ConversionGivesUpIfEachResyncOutlastsTheWriteHold` and
 `test_failed_conversion_keeps_the_old_mirrors_only`.

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kFirstWriteHoldTime = 2s;
 constexpr int kConsecutiveHoldCount = 6;
 // A removal fails after this many holds that have not lowered the number of stale chunks,
-constexpr int kMaxStalledHoldCount = 4 * kConsecutiveHoldCount;
+constexpr int kMaxStalledHoldCount = 10 * kConsecutiveHoldCount;
 // or after this many during which one open with O_TRUNC has lasted.
 constexpr int kMaxUnclosedHoldCount = 3;
 // An undisturbed conversion takes at most half as many.

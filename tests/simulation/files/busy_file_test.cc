@@ -84,7 +84,7 @@ SIMULATION_TEST_F(BusyFile, ConversionGivesUpIfEachResyncOutlastsTheWriteHold) {
   co_await sleep_for(100ms);
   for (const std::string& name : cluster->get_storage_names())
     cluster->get_host(name).get_disk().set_conditions({.latency = {2500ms, 3s}});
-  const auto result = co_await with_timeout(30min, admin->convert_mirrors(file.id, kTwoMirrors));
+  const auto result = co_await with_timeout(90min, admin->convert_mirrors(file.id, kTwoMirrors));
   CO_ASSERT_TRUE(result && result->has_error());
   EXPECT_THAT(result->error().message, testing::HasSubstr("faster than resync"));
 }
