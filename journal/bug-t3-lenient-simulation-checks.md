@@ -9,3 +9,6 @@ Found by a model that did not write the code.
 | No loss without damage | Any file that the product reported as a failed save | The workload must have dropped such a handle of that file |
 
 `WriteTracker` records those files in the workloads, independently of the client.
+
+The first version of the `backup diff` check failed 1 of 1,300 seeds. Background rebalancing had a backlog of layout changes at the crash, so the error was right.
+A cluster now counts as idle only if no blob has moved for 5 s.

@@ -22,6 +22,17 @@ std::string make_chunk_contents(const std::string& path, ChunkIndex index) {
   return fmt::format("{} {:*<20000}", path, index);
 }
 
+// Returns false if background rebalancing keeps the shards busy.
+Task<bool> wait_until_idle() {
+  const uint64_t& move_count = get_hooks().counters["branch: blob repaired or moved"];
+  for (const TimePoint deadline = get_time() + 1min; get_time() < deadline;) {
+    const uint64_t initial_count = move_count;
+    co_await sleep_for(kIdleTime);
+    if (move_count == initial_count) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<> BackupCheck::back_up_files() {
@@ -88,8 +99,7 @@ Task<> BackupCheck::make_last_changes() {
     if (reply && *reply) changed_paths_.insert("/created-last");
   }
   if (!late_server_name_.empty()) cluster_.get_host(late_server_name_).kill();
-  is_log_complete_ = !has_outage && !are_disks_full && draw_boolean(0.5);
-  if (is_log_complete_) co_await sleep_for(kIdleTime);
+  is_log_complete_ = !has_outage && !are_disks_full && draw_boolean(0.5) && co_await wait_until_idle();
 }
 
 Task<> BackupCheck::recover_storage_servers() {
