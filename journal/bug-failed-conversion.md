@@ -10,7 +10,7 @@ while the file has exactly the mirrors that its additions left, so never after a
 that has blobs if a remaining one is unreadable, and the error says so. A removal gives up after 60 holds that did not lower the number of stale chunks. A bound of 12 failed
 `ConversionEndsAlthoughEachResyncTakesSeconds` with 3 of 8 seeds.
 
-**Tests.** `Conversion.Removes*`, `Conversion.KeepsItsParityIfAnOldMirrorIsUnreadable`, `BusyFile.ConversionGivesUpIfEachResyncOutlastsTheWriteHold` and
+**Tests.** `Conversion.Removes*`, `Conversion.KeepsItsParityIfAnOldMirrorIsUnreadable`, `TruncatedFile.ConversionGivesUpWithoutProgress` and
 `test_failed_conversion_keeps_the_old_mirrors_only`.
 
 **Cost.** The rollback reads the remaining mirrors. A command that is killed or loses its shard rolls nothing back, and can be repeated.

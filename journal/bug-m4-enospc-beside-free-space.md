@@ -14,3 +14,5 @@ resync and compaction, but not for that.
 also checks that the backlog ends after servers join. The earlier test passes with seeds 1 to 150. The run of journal 352 was not repeated on real processes.
 
 **Cost.** One more request before ENOSPC. The wait is still at most 60 s.
+
+**Accepted files without space for their redundancy**, in 2 of 16,000 runs on ff6ab01, did not recur in 27,000 runs on bf94b79, which has the fix of [L1](bug-l1-resync-fills-cluster.md).

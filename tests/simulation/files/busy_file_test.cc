@@ -73,21 +73,5 @@ SIMULATION_TEST_F(BusyFile, ConversionEndsAlthoughEachResyncTakesSeconds) {
   EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
 }
 
-SIMULATION_TEST_F(BusyFile, ConversionGivesUpIfEachResyncOutlastsTheWriteHold) {
-  write_shape.resync_buffer_bytes = 0;
-  co_await start_cluster({.meta_count = 1, .storage_count = 6});
-  const TestFile file = co_await put_file("file", 0, kThreeMirrors);
-  std::vector<std::unique_ptr<Client>> clients(5);
-  TaskGroup writers;
-  for (auto& writer : clients) writer = co_await connect_client();
-  for (const auto& writer : clients) writers.spawn(save_continuously(*writer, file.name));
-  co_await sleep_for(100ms);
-  for (const std::string& name : cluster->get_storage_names())
-    cluster->get_host(name).get_disk().set_conditions({.latency = {3s, 3100ms}});
-  const auto result = co_await with_timeout(90min, admin->convert_mirrors(file.id, kTwoMirrors));
-  CO_ASSERT_TRUE(result && result->has_error());
-  EXPECT_THAT(result->error().message, testing::HasSubstr("faster than resync"));
-}
-
 }  // namespace
 }  // namespace ridge

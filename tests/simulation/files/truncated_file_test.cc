@@ -47,6 +47,11 @@ class TruncatedFile : public FileCluster {
     }
   }
 
+  static Task<> resize_continuously(OpenFile& handle) {
+    for (uint64_t count = 0;; co_await sleep_for(500ms))
+      CO_ASSERT_OK(co_await handle.truncate(100 + ++count % 2));
+  }
+
   TestFile file;
 };
 
@@ -96,6 +101,16 @@ SIMULATION_TEST_F(TruncatedFile, FailedCloseLetsLaterContentsBeRetained) {
   CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
   co_await expect_restorable(handle);
+}
+
+// Each truncation looks like a new open to the command, so only its bound on holds without progress ends it.
+SIMULATION_TEST_F(TruncatedFile, ConversionGivesUpWithoutProgress) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 4});
+  file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await open_and_save());
+  TaskGroup writer;
+  writer.spawn(resize_continuously(handle));
+  EXPECT_ERROR(co_await admin->convert_mirrors(file.id, kParityPolicy), ErrorCode::kRefused);
 }
 
 }  // namespace
