@@ -230,7 +230,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                RelayRequest::kMethod,
                                                GetTargetLoadRequest::kMethod,
                                                AssignWriteSetRequest::kMethod,
-                                               GetSpaceActivityRequest::kMethod};
+                                               GetSpaceActivityRequest::kMethod,
+                                               StartRebalancingRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
   std::vector<std::pair<Address, Route>> services = {{map.targets[0].address, kNodeRoute},
