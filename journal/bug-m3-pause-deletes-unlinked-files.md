@@ -12,6 +12,9 @@ a new leader gets no report from a silent client.
 The first fix kept only the files that were unlinked before the silence. It also stored the end of the retention as a wall time. Simulation seed 10005620
 on bf94b79 showed that a clock that jumps back keeps the files for weeks. One that jumps ahead deleted them early. Leaders now count their run time, and store the rest every 30 minutes.
 
+A model that did not write the code then found that the closed files of Python's multiprocessing workers kept their space: they exit without closing their session, before
+a keep-alive omits the files. `ridge_close` now tells the shard, at one more round trip (`test_closed_files_are_freed_after_an_exit_without_handlers`).
+
 **Open.** An open of the last 9 s is not stored yet, so a failover before the expiry forgets it. Closing that gap needs a log write in each open (`known_issue_new_open_of_silent_client`).
 
 **Test.** `Sessions.UnlinkedFileOfASilentClientLivesForTheRetentionTime`, `ExpiredSessionKeepsItsOpenFilesThatAreUnlinkedLater`, `RetentionIgnoresTheWallClock`,

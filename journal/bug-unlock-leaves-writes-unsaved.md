@@ -9,6 +9,8 @@ with its `close`, or the counter was in a mapping and the lock ended with an unl
 
 **Fix.** The FLUSH saves the process's other files for any kind of lock. An unlock or downgrade of an exclusive lock first has the file's pages written back.
 
-**Test.** `test_close_of_a_lock_file_saves_the_writes_to_another_file` and `test_unlock_saves_mapped_stores`.
+An unlock also saves the other files that were written under a lock on its shard. Those writes kept the lock's fence, so a pause after the unlock discarded them.
+
+**Test.** `test_unlock_saves_the_writes_to_another_file`, `test_close_of_a_lock_file_saves_the_writes_to_another_file` and `test_unlock_saves_mapped_stores`.
 
 **Cost.** Each such unlock of a mapped file drops its pages and saves them. In one run on a loaded machine, a SQLite commit in WAL mode took 70 ms, and 12 ms on bf94b79.

@@ -17,6 +17,7 @@ namespace {
 
 // A larger read is split, so that the library never holds a second copy of a huge buffer.
 constexpr size_t kMaxReadPieceSize = 64 * kMiB;
+constexpr Duration kCloseReportTimeout = 200ms;
 constexpr int kSupportedOpenFlags =
     O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC | O_LARGEFILE;
 
@@ -78,7 +79,13 @@ Task<Status> stop_reporting(ridge_file& file) {
 
 Task<Status> close_handle(ridge_file& file) {
   const Status status = co_await file.handle->close();
+  const InodeId inode_id = file.handle->get_inode_id();
   file.handle.reset();
+  // A process can end without closing its session, as the workers of Python's multiprocessing do.
+  if (ShardCaller& caller = file.thread->get_client().get_shard_caller(); !caller.is_open(inode_id)) {
+    const ReportCloseRequest request{.inode_id = inode_id};
+    co_await with_timeout(kCloseReportTimeout, caller.call_read(get_shard_id(inode_id), request));
+  }
   co_return status;
 }
 

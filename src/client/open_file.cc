@@ -182,6 +182,10 @@ void OpenFile::set_lock_fences(std::vector<SessionFence> fences) {
   handle_->caller.credentials.lock_fences = std::move(fences);
 }
 
+bool OpenFile::has_lock_fence(SessionFence fence) const {
+  return std::ranges::count(handle_->caller.credentials.lock_fences, fence) > 0;
+}
+
 Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
   ShardCaller& caller = handle_->context.caller;
   if (caller.get_lock_fences().get_incarnation(get_inode_id()) != 0) co_return {};

@@ -56,6 +56,7 @@ class OpenFile {
   void set_writer_credentials(Credentials credentials);
   // Sets the Credentials::lock_fences of later changes.
   void set_lock_fences(std::vector<SessionFence> fences);
+  bool has_lock_fence(SessionFence fence) const;
   // Returns kIo if one of the locks is lost, unless this file has a fence of its own, which refuses the save.
   Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are

@@ -30,6 +30,18 @@ Task<> save_unflushed_handles(MountContext& context, uint64_t owner_id) {
   }
 }
 
+// Buffered writes keep the fence of a lock after its release, and the next owner must read them.
+Task<> save_fenced_handles(MountContext& context, SessionFence fence) {
+  std::vector<std::shared_ptr<FileHandle>> handles;
+  for (const auto& [owner_id, references] : context.unflushed_handles) {
+    for (const auto& [handle_id, reference] : references) {
+      if (auto handle = reference.lock(); handle && handle->file.has_lock_fence(fence))
+        handles.push_back(std::move(handle));
+    }
+  }
+  for (const auto& handle : handles) std::ignore = co_await handle->file.sync_without_report();
+}
+
 // The lock is released even if the save fails.
 Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
   const Status save_status = co_await finish_guarded_changes(context, file);
@@ -86,8 +98,10 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   if (lock.mode != LockMode::kExclusive &&
       context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
     co_await context.page_cache.write_back_pages(handle->leased_inode_id);
-  if (lock.mode == LockMode::kUnlocked)
+  if (lock.mode == LockMode::kUnlocked) {
+    co_await save_fenced_handles(context, request.get_namespace().get_lock_fence(file.get_inode_id()));
     co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
+  }
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
   const std::vector<pid_t> process_ids = list_fenced_processes(request, *handle, lock);
   for (bool is_retry = false;; is_retry = true) {

@@ -28,6 +28,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_get_incarnation);
+    service_.add_handler(this, &ShardService::handle_report_close);
     service_.add_handler(this, &ShardService::handle_confirm_incarnation);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
@@ -71,6 +72,13 @@ class ShardService final : public LeaderService {
       return EmptyReply{};
     };
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
+  }
+
+  Task<Result<EmptyReply>> handle_report_close(const Identity& identity, ReportCloseRequest request) {
+    const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
+    if (session != nullptr && session->key_id == identity.key_id)
+      get_lifetime().record_close(session->id, request.inode_id);
+    co_return EmptyReply{};
   }
 
   Task<Result<GetIncarnationReply>> handle_get_incarnation(const Identity& identity,

@@ -145,6 +145,17 @@ struct CloseSessionRequest {
   RequestHeader header;
 };
 
+// The session does not retain the file after its expiry, unless it opens or reports it again. The open itself
+// ends only with a SessionReport. Safe to retry.
+struct ReportCloseRequest {
+  static constexpr MethodId kMethod = 408;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+};
+
 struct GetIncarnationReply {
   uint64_t incarnation = 0;
 };

@@ -98,6 +98,11 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoin
   const auto [entry, is_new] = open_times_[session_id].try_emplace(inode_id, open_time);
   entry->second = std::max(entry->second, open_time);
   if (is_new) shard_.get_opens().insert_open(inode_id, session_id);
+  reported_closes_.erase_open(inode_id, session_id);
+}
+
+void InodeLifetime::record_close(SessionId session_id, InodeId inode_id) {
+  if (shard_.get_opens().has_open(inode_id, session_id)) reported_closes_.insert_open(inode_id, session_id);
 }
 
 LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId session_id,
@@ -147,6 +152,7 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     opens.erase_open(inode_id, session_id);
     // A mapping is read without requests. Only a session that has the file open can have buffered writes.
     if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);
+    reported_closes_.erase_open(inode_id, session_id);
     orphan_holders_.erase_open(inode_id, session_id);
     if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
     return true;
@@ -193,8 +199,10 @@ void InodeLifetime::store_open_files(Transaction& transaction, SessionId session
 void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_id) {
   absl::btree_set<InodeId> inode_ids;
   absl::btree_set<InodeId> open_orphan_ids;
-  for (const auto& [inode_id, open_time] : open_times_[session_id])
-    (orphan_ids_.contains(inode_id) ? open_orphan_ids : inode_ids).insert(inode_id);
+  for (const auto& [inode_id, open_time] : open_times_[session_id]) {
+    if (!reported_closes_.has_open(inode_id, session_id))
+      (orphan_ids_.contains(inode_id) ? open_orphan_ids : inode_ids).insert(inode_id);
+  }
   release_opens(session_id);
   std::vector<InodeId> retained_ids;
   for (const InodeId inode_id : open_orphan_ids | std::views::take(kMaxRetainedOrphanCount)) {

@@ -30,6 +30,8 @@ class InodeLifetime {
   Status register_session(RequestContext& context);
   // `open_time` is the latest time at which the open may take place.
   void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
+  // For a ReportCloseRequest.
+  void record_close(SessionId session_id, InodeId inode_id);
   // Call it outside any transaction.
   LeaderTimestamp handle_report(const Caller& caller, SessionId session_id, const SessionReport& report);
   // Call it before the session is closed.
@@ -67,7 +69,8 @@ class InodeLifetime {
   absl::btree_map<SessionId, TimePoint> retention_end_times_;
   absl::flat_hash_map<SessionId, std::vector<InodeId>> stored_open_ids_;  // As of store_open_files().
   Condition retention_added_;
-  OpenTable orphan_holders_;  // The opens that are stored in the records of the orphans.
+  OpenTable reported_closes_;  // The opens that an expired session does not retain.
+  OpenTable orphan_holders_;   // The opens that are stored in the records of the orphans.
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;

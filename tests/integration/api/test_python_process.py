@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from api_environment import PACKAGE_DIRECTORY, connect_file_system
-from harness import COMMAND_TIMEOUT_S
+from harness import COMMAND_TIMEOUT_S, wait_until
 
 PRELUDE = """
 import os, signal, sys, threading, ridgefs
@@ -68,3 +68,19 @@ def test_pipe_releases_mutable_buffer(start_cluster):
         fs.pipe("/file", buffer)
         buffer.clear()  # It raises BufferError while the buffer is exported.
     assert fs.size("/file") == 1 << 20
+
+
+@pytest.mark.slow
+def test_closed_files_are_freed_after_an_exit_without_handlers(start_cluster):
+    cluster = start_cluster(storage_count=2)
+    cluster.write_file("/read", b"contents")
+    program = """
+with fs.open("/read", "rb") as file:
+    file.read()
+with fs.open("/written", "wb") as file:
+    file.write(os.urandom(12 << 20))
+os._exit(0)
+"""
+    assert start_python(cluster, program).wait(COMMAND_TIMEOUT_S) == 0
+    cluster.run("rm", "ridge:/read", "ridge:/written")
+    wait_until(lambda: cluster.get_status()["file_count"] == 0, "the files are deleted", timeout_s=100)

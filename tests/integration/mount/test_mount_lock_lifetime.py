@@ -273,3 +273,13 @@ def test_unlock_saves_mapped_stores(directories: Directories, operation: int) ->
         mapping[:] = b"new"
         fcntl.lockf(descriptor, operation)
         assert (directories[1] / "data").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_unlock_saves_the_writes_to_another_file(directories: Directories, set_lock) -> None:
+    with (open_descriptor(directories[0] / "data", os.O_WRONLY | os.O_CREAT) as writer,
+          open_descriptor(directories[0] / "lock", os.O_RDWR | os.O_CREAT) as holder):
+        set_lock(holder, fcntl.LOCK_SH)
+        os.write(writer, b"new")
+        set_lock(holder, fcntl.LOCK_UN)
+        assert (directories[1] / "data").read_bytes() == b"new"
