@@ -1,12 +1,15 @@
 # One disk of an earlier restore leaves a restored group without a leader
 
-Found by a model that did not write the code. Open.
+Found by a model that did not write the code.
 
 - **Symptom.** An older backup is restored, and then a newer one that was made before the first restore. One node keeps its disk, against the procedure.
   It wins the election, the restored replicas delete themselves, and the group has no leader again.
 - **Cause.** A restored position has the backup's incarnation plus one, which is below that of any restore or override after the backup. So
   `Node::can_vote_for` and `RestartProof` prefer the old disk. `Node::receive_append` then deletes each conflicting replica, although the leader needs them for its quorum.
-- **Workaround.** Empty the directories of all metadata nodes, and restore again.
-- **Possible fix.** A restored replica votes for a log that is not restored only if no majority of restored replicas reports. This changes the election
-  rule and the vote floor, and a restored minority must still adopt the state of the others.
-- **Test.** `known_issue_old_disk_blocks_restored_majority`.
+- **Fix.** The upper bits of a restored index now identify the backup. A restored replica neither votes for a log with other bits nor takes it as its vote floor.
+  A majority of such logs still elects a leader by itself.
+- **Limit.** Two backups share those bits if their indexes are equal modulo 4,096.
+- **Failed attempt.** Refusing only logs that end below the restored index. The old disk had the longer log.
+- **Rejected.** Preferring a restored majority to every other log. An old image of a restored disk and a node that was restored late would then undo acknowledged changes.
+- **Test.** `Incarnations.RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore`.
+- **Cost.** None.

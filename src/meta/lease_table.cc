@@ -11,6 +11,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxLeaseCount = 131072;
+constexpr size_t kMaxUserKeyHolderCount = kMaxLeaseCount / 8;
 constexpr size_t kMaxClosedKeyCount = 4096;
 // A recalled key is not granted again for this many validity periods, so a busy file costs few recalls.
 constexpr int kGrantBackoffPeriodCount = 5;
@@ -56,20 +57,23 @@ bool LeaseTable::can_grant(LeaseKey key) const {
   return state == keys_.end() || get_time() >= state->second.next_grant_time;
 }
 
-std::shared_ptr<LeaseTable::Holder> LeaseTable::get_or_add_holder(HolderKey key) {
+std::shared_ptr<LeaseTable::Holder> LeaseTable::get_or_add_holder(HolderKey key, bool is_user_key) {
   if (const auto entry = holders_.find(key); entry != holders_.end()) {
     if (entry->second->id != 0) return entry->second;
     // Changes must still wait for the content leases of the removed holder.
     if (entry->second->is_stored) return nullptr;
   }
   if (closed_keys_.contains(key) || holders_.size() >= kMaxLeaseCount) return nullptr;
+  if (is_user_key && holder_counts_[key.second] >= kMaxUserKeyHolderCount) return nullptr;
+  holder_counts_[key.second] += size_t{!holders_.contains(key)};
   const auto holder = std::make_shared<Holder>(generate_secret_id(), key.first);
   return holders_[key] = holders_by_id_[holder->id] = holder;
 }
 
 std::optional<LeaseGrant> LeaseTable::grant_lease(RequestContext& context, LeaseKey key) {
   if (!can_grant(key)) return std::nullopt;
-  const std::shared_ptr<Holder> holder = get_or_add_holder({context.session_id, context.caller.key_id});
+  const std::shared_ptr<Holder> holder =
+      get_or_add_holder({context.session_id, context.caller.key_id}, context.caller.is_user_key);
   if (!holder) return std::nullopt;
   auto& leases = keys_[key].leases;
   auto* lease = std::ranges::find(leases, holder, &Lease::holder);
@@ -273,10 +277,11 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
 
 Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, RenewLeasesRequest request) {
   const HolderKey key{request.session_id, identity.key_id};
-  const std::shared_ptr<Holder> holder = get_or_add_holder(key);
+  const std::shared_ptr<Holder> holder = get_or_add_holder(key, identity.role == Role::kUser);
   if (!holder) {
-    co_return make_error(ErrorCode::kRefused, "session {} is closed, or the shard has {} lease holders",
-                         request.session_id, kMaxLeaseCount);
+    co_return make_error(ErrorCode::kRefused,
+                         "session {} is closed, or the shard has {} lease holders, or {} of this key",
+                         request.session_id, kMaxLeaseCount, kMaxUserKeyHolderCount);
   }
   Transaction& transaction = leadership_.begin_transaction();
   if (request.is_for_contents) {
@@ -333,6 +338,8 @@ void LeaseTable::expire_leases() {
     // An earlier removal would look like a failover to the client, which would then renew its leases.
     if (now - kLeaseLifetimePeriodCount * get_wait_period() >= std::max(holder.valid_until, stored_until))
       remove_holder(holder);
+    const uint64_t key_id = entry.first.second;
+    if (holder.id == 0 && --holder_counts_[key_id] == 0) holder_counts_.erase(key_id);
     return holder.id == 0;
   });
 }

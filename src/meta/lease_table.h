@@ -145,7 +145,7 @@ class LeaseTable {
 
   Duration get_wait_period() const;
   // Returns null if the session is closed or the table is full.
-  std::shared_ptr<Holder> get_or_add_holder(HolderKey key);
+  std::shared_ptr<Holder> get_or_add_holder(HolderKey key, bool is_user_key = false);
   LeaseGrant make_grant(const Holder& holder) const;
   void extend_validity(Transaction& transaction, Holder& holder);
   void send_recall(Holder& holder, LeaseKey key);
@@ -172,6 +172,7 @@ class LeaseTable {
 
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
+  absl::flat_hash_map<uint64_t, size_t> holder_counts_;  // Of `holders_`, by key id.
   // A cancelled request may run after its session was closed, and nobody would answer the recall of its
   // lease.
   absl::flat_hash_set<HolderKey> closed_keys_;

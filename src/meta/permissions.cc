@@ -94,6 +94,13 @@ Caller make_caller(const Identity& identity, const Credentials& asserted_credent
           .secret_generation = identity.secret_generation};
 }
 
+Identity make_capability_holder(const Caller& caller) {
+  Identity holder{.role = Role::kUser};
+  holder.key_id = caller.key_id;
+  holder.secret_generation = caller.secret_generation;
+  return holder;
+}
+
 bool is_privileged(const Caller& caller) {
   return caller.credentials.user_id == 0 || caller.credentials.is_prechecked;
 }

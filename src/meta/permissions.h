@@ -18,6 +18,8 @@ struct Caller {
 };
 
 Caller make_caller(const Identity& identity, const Credentials& asserted_credentials);
+// `caller` has a user key.
+Identity make_capability_holder(const Caller& caller);
 
 // True for root, and if the caller's kernel made the checks.
 bool is_privileged(const Caller& caller);

@@ -17,6 +17,8 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kMaxReadErrorTime = 60s;
+
 class MetaThread {
  public:
   MetaThread(const MetaNodeOptions& options, const MetaIdentity& identity, uint32_t thread_index,
@@ -226,12 +228,22 @@ bool is_disk_error(ErrorCode code) {
          code == ErrorCode::kBusy;
 }
 
+// A read error counts as damage only if it persists.
+Task<Status> verify_store(KeyValueStore& store) {
+  for (const TimePoint deadline = get_time() + kMaxReadErrorTime;; co_await sleep_for(1s)) {
+    const Status status = co_await store.verify_files();
+    if (!status.has_error_code(ErrorCode::kIo)) co_return status;
+    if (get_time() >= deadline) co_return Error{ErrorCode::kCorrupt, status.error().message};
+    spdlog::warn("cannot verify the store yet: {}", status.error().message);
+  }
+}
+
 Task<Result<std::unique_ptr<KeyValueStore>>> open_verified_store(const MetaNodeOptions& options,
                                                                  uint32_t thread_index,
                                                                  const StoreOpener& open_store,
                                                                  bool should_verify) {
   RIDGE_CO_ASSIGN(auto store, co_await open_thread_store(options, thread_index, open_store));
-  if (should_verify) RIDGE_CO_TRY(co_await store->verify_files());
+  if (should_verify) RIDGE_CO_TRY(co_await verify_store(*store));
   co_return store;
 }
 

@@ -55,7 +55,8 @@ struct InodeReply {
   // For a user key that opens the file for writing. With it, later changes of permissions do not refuse its
   // saves.
   uint64_t open_capability = 0;
-  uint64_t lookup_capability = 0;  // The same for an open with read access, and its reads.
+  uint64_t lookup_capability = 0;     // The same for an open with read access, and its reads.
+  uint64_t reference_capability = 0;  // For a user key's SessionReport.
 };
 
 // A read.

@@ -120,6 +120,8 @@ struct SessionReport {
   // `open_inode_ids` has every file that was opened before this moment and is still open.
   LeaderTimestamp complete_until;
   std::vector<InodeId> open_inode_ids;
+  // For a prefix of `open_inode_ids`. A user key needs one for each open that the leader does not know.
+  std::vector<uint64_t> reference_capabilities;
 };
 
 struct KeepAliveReply {

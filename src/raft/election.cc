@@ -37,6 +37,8 @@ bool Node::can_vote_for(Position candidate_position) const {
   // A backup replaces a group's history only if a majority was restored from it.
   if (is_restored_position(candidate_position) && !is_restored_position(log_.get_last_position()))
     return false;
+  // Such a leader would delete this replica, and so lose the quorum that elected it.
+  if (has_other_lineage(candidate_position, log_.get_last_position())) return false;
   return !restart_proof_ || candidate_position >= *restart_proof_->get_vote_floor();
 }
 

@@ -52,6 +52,7 @@ void Node::receive_handshake_reply(const Member& sender, Message message) {
   if (message.leader_id != MetaNodeId{} && message.leader_id != options_.self.id) {
     leader_report_tick_count_ = kLeaderReportTicks;
   }
+  if (has_other_lineage(message.position, log_.get_last_position())) message.position = {};
   restart_proof_->add_report(sender.id, {message.term, message.position, std::move(message.configurations)});
   advance_restart_proof();
 }

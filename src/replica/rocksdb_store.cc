@@ -273,7 +273,7 @@ class RocksDbStore final : public KeyValueStore {
   Task<Status> verify_files() override {
     return snapshot_threads_.run([database = database_]() -> Status {
       const rocksdb::Status status = database->VerifyChecksum();
-      if (status.ok()) return {};
+      if (Status result = convert_status(status); !result.has_error_code(ErrorCode::kCorrupt)) return result;
       return make_error(ErrorCode::kCorrupt, "the metadata store {} is damaged: {}", database->GetName(),
                         status.ToString());
     });

@@ -71,7 +71,7 @@ class KeyValueStore {
   virtual Task<Status> flush() = 0;
   // Tries to free the disk space of the erased keys, which may rewrite the whole store.
   virtual Task<> reclaim_space() { co_return; }
-  // Reads all stored blocks. Fails with kCorrupt if one is damaged or unreadable.
+  // Reads all stored blocks. Fails with kCorrupt if one is damaged, and with kIo if one is unreadable.
   virtual Task<Status> verify_files() = 0;
   // Returns the first error of a background write or compaction. After one, the store must be reopened.
   virtual Status get_background_status() const = 0;

@@ -21,20 +21,29 @@ void LoadRegistry::advance_period() {
   if (period_count == 0) return;
   period_start_time_ += period_count * kPeriod;
   previous_period_start_time_ = period_start_time_ - kPeriod;
+  created_row_counts_.clear();
   for (auto& table : tables_) {
     absl::erase_if(table,
                    [](const auto& entry) { return get_time() > entry.second.report_time + kRowLifetime; });
     for (auto& [name, row] : table) {
       row.previous_period = period_count == 1 ? row.current_period : Load();
       row.current_period = {};
+      if (row.creator_id) ++created_row_counts_[*row.creator_id];
     }
   }
 }
 
-void LoadRegistry::add_load(LoadDimension dimension, std::string_view name, const Load& load) {
+void LoadRegistry::add_load(const Identity& caller, LoadDimension dimension, std::string_view name,
+                            const Load& load) {
   auto& table = tables_[to_integer(dimension)];
   std::string key(name.substr(0, kMaxLoadNameLength));
   if (table.size() >= kMaxRowCount - 1 && !table.contains(key)) key.clear();
+  if (caller.role == Role::kUser && !table.contains(key)) {
+    if (created_row_counts_[caller.user_id]++ < kMaxUserRowCount)
+      table[key].creator_id = caller.user_id;
+    else
+      key.clear();
+  }
   Row& row = table[key];
   row.total += load;
   row.current_period += load;
@@ -48,10 +57,10 @@ Task<Result<EmptyReply>> LoadRegistry::add_report(const Identity& caller, Report
   }
   advance_period();
   for (const auto& [owner, load] : request.entries) {
-    add_load(LoadDimension::kClient, request.client_name, load);
-    add_load(LoadDimension::kUser,
+    add_load(caller, LoadDimension::kClient, request.client_name, load);
+    add_load(caller, LoadDimension::kUser,
              std::to_string(caller.role == Role::kUser ? caller.user_id : owner.user_id), load);
-    if (!owner.job_id.empty()) add_load(LoadDimension::kJob, owner.job_id, load);
+    if (!owner.job_id.empty()) add_load(caller, LoadDimension::kJob, owner.job_id, load);
   }
   co_return EmptyReply();
 }

@@ -11,7 +11,8 @@ namespace ridge {
 // Sums the clients' load reports by client, user and job. It is not stored, so a failover resets it.
 class LoadRegistry {
  public:
-  static constexpr size_t kMaxRowCount = 16384;  // Of one dimension.
+  static constexpr size_t kMaxRowCount = 16384;                 // Of one dimension.
+  static constexpr size_t kMaxUserRowCount = kMaxRowCount / 4;  // Created by the user keys of one uid.
 
   Task<Result<EmptyReply>> add_report(const Identity& caller, ReportLoadRequest request);
   Task<Result<GetLoadRequest::Reply>> get_load(const Identity& caller, GetLoadRequest request);
@@ -22,12 +23,14 @@ class LoadRegistry {
     Load current_period;
     Load previous_period;
     TimePoint report_time;
+    std::optional<uint32_t> creator_id;  // The uid, if a user key created the row.
   };
 
   void advance_period();
-  void add_load(LoadDimension dimension, std::string_view name, const Load& load);
+  void add_load(const Identity& caller, LoadDimension dimension, std::string_view name, const Load& load);
 
   std::array<absl::btree_map<std::string, Row>, kLoadDimensionNames.size()> tables_;
+  absl::btree_map<uint32_t, size_t> created_row_counts_;  // By Row::creator_id.
   TimePoint period_start_time_ = get_time();
   TimePoint previous_period_start_time_ = period_start_time_;
 };

@@ -38,7 +38,8 @@ void CapabilityAuthority::add_ciphers(uint32_t secret_generation, const Secret& 
   ciphers_.push_back({secret_generation, create_cipher(compute_hmac(secret, "ridge read capability", {})),
                       create_cipher(compute_hmac(secret, "ridge write capability", {})),
                       create_cipher(compute_hmac(secret, "ridge open capability", {})),
-                      create_cipher(compute_hmac(secret, "ridge lookup capability", {}))});
+                      create_cipher(compute_hmac(secret, "ridge lookup capability", {})),
+                      create_cipher(compute_hmac(secret, "ridge reference capability", {}))});
 }
 
 // The message is always exactly one block, for which CBC-MAC is one encryption.
@@ -67,6 +68,10 @@ uint64_t CapabilityAuthority::issue_write_capability(const Identity& holder, Gra
 
 uint64_t CapabilityAuthority::issue_open_capability(const Identity& holder, InodeId inode_id) const {
   return compute_mac(holder, &Ciphers::open_cipher, to_integer(inode_id));
+}
+
+uint64_t CapabilityAuthority::issue_reference_capability(const Identity& holder, InodeId inode_id) const {
+  return compute_mac(holder, &Ciphers::reference_cipher, to_integer(inode_id));
 }
 
 uint64_t CapabilityAuthority::issue_lookup_capability(const Identity& holder, InodeId inode_id) const {

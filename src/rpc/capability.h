@@ -26,6 +26,8 @@ class CapabilityAuthority {
   uint64_t issue_open_capability(const Identity& holder, InodeId inode_id) const;
   // It proves to a shard that the holder has looked up the file with read access.
   uint64_t issue_lookup_capability(const Identity& holder, InodeId inode_id) const;
+  // It proves to a shard that the holder has reached the file, and so may keep it open.
+  uint64_t issue_reference_capability(const Identity& holder, InodeId inode_id) const;
 
   // These return kPermissionDenied.
   Status verify_read_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
@@ -40,6 +42,7 @@ class CapabilityAuthority {
     Cipher write_cipher;
     Cipher open_cipher;
     Cipher lookup_cipher;
+    Cipher reference_cipher;
   };
 
   void add_ciphers(uint32_t secret_generation, const Secret& secret);

@@ -61,6 +61,8 @@ void ShardCaller::record_capabilities(const InodeReply& reply) {
   const InodeId inode_id = reply.attributes.inode_id;
   if (reply.open_capability != 0) open_capabilities_[inode_id].open_capability = reply.open_capability;
   if (reply.lookup_capability != 0) open_capabilities_[inode_id].lookup_capability = reply.lookup_capability;
+  if (reply.reference_capability != 0)
+    open_capabilities_[inode_id].reference_capability = reply.reference_capability;
 }
 
 void ShardCaller::add_capabilities(InodeId inode_id, RequestHeader& header) const {
@@ -159,6 +161,10 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
   for (auto open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
        open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
     report.open_inode_ids.push_back(open->first);
+    if (const auto entry = open_capabilities_.find(open->first); entry != open_capabilities_.end()) {
+      report.reference_capabilities.resize(report.open_inode_ids.size());
+      report.reference_capabilities.back() = entry->second.reference_capability;
+    }
   }
   return report;
 }

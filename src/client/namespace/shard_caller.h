@@ -121,6 +121,7 @@ class ShardCaller {
   struct FileCapabilities {
     uint64_t open_capability = 0;
     uint64_t lookup_capability = 0;
+    uint64_t reference_capability = 0;
   };
 
   // Those of ShardSession when a report was made.

@@ -33,6 +33,14 @@ struct OpenFileListRecord {
 
 std::string make_orphan_key(InodeId inode_id) { return make_key(KeyPrefix::kOrphan, inode_id); }
 
+bool has_reference_capability(const Shard& shard, const Caller& caller, const SessionReport& report,
+                              size_t index) {
+  return index < report.reference_capabilities.size() &&
+         report.reference_capabilities[index] ==
+             shard.get_capabilities().issue_reference_capability(make_capability_holder(caller),
+                                                                 report.open_inode_ids[index]);
+}
+
 }  // namespace
 
 InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks)
@@ -127,7 +135,11 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
   const TimePoint end_time =
       is_of_this_term ? TimePoint(std::min(complete_until.time, now.time)) : TimePoint::min();
   std::vector<InodeId> long_open_ids;
-  for (const InodeId inode_id : report.open_inode_ids) {
+  for (size_t index = 0; index < report.open_inode_ids.size(); ++index) {
+    const InodeId inode_id = report.open_inode_ids[index];
+    if (caller.is_user_key && !shard_.get_opens().has_open(inode_id, session_id) &&
+        !has_reference_capability(shard_, caller, report, index))
+      continue;
     // Opens under leases are not refused, so a correct client can be somewhat above the limit.
     if (open_times_[session_id].size() >= 2 * kMaxOpenFileCount) continue;
     record_open(session_id, inode_id, end_time);
@@ -137,6 +149,10 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
       store_orphan(*BackgroundTransaction(leadership), inode_id);
     }
   }
+  // Otherwise a user key could keep every unlinked file, by never completing its report to a new leader.
+  if (!is_of_this_term && caller.is_user_key &&
+      get_time() - start_time_ > shard_.get_options().orphan_retention)
+    release_opens_before(session_id, end_time);
   if (!is_of_this_term) return now;
   release_opens_before(session_id, end_time);
   update_open_files(session_id, std::move(long_open_ids));

@@ -63,6 +63,7 @@ class InodeLifetime {
   Shard& shard_;
   FileStore& files_;
   FileLocks& file_locks_;
+  TimePoint start_time_ = get_time();
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;
   absl::btree_set<SessionId> unreported_session_ids_;  // They may have opened files in earlier terms.
   // Until when each expired session keeps its opens.

@@ -63,11 +63,10 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
   if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
-  if (context.caller.is_user_key && open.access != 0) {
-    Identity holder{.role = Role::kUser};
-    holder.key_id = context.caller.key_id;
-    holder.secret_generation = context.caller.secret_generation;
+  if (context.caller.is_user_key) {
+    const Identity holder = make_capability_holder(context.caller);
     const CapabilityAuthority& capabilities = services.shard.get_capabilities();
+    reply.reference_capability = capabilities.issue_reference_capability(holder, inode.id);
     if (open.should_keep_open && (open.access & kWriteAccess) != 0)
       reply.open_capability = capabilities.issue_open_capability(holder, inode.id);
     if ((open.access & kReadAccess) != 0)

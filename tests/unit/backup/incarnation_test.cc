@@ -260,7 +260,7 @@ SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLoses) {
   co_await expect_names_on_all_nodes("/created", "/discarded");
 }
 
-SIMULATION_TEST_F(Incarnations, DISABLED_RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore) {
+SIMULATION_TEST_F(Incarnations, RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore) {
   co_await start_cluster();
   co_await back_up("/backups/1");
   CO_ASSERT_OK(co_await put_file("/created", "/created"));

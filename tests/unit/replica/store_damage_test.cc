@@ -255,6 +255,24 @@ TEST_F(StoreDamageTest, ReadErrorsNeverGiveWrongResults) {
   EXPECT_GT(failure_count_, 5);
 }
 
+TEST_F(StoreDamageTest, AReadErrorDuringVerificationIsNoDamage) {
+  restore_original_files();
+  ASSERT_TRUE(open_store());
+  file_system_->remaining_read_count = 0;
+  EXPECT_ERROR(runtime_.run(store_->verify_files()), ErrorCode::kIo);
+  EXPECT_OK(runtime_.run(store_->verify_files()));
+}
+
+TEST_F(StoreDamageTest, AReadErrorDuringTheOpenIsNoDamage) {
+  for (int read_index = 0; file_system_->remaining_read_count < 0; ++read_index) {
+    restore_original_files();
+    file_system_->remaining_read_count = read_index;
+    Status status = open_store();
+    if (status) status = runtime_.run(store_->verify_files());
+    EXPECT_FALSE(status.has_error_code(ErrorCode::kCorrupt)) << read_index << ": " << status.error().message;
+  }
+}
+
 TEST_F(StoreDamageTest, WriteErrorsFailTheFlushAndKeepTheStore) {
   const Model original_model = model_;
   int failed_flush_count = 0;

@@ -69,6 +69,46 @@ SIMULATION_TEST_F(UserKey, ReadsABlobOnlyWithItsOwnCapabilityForThatBlob) {
   EXPECT_OK(co_await read_blob(*admin, 0));
 }
 
+SIMULATION_TEST_F(UserKey, CannotKeepAFileThatItNeverOpened) {
+  CO_ASSERT_OK(co_await start());
+  const KeepAliveRequest request{SessionId{77}, {{.shard_id = kShard, .open_inode_ids = {private_id}}}};
+  ClusterConnection& connection = other_user->get_connection();
+  for (const Address& address : get_replica_addresses(*connection.get_map(), kShard))
+    CO_ASSERT_OK(co_await connection.call_node(address, kSessionRoute, request));
+  CO_ASSERT_OK(co_await owner->get_namespace().unlink({}, kRootInode, private_link.name));
+  co_await sleep_for(20s);
+  EXPECT_ERROR(co_await get_private_layout(*admin), ErrorCode::kStaleHandle);
+}
+
+SIMULATION_TEST_F(UserKey, KeepsItsOpenFileAcrossAFailover) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(OpenFile file, co_await owner->open_file({}, private_link, O_RDONLY));
+  for (const std::string& name : std::vector(cluster.get_meta_names())) {
+    get_simulator().get_host(name).kill();
+    cluster.start_node(name);
+  }
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, private_link.name));
+  co_await sleep_for(40s);
+  CO_ASSERT_ASSIGN(const ByteChain data, co_await file.read(0, 100));
+  EXPECT_EQ(data.to_string(), kPrivateText);
+}
+
+SIMULATION_TEST_F(UserKey, CannotFillTheTableOfLeaseHolders) {
+  CO_ASSERT_OK(co_await start());
+  uint64_t session_count = 0;
+  for (bool is_refused = false; !is_refused;) {
+    CO_ASSERT_TRUE(session_count < 200'000);
+    std::vector<Task<Result<LeaseGrant>>> calls;
+    while (calls.size() < 2048)
+      calls.push_back(
+          other_user->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
+    for (const Result<LeaseGrant>& grant : co_await when_all(std::move(calls)))
+      is_refused |= grant.has_error_code(ErrorCode::kRefused);
+  }
+  EXPECT_OK(
+      co_await owner->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
+}
+
 SIMULATION_TEST_F(UserKey, StoresBlobsOnlyUnderItsOwnGrants) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_ASSIGN(const auto own_grant,
