@@ -146,13 +146,16 @@ void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> b
   if (!blobs.empty()) leadership.mark_transaction_as_write();
 }
 
+bool FileState::is_blob_retained(BlobId blob_id) const {
+  return changes.get_state().newer_blob_retention > 0s &&
+         get_grant_id(blob_id) <= make_grant_id(shard.get_id(), totals.get().restored_grant_sequence);
+}
+
 void FileState::drop_blobs(Transaction& transaction, uint64_t change_sequence, bool is_automatic) {
-  const bool should_retain = is_automatic && changes.get_state().newer_blob_retention > 0s;
-  const GrantId last_retained_id = make_grant_id(shard.get_id(), totals.get().restored_grant_sequence);
   std::vector<BlobId> retained_ids;
   for (DroppedBlob& blob : chunks.take_dropped_blobs()) {
     blob.change_sequence = change_sequence;
-    if (should_retain && get_grant_id(blob.blob_id) <= last_retained_id)
+    if (is_automatic && is_blob_retained(blob.blob_id))
       retained_ids.push_back(blob.blob_id);
     else
       deletions.push(blob);

@@ -49,6 +49,8 @@ struct FileState {
   // overwrote their bytes, so another backup may need them: during the retention after a restore they are
   // left to garbage collection.
   void drop_blobs(Transaction& transaction, uint64_t change_sequence, bool is_automatic);
+  // True if the blob is from before a restore or override, and a move would not free its space yet.
+  bool is_blob_retained(BlobId blob_id) const;
   void flush(Transaction& transaction);
 
   Shard& shard;

@@ -95,6 +95,10 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
             move_chunk({.inode_id = file.inode.id, .index = chunk.index, .is_pausable = true}, 0, progress));
         continue;
       }
+      const auto keeps_space = [&](const BlobRef& blob) {
+        return blob.target_id == request.target_id && state_.is_blob_retained(blob.blob_id);
+      };
+      if (has_blob(snapshot->chunk, keeps_space)) continue;
       ChunkAssignment task{file.inode.id, chunk.index, scope, false, request.excluded_target_ids};
       const uint64_t byte_count = plan_move(*snapshot, request.target_id, destinations,
                                             state_.shard.get_map(), task.excluded_target_ids);

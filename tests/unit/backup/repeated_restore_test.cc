@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "cluster/rebalancing.h"
 #include "meta/change_log/page_store.h"
 #include "unit/backup/restore_fixture.h"
 
@@ -150,6 +151,23 @@ SIMULATION_TEST_F(RepeatedRestore, AcknowledgedPageHasTwoCopiesAlthoughPutsFail)
       cluster.get_host(name).get_disk().set_conditions({});
     co_await sleep_for(10s);
   }
+}
+
+// A retained blob still counts on its source, so each pass would move further blobs away.
+SIMULATION_TEST_F(RepeatedRestore, RebalancingMovesNoBlobUntilItsRetentionEnds) {
+  co_await back_up_new_files();
+  co_await back_up("/backups/2");
+  co_await restore({.backup_path = "/backups/2", .newer_blob_retention = 20min});
+  cluster.start_node("storage-4");
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  co_await sleep_for(10min);
+  CO_ASSERT_OK(co_await rebalance_targets(cluster.get_connection()));
+  CO_ASSERT_ASSIGN(ShardStatus status, co_await get_file_status(cluster.get_connection()));
+  EXPECT_EQ(status.statistics.repaired_bytes, 0);
+  co_await sleep_for(20min);
+  CO_ASSERT_OK(co_await rebalance_targets(cluster.get_connection()));
+  CO_ASSERT_ASSIGN(status, co_await get_file_status(cluster.get_connection()));
+  EXPECT_GT(status.statistics.repaired_bytes, 0);
 }
 
 }  // namespace
