@@ -13,3 +13,5 @@ thread reads that time from the kernel. The inode's lock would show the same, bu
 **Test.** `test_change_of_times_does_not_lower_the_kernel_size`. The finder's script lost 0 of 138,451 stores, against 5 of 64,953 and 103 SIGBUS before.
 
 **Cost.** One or two more local lookups around `chmod`, `chown` and `utimensat` of an open file. In that script, the other mount made 483 appends in 20 s instead of 1,218, in one run each on a shared machine.
+
+[`ForcedSizeTracker`](bug-link-lowers-kernel-size.md) has since replaced this mechanism, and covers the other replies of this kind.

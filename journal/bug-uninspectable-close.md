@@ -13,4 +13,4 @@ Found by a model that did not write the code, on a mount without CAP_SYS_PTRACE.
 **Test.** The tests with `uninspectable` in their names, in `test_mount_failure_reports.py`.
 
 The same model saw that the event loop reads `/proc/TID/stat` during an `execve`, which on older kernels should wait for that call.
-It reads `/proc/TID/status` now. Linux 7.3 did not hang, so this has no test.
+See [its entry](bug-event-loop-reads-stat-during-execve.md).

@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include "fuse/linux_capabilities.h"
 #include "fuse/operations.h"
 #include "fuse/queries.h"
 #include "fuse/system_call.h"
@@ -13,11 +14,11 @@ constexpr uint64_t kStatfsBlockSize = 4096;
 // df(1) gets the last known figures if the root group does not answer in this time.
 constexpr Duration kMapRefreshTimeout = 2s;
 
-void reply_with_attributes(Request& request, const Attributes& attributes) {
+bool reply_with_attributes(Request& request, const Attributes& attributes) {
   request.get_context().refresher.record_reported_size(attributes);
   request.get_context().special_inodes.update_attributes(attributes);
   const struct stat status = to_stat(attributes);
-  request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
+  return request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
 }
 
 // False also if the mount may not inspect the thread.
@@ -27,7 +28,7 @@ Task<bool> is_descriptor_stat(pid_t thread_id) {
   co_return (call.arguments[call.number == SYS_statx ? 2 : 3] & AT_EMPTY_PATH) != 0;
 }
 
-Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_id) {
   const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
@@ -40,16 +41,21 @@ Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bo
   }
   RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
   co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
+  co_return reply.attributes;
+}
+
+Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+  RIDGE_CO_ASSIGN(Attributes result, co_await fetch_saved_attributes(request, inode_id));
   InodeRefresher& refresher = request.get_context().refresher;
-  if (!is_inode_locked && reply.attributes.type == FileType::kRegular) {
-    Attributes attributes = reply.attributes;
+  if (!is_inode_locked && result.type == FileType::kRegular) {
+    Attributes attributes = result;
     request.get_client().apply_buffered_writes(attributes);
     co_await refresher.prepare_stat_reply(inode_id, attributes.size);
   }
   if (!refresher.is_refresh_thread(request.get_thread_id()))
     co_await refresher.wait_for_repeated_refresh(inode_id);
-  request.get_client().apply_buffered_writes(reply.attributes);
-  co_return reply.attributes;
+  request.get_client().apply_buffered_writes(result);
+  co_return result;
 }
 
 // Returns the attributes for the permission checks of a refresh, which must not depend on other shards.
@@ -75,6 +81,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(fuse_reply_attr, &status, kCacheTimeoutS);
     co_return {};
   }
+  context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
+  if (is_inode_locked) context.page_cache.get_forced_sizes().record_locked_request(inode_id);
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
@@ -115,19 +123,15 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
   if ((change.modification_time || has_set_id_bits) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
-  const InodeRefresher::ResizeScope scope(context.refresher, inode_id, change.size.has_value());
-  RIDGE_CO_ASSIGN(Attributes attributes, co_await change_attributes(request, inode_id, change));
-  // The kernel always takes this reply's size, which must include the saves that were acknowledged meanwhile.
-  if (scope.has_deferred_refresh()) {
-    if (const auto current = co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true))
-      attributes = *current;
+  ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
+  if (attributes.type == FileType::kRegular) {
+    co_await reply_with_forced_size(
+        request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
+        attributes);
+  } else {
+    reply_with_attributes(request, attributes);
   }
-  if (change.size) {
-    co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
-  } else if (request.ignore_interrupts()) {
-    attributes = co_await context.page_cache.prepare_setattr_reply(attributes);
-  }
-  reply_with_attributes(request, attributes);
   co_return {};
 }
 
@@ -150,9 +154,12 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
   const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
   const auto tracking = context.page_cache.track_truncation(inode_id);
   context.refresher.record_resize(inode_id);
+  change.should_clear_set_id_bits =
+      request.is_from_root() && lacks_set_id_capability(request.get_thread_id());
   RIDGE_CO_ASSIGN(const bool may_be_rollback,
                   co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
   if (!may_be_rollback) co_return co_await handle_setattr(request, inode_id, change);
+  ForcedSizeTracker::Scope reply_scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true));
   // The kernel ignores the result of a rollback.
@@ -162,7 +169,7 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
         "inode {} has size {}, and is not truncated to its cached size {} after a failed write", inode_id,
         attributes.size, *change.size);
   }
-  reply_with_attributes(request, attributes);
+  co_await reply_with_forced_size(request, reply_scope, ForcedReplyKind::kTruncation, attributes);
   co_return {};
 }
 
@@ -215,9 +222,12 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
   request.mark_as_repeatable();
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
+    Credentials credentials = request.get_credentials();
+    // A query can reach inodes that the kernel has not checked.
+    credentials.has_prechecked_groups = false;
     std::string reply;
-    RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
-        request.get_credentials(), inode_id, std::move(name), reply)));
+    RIDGE_CO_TRY(co_await request.run_until_interrupted(
+        request.get_context().queries.answer_query(credentials, inode_id, std::move(name), reply)));
     reply_with_xattr_bytes(request, reply, capacity);
     co_return {};
   }
@@ -249,6 +259,41 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
 }
 
 }  // namespace
+
+Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
+                              Attributes attributes) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = attributes.inode_id;
+  if (kind != ForcedReplyKind::kTruncation) co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  while (true) {
+    if (kind == ForcedReplyKind::kTruncation) {
+      co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
+    } else {
+      co_await context.page_cache.prepare_forced_size_reply(inode_id, attributes.size);
+    }
+    if (!context.page_cache.is_open(inode_id) || !scope.may_be_outdated(attributes.size)) break;
+    const uint64_t max_known_size = scope.begin_refetch();
+    if (const Result<Attributes> current = co_await fetch_saved_attributes(request, inode_id)) {
+      attributes = *current;
+      context.client.apply_buffered_writes(attributes);
+    } else {
+      // The change has succeeded. A size that is too large discards no page.
+      attributes.size = std::max(attributes.size, max_known_size);
+    }
+  }
+  ForcedSizeTracker& tracker = context.page_cache.get_forced_sizes();
+  tracker.add_marker(attributes);
+  bool is_delivered = false;
+  if (kind == ForcedReplyKind::kLink) {
+    context.refresher.record_reported_size(attributes);
+    const fuse_entry_param entry = to_entry(attributes);
+    is_delivered = request.reply(fuse_reply_entry, &entry);
+  } else {
+    is_delivered = reply_with_attributes(request, attributes);
+  }
+  if (is_delivered)
+    tracker.record_forced_reply(inode_id, attributes.size, request.get_thread_id(), attributes.access_time);
+}
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {

@@ -1,6 +1,7 @@
 #include <linux/falloc.h>
 
 #include "fuse/caller_memory.h"
+#include "fuse/linux_capabilities.h"
 #include "fuse/operations.h"
 #include "fuse/session.h"
 #include "fuse/system_call.h"
@@ -46,21 +47,6 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
     co_return {};
   }
   co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner != 0);
-  co_return {};
-}
-
-// The commit clears the bits that this mount does not know of.
-Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
-  if (request.is_from_root()) co_return {};
-  const Credentials credentials = request.get_credentials();
-  file.set_writer_credentials(credentials);
-  const Attributes attributes = file.get_cached_attributes();
-  if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) co_return {};
-  if (remove_set_id_bits(attributes.mode, credentials.is_group_member(attributes.group_id)) ==
-      attributes.mode)
-    co_return {};
-  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
-      credentials, attributes.inode_id, {.is_open_for_writing = true, .should_clear_set_id_bits = true}));
   co_return {};
 }
 
@@ -226,6 +212,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
   record_copy(request, destination_id);
+  request.get_context().page_cache.get_forced_sizes().record_locked_request(
+      destination_handle->leased_inode_id);
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
@@ -375,6 +363,23 @@ Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset,
 }
 
 }  // namespace
+
+// The commit clears the bits that this mount does not know of.
+Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
+  if (request.is_from_root() && ((file.get_cached_attributes().mode & (S_ISUID | S_ISGID)) == 0 ||
+                                 !lacks_set_id_capability(request.get_thread_id())))
+    co_return {};
+  const Credentials credentials = request.get_credentials();
+  file.set_writer_credentials(credentials);
+  const Attributes attributes = file.get_cached_attributes();
+  if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) co_return {};
+  if (remove_set_id_bits(attributes.mode, credentials.is_group_member(attributes.group_id)) ==
+      attributes.mode)
+    co_return {};
+  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
+      credentials, attributes.inode_id, {.is_open_for_writing = true, .should_clear_set_id_bits = true}));
+  co_return {};
+}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,

@@ -166,8 +166,7 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
       if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
     }
-    if (const auto entry = resizes_.find(inode_id);
-        is_deferred && entry != resizes_.end() && entry->second.size_lock_count > 0) {
+    if (const auto entry = resizes_.find(inode_id); is_deferred && entry != resizes_.end()) {
       entry->second.has_deferred_refresh = true;
       break;
     }
@@ -229,14 +228,12 @@ Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
   co_await with_timeout(kReattachTimeout, look_up_path(threads_, mount_point_ + *path));
 }
 
-InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id, bool is_size_locked)
-    : refresher_(refresher), inode_id_(inode_id), is_size_locked_(is_size_locked) {
-  if (is_size_locked_) ++refresher_.resizes_[inode_id_].size_lock_count;
+InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
+    : refresher_(refresher), inode_id_(inode_id) {
   ++refresher_.resizes_[inode_id_].scope_count;
 }
 
 InodeRefresher::ResizeScope::~ResizeScope() {
-  if (is_size_locked_) --refresher_.resizes_.at(inode_id_).size_lock_count;
   if (--refresher_.resizes_.at(inode_id_).scope_count > 0) return;
   if (refresher_.resizes_.extract(inode_id_).mapped().has_deferred_refresh) {
     refresher_.tasks_.spawn(refresher_.refresh_inode(inode_id_));

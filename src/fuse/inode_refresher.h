@@ -30,21 +30,18 @@ class InodeRefresher {
   // Not 0, which is the id of all threads of other PID namespaces.
   static constexpr pid_t kNoThreadId = -1;
 
-  // Spans a setattr, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
+  // Spans a truncate, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
   // and the request may be waiting for a mount that is in the same state. So a refresh returns early, and is
-  // repeated when the scope ends. Without `is_size_locked`, as for a setattr that has no size, it is only
-  // repeated.
+  // repeated when the scope ends.
   class ResizeScope {
    public:
-    ResizeScope(InodeRefresher& refresher, InodeId inode_id, bool is_size_locked = true);
+    ResizeScope(InodeRefresher& refresher, InodeId inode_id);
     ResizeScope(const ResizeScope&) = delete;
     ~ResizeScope();
-    bool has_deferred_refresh() const { return refresher_.resizes_.at(inode_id_).has_deferred_refresh; }
 
    private:
     InodeRefresher& refresher_;
     const InodeId inode_id_;
-    const bool is_size_locked_;
   };
 
   // The FUSE session must end before `threads` is destroyed, because a thread may be waiting for a reply.
@@ -144,7 +141,6 @@ class InodeRefresher {
 
   struct Resize {
     uint32_t scope_count = 0;
-    uint32_t size_lock_count = 0;
     bool has_deferred_refresh = false;
   };
 

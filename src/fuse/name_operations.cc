@@ -59,6 +59,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
   co_await context.client.wait_for_concurrent_commit(attributes);
   context.client.apply_buffered_writes(attributes);
+  context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
   co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
   context.refresher.record_reported_size(attributes);
   const fuse_entry_param entry = to_entry(attributes);
@@ -231,9 +232,17 @@ Task<Status> handle_symlink(Request& request, Link link, std::string target) {
 }
 
 Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
-  co_return co_await reply_with_entry(request, link.name,
-                                      co_await request.get_namespace().link(
-                                          request.get_credentials(), inode_id, link.directory_id, link.name));
+  MountContext& context = request.get_context();
+  ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await request.get_namespace().link(request.get_credentials(), inode_id,
+                                                                          link.directory_id, link.name));
+  if (reply.attributes.type != FileType::kRegular)
+    co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  context.directory_nodes.remove_link({request.get_node_id(), link.name});
+  co_await context.client.wait_for_concurrent_commit(reply.attributes);
+  context.client.apply_buffered_writes(reply.attributes);
+  co_await reply_with_forced_size(request, scope, ForcedReplyKind::kLink, reply.attributes);
+  co_return {};
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {

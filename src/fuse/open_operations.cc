@@ -118,6 +118,8 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
+  // The truncation has cleared them for other users.
+  if (is_truncating && request.is_from_root()) RIDGE_CO_TRY(co_await clear_set_id_bits(request, file));
   RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
@@ -126,7 +128,11 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     co_await context.refresher.refresh_inode(inode_id);
   }
   if (is_truncating) {
+    // A refresh since the truncation has also updated the attributes that the lease compares.
+    lease.has_changed |= file.get_cached_attributes().size != 0;
     context.refresher.record_truncating_open(inode_id);
+    context.page_cache.get_forced_sizes().record_forced_reply(inode_id, 0, request.get_thread_id(),
+                                                              std::nullopt);
   }
   register_file(request, std::move(file), lease, info);
   finish_open(context, info.fh, request.reply(fuse_reply_open, &info), lease.has_changed && is_truncating);
@@ -134,8 +140,17 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
 }
 
 Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_t mode) {
-  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
-                                                                  flags | O_CREAT, mode & ALLPERMS);
+  Client& client = request.get_client();
+  Credentials credentials = request.get_credentials();
+  // The kernel has checked the directory, but not a file that another client has created since the lookup.
+  const bool has_prechecked_groups = std::exchange(credentials.has_prechecked_groups, false);
+  Result<OpenFile> file = co_await client.open_file(credentials, link, flags | O_CREAT, mode & ALLPERMS);
+  if (has_prechecked_groups && file.has_error_code(ErrorCode::kPermissionDenied)) {
+    credentials.has_prechecked_groups = true;
+    file = co_await client.open_file(credentials, link, flags | O_CREAT | O_EXCL, mode & ALLPERMS);
+    if (file.has_error_code(ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0)
+      co_return Error{ErrorCode::kStaleHandle, file.error().message};
+  }
   // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kSymlinkLoop))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
@@ -146,7 +161,9 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
 std::optional<OpenFile> defer_create(const Request& request, const Link& link, int flags, mode_t mode) {
   if (!request.get_context().defers_creates || (flags & (O_ACCMODE | O_EXCL)) != O_WRONLY)
     return std::nullopt;
-  return request.get_client().defer_create(request.get_credentials(), link, mode & ALLPERMS);
+  const Credentials credentials = request.get_credentials();
+  if (credentials.has_prechecked_groups) return std::nullopt;
+  return request.get_client().defer_create(credentials, link, mode & ALLPERMS);
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {

@@ -22,8 +22,15 @@ Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& l
 // node.
 Task<Status> refuse_file_alias(const Request& request, InodeId inode_id);
 
+enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
+// Replies with `attributes` of a regular file, which were read during `scope`, or with newer ones.
+Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
+                              Attributes attributes);
+
 // Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
+// Call it for each change of the contents through `file`.
+Task<Status> clear_set_id_bits(Request& request, OpenFile& file);
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
 
 // For Client::set_mapping_search(): finds the handles whose opening processes have the file mapped.

@@ -18,8 +18,6 @@ constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
 constexpr Duration kRefreshTimeout = 5s;
 constexpr Duration kRefreshRetryDelay = 500ms;
-// A lookup of the hidden directory can need the root's lock, which the waiting caller may hold.
-constexpr Duration kSetattrTimeout = 10s;
 constexpr size_t kMaxReadRangeCount = 256;
 constexpr size_t kMaxSizeRangeCount = 256;
 
@@ -71,6 +69,7 @@ void PageCache::record_possible_sizes(InodeId inode_id, ByteRange sizes) {
 
 // An append holds the inode's lock from the choice of its offset, so a later one starts after `range`.
 bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
+  forced_sizes_.record_locked_request(inode_id);
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return true;
   RangeList& sizes = file->possible_sizes;
@@ -176,6 +175,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
       co_await backoff.wait();
       continue;
     }
+    co_await forced_sizes_.prepare_page_reply(inode_id, bounds.minimum);
     if (!leases_.is_valid(inode_id, epoch) || read->is_outdated || read->min_replied_size < bounds.minimum ||
         read->max_replied_size > bounds.maximum) {
       continue;
@@ -215,51 +215,17 @@ bool PageCache::File::record_replied_size(uint64_t size) {
 }
 
 Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
+  while (is_open(inode_id)) {
+    co_await forced_sizes_.wait_until_unblocked(inode_id, size);
+    co_await prepare_forced_size_reply(inode_id, size);
+    if (!forced_sizes_.is_reply_blocked(inode_id, size)) break;
+  }
+  forced_sizes_.record_other_reply(inode_id, size);
+}
+
+Task<> PageCache::prepare_forced_size_reply(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) co_return;
-  do {
-    if (file->has_unapplied_setattr() &&
-        !co_await with_timeout(kSetattrTimeout, wait_for_setattr_reply(inode_id, *file)))
-      file->setattr_access_time.reset();
-    if (file->record_replied_size(size)) co_await drop_pages(inode_id);
-  } while (file->has_unapplied_setattr());
-}
-
-Task<Attributes> PageCache::prepare_setattr_reply(Attributes attributes) {
-  const std::shared_ptr<File> file = find_file(attributes.inode_id);
-  if (!file) co_return attributes;
-  // The caller holds the inode's lock, so the kernel has applied the previous reply.
-  file->setattr_access_time.reset();
-  co_await refresher_.wait_for_repeated_refresh(attributes.inode_id);
-  if (file->possible_sizes != RangeList{{attributes.size, attributes.size + 1}}) {
-    file->is_preparing_setattr_reply = true;
-    // Its placeholder reply also makes the kernel discard the replies that it has not applied yet.
-    const auto cached = co_await with_timeout(
-        kSetattrTimeout, refresher_.read_kernel_attributes(attributes.inode_id, threads_));
-    file->is_preparing_setattr_reply = false;
-    if (cached && *cached) {
-      attributes.size = (*cached)->size;
-    } else {
-      co_await prepare_size_reply(attributes.inode_id, attributes.size);
-    }
-  }
-  // The attributes expire at once, so stat(2) never returns this time.
-  attributes.access_time = WallTime(Duration(attributes.access_time.time_since_epoch().count() ^
-                                             static_cast<int64_t>(1 + setattr_reply_count_++ % UINT16_MAX)));
-  file->setattr_access_time = attributes.access_time;
-  co_return attributes;
-}
-
-Task<> PageCache::wait_for_setattr_reply(InodeId inode_id, File& file) {
-  for (Backoff backoff(100us, 10ms); file.has_unapplied_setattr();) {
-    if (const std::optional<WallTime> expected = file.setattr_access_time) {
-      const Result<CachedAttributes> cached = co_await refresher_.read_kernel_attributes(inode_id, threads_);
-      if (file.setattr_access_time == expected && (!cached || cached->access_time == expected))
-        file.setattr_access_time.reset();
-      if (file.setattr_access_time != expected) continue;
-    }
-    co_await backoff.wait();
-  }
+  if (file && file->record_replied_size(size)) co_await drop_pages(inode_id);
 }
 
 Task<> PageCache::refresh_size(InodeId inode_id) {

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "client/namespace/content_leases.h"
+#include "fuse/forced_size_tracker.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/page_watchdog.h"
 
@@ -36,19 +37,18 @@ class PageCache final : private ExternalCache {
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
+  ForcedSizeTracker& get_forced_sizes() { return forced_sizes_; }
+
   // False if an open must drop the file's pages, because they may be from before its lease.
   bool may_keep_pages(InodeId inode_id) const;
   // Reads `range` for the page cache. Reply with the result without suspending.
   Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id);
   // Call it before a reply after which the kernel's size of the file may be `size`.
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
+  // The same for the reply that a ForcedSizeTracker::Scope spans.
+  Task<> prepare_forced_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
-  // Returns the attributes for the reply to a setattr that has no size. Reply without suspending.
-  //
-  // The kernel takes that reply's size even if it has a newer one, and then discards the dirty pages beyond
-  // it. So the result has the kernel's size, and prepare_size_reply() waits until the kernel has applied it.
-  Task<Attributes> prepare_setattr_reply(Attributes attributes);
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);
@@ -67,7 +67,6 @@ class PageCache final : private ExternalCache {
   // destroyed.
   [[nodiscard]] auto track_truncation(InodeId inode_id) {
     truncation_times_[inode_id] = get_time();
-    if (const std::shared_ptr<File> file = find_file(inode_id)) file->setattr_access_time.reset();
     return absl::Cleanup([this, inode_id] { truncation_times_.erase(inode_id); });
   }
 
@@ -108,7 +107,6 @@ class PageCache final : private ExternalCache {
   };
   struct File {
     void add_thread(pid_t thread_id);
-    bool has_unapplied_setattr() const { return is_preparing_setattr_reply || setattr_access_time; }
     void add_possible_sizes(ByteRange sizes);
     void add_possible_size(uint64_t size) { add_possible_sizes({size, size + 1}); }
     // Returns true if some cached pages disagree with `size`.
@@ -133,14 +131,11 @@ class PageCache final : private ExternalCache {
     std::list<PageRead> reads;
     absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
     Semaphore drop_mutex{1};
-    bool is_preparing_setattr_reply = false;
-    std::optional<WallTime> setattr_access_time;  // Identifies a reply that the kernel may not have applied.
     bool is_repeating_refresh = false;
   };
 
   Task<> refresh_size(InodeId inode_id) override;
   Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
-  Task<> wait_for_setattr_reply(InodeId inode_id, File& file);
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
@@ -166,7 +161,7 @@ class PageCache final : private ExternalCache {
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   absl::btree_set<InodeId> mapped_inode_ids_;
   absl::flat_hash_map<InodeId, TimePoint> truncation_times_;  // When each running truncation started.
-  uint64_t setattr_reply_count_ = 0;
+  ForcedSizeTracker forced_sizes_{refresher_, threads_};
   ContentLeases leases_;
   TaskGroup tasks_;
 };

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "fuse/linux_capabilities.h"
 #include "fuse/session.h"
 #include "fuse/system_call.h"
 
@@ -107,6 +108,11 @@ void Request::resolve_node_move() {
 
 Credentials Request::get_credentials() const {
   Credentials credentials = get_user_credentials();
+  // A thread gains and drops capabilities without a change of its ids, so they are not cached.
+  if (caller_.uid != 0 && request_ != nullptr && context_.has_default_permissions) {
+    credentials.linux_capabilities = read_linux_capabilities(caller_.pid);
+    credentials.has_prechecked_groups = caller_.pid == 0;
+  }
   if (kind_ == Kind::kChange) credentials.lock_fences = list_lock_fences(caller_.pid);
   return credentials;
 }

@@ -23,6 +23,10 @@ namespace {
 // A thread that has sent a request is still running until it starts to wait for the reply.
 constexpr Duration kRunningPollInterval = 100us;
 constexpr Duration kMaxPreemptionTime = 1s;
+constexpr Duration kCallReturnTimeout = 10s;
+constexpr Duration kCallReturnCpuTime = 20ms;
+constexpr Duration kCallReturnPollInterval = 1ms;
+constexpr int kIdlePollCount = 2;
 constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
@@ -46,17 +50,21 @@ uint64_t read_stat_field(pid_t thread_id, int field_number) {
   return value;
 }
 
-bool is_exiting(pid_t thread_id) {
-  constexpr uint64_t kExitingFlag = 0x4;  // The kernel's PF_EXITING.
-  constexpr int kFlagsField = 9;
-  return (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
-}
-
-// `state` is a letter of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
-bool has_thread_state(pid_t thread_id, char state) {
+// The format is that of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
+std::string read_status(pid_t thread_id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), text, '\0');
-  return text.find(fmt::format("\nState:\t{}", state)) != std::string::npos;
+  return text;
+}
+
+// An exiting thread releases its memory before its descriptors.
+bool is_exiting(pid_t thread_id) {
+  const std::string status = read_status(thread_id);
+  return !status.empty() && status.find("\nVmSize:") == std::string::npos;
+}
+
+bool has_thread_state(pid_t thread_id, char state) {
+  return read_status(thread_id).find(fmt::format("\nState:\t{}", state)) != std::string::npos;
 }
 
 // On some kernels, execve(2) closes descriptors under a lock that a read of /proc/TID/syscall waits for, in
@@ -93,12 +101,15 @@ std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::pa
   return paths;
 }
 
-// Returns nullopt if the thread sleeps or has ended. The format is that of the kernel's sched-stats.rst.
-std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
-  if (!has_thread_state(thread_id, 'R')) return std::nullopt;
+// Returns nullopt if the thread has ended. The format is that of the kernel's sched-stats.rst.
+std::optional<uint64_t> find_cpu_time(pid_t thread_id) {
   uint64_t cpu_time_ns = 0;
   if (!(std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> cpu_time_ns)) return std::nullopt;
   return cpu_time_ns;
+}
+
+std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
+  return has_thread_state(thread_id, 'R') ? find_cpu_time(thread_id) : std::nullopt;
 }
 
 AccessMask get_open_access(uint64_t flags) {
@@ -178,6 +189,20 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
     while (cpu_times[index] && find_cpu_time_if_runnable(thread_ids[index]) == cpu_times[index] &&
            get_time() < deadline)
       co_await backoff.wait();
+  }
+}
+
+Task<> wait_for_call_return(pid_t thread_id) {
+  const TimePoint deadline = get_time() + kCallReturnTimeout;
+  std::optional<uint64_t> cpu_time_ns = find_cpu_time(thread_id);
+  const uint64_t start_cpu_time_ns = cpu_time_ns.value_or(0);
+  for (int idle_count = 0; idle_count < kIdlePollCount && get_time() < deadline;) {
+    if (!cpu_time_ns || std::chrono::nanoseconds(*cpu_time_ns - start_cpu_time_ns) >= kCallReturnCpuTime)
+      break;
+    co_await sleep_for(kCallReturnPollInterval);
+    const bool is_active = has_thread_state(thread_id, 'R') || has_thread_state(thread_id, 'D');
+    const std::optional<uint64_t> previous_cpu_time_ns = std::exchange(cpu_time_ns, find_cpu_time(thread_id));
+    idle_count = is_active || cpu_time_ns != previous_cpu_time_ns ? 0 : idle_count + 1;
   }
 }
 

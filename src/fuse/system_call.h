@@ -40,6 +40,9 @@ Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id);
 
 // Waits, for at most a second, until each thread sleeps or has had CPU time. They need not wait for a reply.
 Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
+// For a call that has at most a request left that the mount answers at once. Waits, for at most 10 s, until
+// the thread stays asleep or has had more CPU time than the rest of the call needs.
+Task<> wait_for_call_return(pid_t thread_id);
 
 // Returns the ids of the thread's process and of its ancestors, at most `max_count` in all. Empty if the
 // thread has ended. All threads that /proc does not show, as those outside the mount's PID namespace, count

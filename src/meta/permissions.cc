@@ -1,6 +1,7 @@
 #include "meta/permissions.h"
 
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/stat.h>
 
 namespace ridge {
@@ -17,6 +18,25 @@ std::string format_access(AccessMask access, bool is_directory) {
   return fmt::to_string(fmt::join(names, " and "));
 }
 
+// `Subject` is Inode or Attributes.
+template <typename Subject>
+bool has_linux_capability(const Caller& caller, const Subject& subject, int capability) {
+  const LinuxCapabilities& capabilities = caller.credentials.linux_capabilities;
+  const auto is_mapped = [](const std::vector<MappedIdRange>& ranges, uint32_t id) {
+    return std::ranges::any_of(ranges, [id](MappedIdRange range) {
+      return id >= range.first_id && id - range.first_id < range.count;
+    });
+  };
+  return is_privileged(caller) || ((capabilities.mask & CAP_TO_MASK(capability)) != 0 &&
+                                   is_mapped(capabilities.user_ids, subject.user_id) &&
+                                   is_mapped(capabilities.group_ids, subject.group_id));
+}
+
+// Only for a rule that the kernel applies too.
+bool may_be_group_member(const Caller& caller, uint32_t group_id) {
+  return caller.credentials.has_prechecked_groups || is_group_member(caller, group_id);
+}
+
 // The message has no name, which the caller might not be allowed to see. The client adds the path.
 // `Subject` is Inode or Attributes.
 template <typename Subject>
@@ -24,7 +44,7 @@ Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask 
   const Credentials& credentials = caller.credentials;
   if (credentials.is_prechecked) return {};
   AccessMask granted = subject.mode;
-  if (credentials.user_id == 0) {
+  if (has_linux_capability(caller, subject, CAP_DAC_OVERRIDE)) {
     const bool is_executable =
         subject.type == FileType::kDirectory || (subject.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
     granted = kReadAccess | kWriteAccess | (is_executable ? kExecuteAccess : 0);
@@ -32,7 +52,11 @@ Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask 
     granted >>= 6;
   } else if (is_group_member(caller, subject.group_id)) {
     granted >>= 3;
+  } else if (credentials.has_prechecked_groups) {
+    granted |= granted >> 3;
   }
+  if (has_linux_capability(caller, subject, CAP_DAC_READ_SEARCH) && (access & kWriteAccess) == 0)
+    granted |= kReadAccess | (subject.type == FileType::kDirectory ? kExecuteAccess : 0);
   if ((access & ~granted & S_IRWXO) == 0) return {};
   const bool is_directory = subject.type == FileType::kDirectory;
   return make_error(ErrorCode::kPermissionDenied,
@@ -42,8 +66,8 @@ Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask 
 }
 
 void clear_set_id_bits(const Caller& caller, Inode& inode) {
-  inode.mode =
-      remove_set_id_bits(inode.mode, is_privileged(caller) || is_group_member(caller, inode.group_id));
+  inode.mode = remove_set_id_bits(
+      inode.mode, has_linux_capability(caller, inode, CAP_FSETID) || is_group_member(caller, inode.group_id));
 }
 
 bool should_clear_set_id_bits(const Caller& caller, const AttributeChange& change, const Inode& inode) {
@@ -55,12 +79,13 @@ bool should_clear_set_id_bits(const Caller& caller, const AttributeChange& chang
 }
 
 Status check_ownership_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
-  if (is_privileged(caller) || (!change.user_id && !change.group_id)) return {};
+  if (has_linux_capability(caller, inode, CAP_CHOWN) || (!change.user_id && !change.group_id)) return {};
   RIDGE_TRY(check_owner(caller, inode));
   if (change.user_id && *change.user_id != inode.user_id) {
     return make_error(ErrorCode::kNotPermitted, "only root may change the owner");
   }
-  if (change.group_id && *change.group_id != inode.group_id && !is_group_member(caller, *change.group_id)) {
+  if (change.group_id && *change.group_id != inode.group_id &&
+      !may_be_group_member(caller, *change.group_id)) {
     return make_error(ErrorCode::kNotPermitted, "uid {} is not a member of group {}",
                       caller.credentials.user_id, *change.group_id);
   }
@@ -76,7 +101,7 @@ Status check_attribute_change(const Caller& caller, const AttributeChange& chang
     return change.is_open_for_writing ? check_content_access(caller, inode, kWriteAccess)
                                       : check_access(caller, inode, kWriteAccess);
   }
-  if ((change.access_time || change.modification_time) && caller.credentials.user_id != inode.user_id) {
+  if ((change.access_time || change.modification_time) && !check_owner(caller, inode)) {
     return check_access(caller, inode, kWriteAccess);
   }
   return {};
@@ -125,9 +150,15 @@ Status check_content_access(const Caller& caller, const Inode& inode, AccessMask
 }
 
 Status check_owner(const Caller& caller, const Inode& inode) {
-  if (is_privileged(caller) || caller.credentials.user_id == inode.user_id) return {};
+  if (has_linux_capability(caller, inode, CAP_FOWNER) || caller.credentials.user_id == inode.user_id)
+    return {};
   return make_error(ErrorCode::kNotPermitted, "operation not permitted: uid {} is not the owner (uid {})",
                     caller.credentials.user_id, inode.user_id);
+}
+
+bool may_act_as_owner(const Caller& caller, const Attributes& attributes) {
+  return has_linux_capability(caller, attributes, CAP_FOWNER) ||
+         caller.credentials.user_id == attributes.user_id;
 }
 
 bool is_removal_restricted(const Caller& caller, const Inode& directory) {
@@ -142,7 +173,8 @@ void set_initial_ownership(const Caller& caller, const Attributes& directory, ui
   inode.mode = inode.type == FileType::kSymlink ? ACCESSPERMS : mode & ALLPERMS;
   if (inode.type == FileType::kDirectory) {
     inode.mode = (inode.mode & (ACCESSPERMS | S_ISVTX)) | (inherits_group ? S_ISGID : 0);
-  } else if (!is_privileged(caller) && !is_group_member(caller, inode.group_id)) {
+  } else if (!has_linux_capability(caller, directory, CAP_FSETID) &&
+             !may_be_group_member(caller, inode.group_id)) {
     inode.mode &= ~uint32_t{S_ISGID};
   }
 }
@@ -159,7 +191,8 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   inode.group_id = change.group_id.value_or(inode.group_id);
   if (change.mode) {
     inode.mode = *change.mode & ALLPERMS;
-    if (!is_privileged(caller) && !is_group_member(caller, inode.group_id)) inode.mode &= ~uint32_t{S_ISGID};
+    if (!has_linux_capability(caller, inode, CAP_FSETID) && !may_be_group_member(caller, inode.group_id))
+      inode.mode &= ~uint32_t{S_ISGID};
   }
   if (change.access_time) inode.access_time = change.access_time->time.value_or(now);
   if (change.modification_time) inode.modification_time = change.modification_time->time.value_or(now);

@@ -31,8 +31,9 @@ Status check_access(const Caller& caller, const Attributes& attributes, AccessMa
 // For reading or writing the contents of a file that the caller has opened, possibly before its mode changed.
 // A key that may assert any uid passes, and so does the file's owner.
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access);
-// Returns kNotPermitted unless the caller owns the inode or is privileged.
+// Returns kNotPermitted unless the caller owns the inode or has CAP_FOWNER for it.
 Status check_owner(const Caller& caller, const Inode& inode);
+bool may_act_as_owner(const Caller& caller, const Attributes& attributes);
 
 // True if the directory is sticky, so that the caller may only remove or replace its own entries.
 bool is_removal_restricted(const Caller& caller, const Inode& directory);

@@ -30,6 +30,24 @@ struct SessionFence {
   auto operator<=>(const SessionFence&) const = default;
 };
 
+// A line of a user namespace's uid_map or gid_map, in the ids of the store.
+struct MappedIdRange {
+  uint32_t first_id = 0;
+  uint32_t count = 0;
+
+  bool operator==(const MappedIdRange&) const = default;
+};
+
+// The effective capabilities(7) of a thread. They cover the inodes whose owner and group its user namespace
+// maps.
+struct LinuxCapabilities {
+  uint32_t mask = 0;
+  std::vector<MappedIdRange> user_ids;
+  std::vector<MappedIdRange> group_ids;
+
+  bool operator==(const LinuxCapabilities&) const = default;
+};
+
 // The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
 struct Credentials {
   uint32_t user_id = 0;
@@ -39,11 +57,16 @@ struct Credentials {
   bool is_prechecked = false;
   // Of the calling process. A shard refuses a mutation once one of these sessions has expired.
   std::vector<SessionFence> lock_fences;
+  LinuxCapabilities linux_capabilities;
+  // The supplementary groups are unknown, and the caller's kernel has checked the request with them.
+  bool has_prechecked_groups = false;
 
   // Compares what decides permissions.
   bool operator==(const Credentials& other) const {
     return user_id == other.user_id && group_id == other.group_id &&
-           supplementary_group_ids == other.supplementary_group_ids && is_prechecked == other.is_prechecked;
+           supplementary_group_ids == other.supplementary_group_ids && is_prechecked == other.is_prechecked &&
+           linux_capabilities == other.linux_capabilities &&
+           has_prechecked_groups == other.has_prechecked_groups;
   }
   bool is_group_member(uint32_t id) const {
     return group_id == id || std::ranges::count(supplementary_group_ids, id) > 0;

@@ -10,7 +10,7 @@ Status check_link_target(const Caller& caller, const Attributes& target) {
   if (target.type == FileType::kDirectory) {
     return make_error(ErrorCode::kNotPermitted, "a directory cannot have a hard link");
   }
-  if (is_privileged(caller) || caller.credentials.user_id == target.user_id ||
+  if (may_act_as_owner(caller, target) ||
       (target.type == FileType::kRegular && check_access(caller, target, kReadAccess | kWriteAccess))) {
     return {};
   }

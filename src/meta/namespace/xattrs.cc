@@ -35,7 +35,8 @@ Status check_xattr_access(const Caller& caller, const Inode& inode, std::string_
     if (!is_type_allowed || !is_visible(caller, name)) return make_no_attribute_error(inode.id, name);
     return is_user_name ? check_access(caller, inode, access) : Status{};
   }
-  const bool needs_privilege = !is_user_name || (inode.directory && is_removal_restricted(caller, inode));
+  const bool needs_privilege = !is_user_name || (inode.directory && is_removal_restricted(caller, inode) &&
+                                                 !check_owner(caller, inode));
   if (!is_type_allowed || (needs_privilege && !is_privileged(caller))) {
     return make_error(ErrorCode::kNotPermitted, "uid {} may not change the extended attribute {}",
                       caller.credentials.user_id, quote_name(name));

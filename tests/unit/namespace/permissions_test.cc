@@ -1,3 +1,5 @@
+#include <linux/capability.h>
+
 #include "unit/namespace/fixture.h"
 
 namespace ridge {
@@ -27,6 +29,23 @@ SIMULATION_TEST_F(Permissions, ModeBitsGuardNamesAndOpens) {
   EXPECT_OK(co_await names->get_inode(member, file_id, {.access = kReadAccess}));
   EXPECT_ERROR(co_await names->set_attributes(member, file_id, {.size = 0}), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(co_await names->get_inode(kRoot, file_id, {.access = kExecuteAccess}),
+               ErrorCode::kPermissionDenied);
+}
+
+SIMULATION_TEST_F(Permissions, LinuxCapabilityCoversOnlyMappedOwners) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file", 0600, kOwner);
+  Credentials reader = kStranger;
+  reader.linux_capabilities = {CAP_TO_MASK(CAP_DAC_READ_SEARCH), {{999, 2}}, {{100, 1}}};
+  EXPECT_OK(co_await names->get_inode(reader, file_id, {.access = kReadAccess}));
+  EXPECT_ERROR(co_await names->get_inode(reader, file_id, {.access = kWriteAccess}),
+               ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(co_await names->set_attributes(reader, file_id, {.mode = 0666}), ErrorCode::kNotPermitted);
+  reader.linux_capabilities.user_ids = {{999, 1}};
+  EXPECT_ERROR(co_await names->get_inode(reader, file_id, {.access = kReadAccess}),
+               ErrorCode::kPermissionDenied);
+  reader.linux_capabilities = {CAP_TO_MASK(CAP_DAC_READ_SEARCH), {{999, 2}}, {{101, 1}}};
+  EXPECT_ERROR(co_await names->get_inode(reader, file_id, {.access = kReadAccess}),
                ErrorCode::kPermissionDenied);
 }
 

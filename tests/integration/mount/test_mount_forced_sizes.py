@@ -1,0 +1,69 @@
+"""The kernel applies the size in some replies whenever their caller next runs. That must undo no save."""
+
+import mmap
+import os
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from mount_support import Directories, open_descriptor, start_python
+
+PAGE = b"a" * mmap.PAGESIZE
+# The children spin on the caller's CPU, so the caller runs some time after each reply.
+DELAYED_CALLER = """
+import ctypes, os, signal, sys
+path = sys.argv[1]
+os.sched_setaffinity(0, [ctypes.CDLL(None).sched_getcpu()])
+for _ in range(2):
+    if os.fork() == 0:
+        ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+        print()
+        while True:
+            pass
+os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+os.nice(19)
+for line in sys.stdin:
+    exec(sys.argv[2])
+    print()
+"""
+
+
+@pytest.mark.parametrize("statement", [
+    pytest.param("os.utime(path)", id="utimensat"),
+    pytest.param("os.link(path, path + line)", id="link"),
+    pytest.param("os.truncate(path, 0)", id="truncate"),
+    pytest.param("os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))", id="open"),
+])
+def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, statement: str) -> None:
+    path, other_path = (directory / "file" for directory in directories)
+    path.write_bytes(PAGE)
+    with (start_python(DELAYED_CALLER, path, statement) as caller,
+          open_descriptor(path, os.O_RDONLY) as reader,
+          open_descriptor(Path(os.devnull), os.O_WRONLY) as sink,
+          open_descriptor(other_path, os.O_WRONLY) as writer):
+        for _ in range(2):
+            caller.stdout.readline()
+        for index in range(12):
+            change_time = os.fstat(writer).st_ctime_ns
+            print(index, file=caller.stdin, flush=True)
+            wait_until(lambda: os.fstat(writer).st_ctime_ns != change_time, "the call commits", interval_s=0)
+            size = (index + 2) * len(PAGE)
+            os.ftruncate(writer, size)
+            caller.stdout.readline()
+            assert os.sendfile(sink, reader, size - 1, 1) == 1
+
+
+def test_late_reply_keeps_the_size_of_a_file_that_is_opened_meanwhile(directories: Directories) -> None:
+    with (start_python(DELAYED_CALLER, directories[0], "os.chmod(f'{path}/{int(line)}', 0o700)") as caller,
+          open_descriptor(Path(os.devnull), os.O_WRONLY) as sink):
+        for _ in range(2):
+            caller.stdout.readline()
+        for index in range(12):
+            path, other_path = (directory / str(index) for directory in directories)
+            with open_descriptor(other_path, os.O_WRONLY | os.O_CREAT) as writer:
+                print(index, file=caller.stdin, flush=True)
+                wait_until(lambda: os.fstat(writer).st_mode & 0o100, "the call commits", interval_s=0)
+                with open_descriptor(path, os.O_RDONLY) as reader:
+                    os.ftruncate(writer, 1)
+                    caller.stdout.readline()
+                    assert os.sendfile(sink, reader, 0, 1) == 1

@@ -1,0 +1,58 @@
+"""Callers whose entries in /proc the mount may not read, or must not wait for."""
+
+import contextlib
+import fcntl
+import select
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from known_issues import check_outcome, mark_known_issue
+from mount_support import libc, mount_in_pid_namespace, requires_root, start_python, wait_for_blocked_request
+
+pytestmark = requires_root
+
+IN_OPEN = 0x20
+
+
+def test_close_of_a_locked_file_does_not_read_the_stat_file(directories) -> None:
+    """On some kernels that read waits for an execve(2), which can be waiting for the mount."""
+    source = """
+import fcntl, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+input()
+os.close(os.dup(descriptor))
+print()
+input()
+"""
+    with (start_python(source, directories[0] / "file") as caller,
+          open(libc.inotify_init(), "rb", 0) as events):
+        for directory in (f"/proc/{caller.pid}", f"/proc/{caller.pid}/task/{caller.pid}"):
+            assert libc.inotify_add_watch(events.fileno(), f"{directory}/stat".encode(), IN_OPEN) > 0
+        print(file=caller.stdin, flush=True)
+        caller.stdout.readline()
+        # This request waits until the mount has concluded that no RELEASE follows the close.
+        with open(directories[1] / "file") as file, pytest.raises(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert not select.select([events], [], [], 0)[0]
+
+
+@mark_known_issue("the mount cannot see the signals of a caller outside its PID namespace", False)
+def test_fatal_signal_ends_a_change_outside_the_pid_namespace(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    source = "import sys; file = open(sys.argv[1], 'w'); print(); input(); file.truncate(1)"
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount"),
+          start_python(source, tmp_path / "mount/file") as caller):
+        caller.stdout.readline()
+        cluster.run_local("pause", "meta-0")
+        print(file=caller.stdin, flush=True)
+        wait_for_blocked_request(caller)
+        time.sleep(0.2)  # The kernel would drop a request that the mount has not read.
+        caller.kill()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            caller.wait(2)
+        has_exited = caller.poll() is not None
+        cluster.run_local("resume", "meta-0")
+    check_outcome(has_exited, True)
