@@ -168,7 +168,9 @@ void LeaseTable::recall_leases(LeaseKey key, bool is_for_one_name) {
           std::ranges::find(header_->released_leases, key.inode_id, &ReleasedLease::inode_id);
       if (has_updated_cache && key.kind == LeaseKind::kInode && released != header_->released_leases.end()) {
         RIDGE_RECORD_BRANCH("lease released by its holder's change");
-        end_lease(key, lease, released->is_open);
+        // The holder stopped using the lease before it sent the request, so no later open can depend on it.
+        end_lease(key, lease, /*may_be_open=*/false);
+        if (released->is_open) inode_release_hook_(holder.session_id, key.inode_id, now);
         continue;
       }
     }
