@@ -24,6 +24,7 @@ from ridgefs.connection import (Request, Settings, decode_name, encode_path, exe
                                 raise_first_error)
 from ridgefs.errors import MISSING_ERRORS, convert_read_errors
 from ridgefs.file import CachingReader, RawFile, add_buffer
+from ridgefs.path_pairs import PairVisitor, convert_paths
 from ridgefs.transaction import LayeredFile, RidgeTransaction
 
 if TYPE_CHECKING:
@@ -256,7 +257,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
            maxdepth: int | None = None, **options: Any) -> None:
         """Renames atomically. As with mv(1), an existing directory receives the sources."""
         if isinstance(path2, list):
-            sources, destinations = self._strip_protocol(path1), self._strip_protocol(path2)
+            is_list = isinstance(path1, (list, tuple))
+            sources = self._strip_protocol(convert_paths(path1)) if is_list else self.expand_path(path1)
+            destinations = self._strip_protocol(path2)
         else:
             sources, destination = patterns.expand_paths(self, path1), self._strip_protocol(path2)
             if sources == [destination]:
@@ -365,6 +368,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         raise_first_error(self._execute_requests(
             Request(_binding.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
 
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        PairVisitor(self, self, path1, path2, self.cp_file).run_copy(recursive, *arguments, **options)
+
     def cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
         source_info = self.info(path1)
         if source_info["type"] == "directory":
@@ -385,7 +391,9 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def write_text(self, path: Path, value: str, encoding: str | None = None, errors: str | None = None,
                    newline: str | None = None, **options: Any) -> Any:
         # A nested transaction discards the file after an error.
-        with self.transaction if self._intrans else contextlib.nullcontext():
+        with contextlib.ExitStack() as stack:
+            if self._intrans:
+                stack.enter_context(self.transaction)
             return super().write_text(path, value, encoding, errors, newline, **options)
 
     def put_file(self, lpath: Path, rpath: Path, callback: Any = None, mode: str = "overwrite",

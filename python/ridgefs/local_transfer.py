@@ -1,4 +1,4 @@
-"""Batched copies between local files and the store. Paths are paired as in AbstractFileSystem.put and get."""
+"""Batched copies between local files and the store."""
 
 from __future__ import annotations
 
@@ -10,11 +10,14 @@ import tempfile
 from collections.abc import Iterator
 from typing import IO, TYPE_CHECKING, Any
 
-from fsspec import AbstractFileSystem
 from fsspec.callbacks import Callback
+from fsspec.implementations.local import LocalFileSystem, make_path_posix
+from fsspec.utils import other_paths
 
+from ridgefs import patterns
 from ridgefs.errors import convert_read_errors
 from ridgefs.file import RawFile, make_change_error
+from ridgefs.path_pairs import PairVisitor, convert_paths
 
 if TYPE_CHECKING:
     from ridgefs.file_system import RidgeFileSystem
@@ -25,30 +28,24 @@ _BATCH_FILE_COUNT = 1024
 # A file up to this size is read with one get, which a concurrent change does not fail.
 _MAX_WHOLE_FILE_BYTES = 128 * 1024 * 1024
 COPY_BUFFER_BYTES = 8 * 1024 * 1024
+# In an older fsspec, put creates a tree inside an existing directory, and copy merges it with the directory.
+_DOES_PUT_PAIR_LIKE_COPY = patterns.FSSPEC_VERSION >= (2023, 1)
+
+
+class _LocalSource(LocalFileSystem):  # type: ignore[misc]
+    """Tells names from patterns as the store does. AbstractFileSystem.put expands existing names too."""
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None,
+                    **options: Any) -> list[str]:
+        return patterns.expand_paths(self, path, recursive, maxdepth)
 
 
 class _PairRecorder:
-    """Acts as `fs` in AbstractFileSystem.put and get, whose rules for paths depend on fsspec's version."""
-
-    def __init__(self, fs: RidgeFileSystem) -> None:
-        self._fs = fs
+    def __init__(self) -> None:
         self.pairs: list[tuple[str, str]] = []
 
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._fs, name)
-
-    def put_file(self, source: str, destination: str, **options: Any) -> None:
+    def add_pair(self, source: str, destination: str, **options: Any) -> None:
         self.pairs.append((source, destination))
-
-    get_file = put_file
-
-    def record_pairs(self, method: Any, source: Any, destination: Any, recursive: bool,
-                     options: dict[str, Any]) -> None:
-        # fsspec 2022.11 would sort the sources but not the destinations.
-        if isinstance(source, list) and isinstance(destination, list):
-            self.pairs = list(zip(source, destination, strict=True))
-        else:
-            method(self, source, destination, recursive, **options)
 
     def iterate_batches(self, callback: Any) -> Iterator[list[tuple[str, str]]]:
         callback = Callback.as_callback(callback)
@@ -61,8 +58,15 @@ class _PairRecorder:
 
 def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursive: bool, callback: Any,
                  options: dict[str, Any]) -> None:
-    recorder = _PairRecorder(fs)
-    recorder.record_pairs(AbstractFileSystem.put, local_path, store_path, recursive, options)
+    recorder = _PairRecorder()
+    local_path, store_path = convert_paths(local_path), convert_paths(store_path)
+    if isinstance(local_path, str):
+        local_path = make_path_posix(local_path)
+    PairVisitor(fs, _LocalSource(), local_path, store_path, recorder.add_pair).run_copy(recursive, **options)
+    if not _DOES_PUT_PAIR_LIKE_COPY and isinstance(store_path, str):
+        sources = [source for source, _ in recorder.pairs]
+        destinations = other_paths(sources, store_path, exists=fs.isdir(store_path))
+        recorder.pairs = list(zip(sources, destinations))
     mode_option = {"mode": options["mode"]} if "mode" in options else {}
     for batch in recorder.iterate_batches(callback):
         contents: dict[Any, bytes] = {}
@@ -134,8 +138,8 @@ def download_file(fs: RidgeFileSystem, store_path: str, destination: Any, callba
 
 def download_files(fs: RidgeFileSystem, store_path: Any, local_path: Any, recursive: bool, callback: Any,
                    options: dict[str, Any]) -> None:
-    recorder = _PairRecorder(fs)
-    recorder.record_pairs(AbstractFileSystem.get, store_path, local_path, recursive, options)
+    recorder = _PairRecorder()
+    PairVisitor(fs, fs, store_path, local_path, recorder.add_pair).run_get(recursive, **options)
     for batch in recorder.iterate_batches(callback):
         paths: list[Any] = [source for source, _ in batch]
         values = fs.cat_ranges(paths, 0, _MAX_BATCHED_FILE_BYTES + 1, on_error="return")

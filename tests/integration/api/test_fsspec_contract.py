@@ -1,5 +1,8 @@
 """What fsspec expects of every file system. Run it in an environment with a newer fsspec too."""
 
+import pathlib
+import types
+
 import pytest
 from api_environment import connect_file_system, fsspec
 
@@ -28,6 +31,72 @@ def test_lists_of_paths_are_copied_in_their_own_order(fs, store_directory, tmp_p
     assert fs.cat(f"{store_directory}/2") == b"b"
     fs.get([f"{store_directory}/2", f"{store_directory}/1"], [f"{tmp_path}/y", f"{tmp_path}/x"])
     assert (tmp_path / "y").read_text() == "b"
+
+
+@pytest.fixture(params=["put", "get", "cp"])
+def transfer(request, fs, store_directory, tmp_path):
+    """A method, with the file system and root directory of each side."""
+    local, store = (fsspec.filesystem("file", auto_mkdir=True), tmp_path), (fs, store_directory)
+    source_fs, source_root = local if request.param == "put" else store
+    destination_fs, destination_root = local if request.param == "get" else store
+    source, destination = f"{source_root}/source", f"{destination_root}/destination"
+
+    def write_sources(names):
+        source_fs.pipe({f"{source}/{name}": name.encode() for name in names})
+
+    def read_destinations():
+        return {path.removeprefix(f"{destination}/"): destination_fs.cat_file(path).decode()
+                for path in destination_fs.find(destination)}
+
+    return types.SimpleNamespace(copy_files=getattr(fs, request.param),
+                                 source=source, destination=destination,
+                                 write_sources=write_sources, read_destinations=read_destinations)
+
+
+@pytest.mark.parametrize("sequence_type", [list, tuple])
+def test_unsorted_sequences_are_paired_by_index(transfer, sequence_type):
+    names = [f"step{index}" for index in range(12)]
+    transfer.write_sources(names)
+    sources = sequence_type(f"{transfer.source}/{name}" for name in names)
+    destinations = [f"{transfer.destination}/{name}" for name in names]
+    with pytest.raises(ValueError):
+        transfer.copy_files(sources, destinations[1:])
+    transfer.copy_files(sources, destinations)
+    assert transfer.read_destinations() == {name: name for name in names}
+
+
+def test_recursive_copy_of_two_lists_includes_descendants(transfer):
+    transfer.write_sources(["b/inner/file", "a"])
+    transfer.copy_files([f"{transfer.source}/b", f"{transfer.source}/a"],
+                        [f"{transfer.destination}/1", f"{transfer.destination}/2"], recursive=True)
+    assert transfer.read_destinations() == {"1/inner/file": "b/inner/file", "2": "a"}
+
+
+def test_path_object_is_copied_like_a_string(transfer):
+    transfer.write_sources(["a/file", "b/file"])
+    transfer.copy_files(pathlib.Path(transfer.source), transfer.destination, recursive=True)
+    assert transfer.read_destinations() == {"a/file": "a/file", "b/file": "b/file"}
+
+
+@pytest.mark.parametrize("source, destination, expected", [
+    ("t[1].nc", "out.nc", {"out.nc": "t[1].nc"}),
+    ("t?.nc", "out.nc", {"out.nc": "t?.nc"}),
+    ("e[1]", "tree", {"tree/a": "e[1]/a", "tree/b": "e[1]/b"}),
+    ("e[1]/*", "", {"a": "e[1]/a", "b": "e[1]/b"}),
+    ("t[0-9].nc", "", {"t1.nc": "t1.nc"}),
+    (["u[2].nc", "t1.nc"], "", {"u[2].nc": "u[2].nc", "t1.nc": "t1.nc"})])
+def test_existing_source_is_not_a_pattern(transfer, source, destination, expected):
+    transfer.write_sources(["t[1].nc", "t?.nc", "t1.nc", "u[2].nc", "e[1]/a", "e[1]/b", "e1/a"])
+    paths = (f"{transfer.source}/{source}" if isinstance(source, str)
+             else [f"{transfer.source}/{name}" for name in source])
+    transfer.copy_files(paths, f"{transfer.destination}/{destination}", recursive=source == "e[1]")
+    assert transfer.read_destinations() == expected
+
+
+def test_move_pairs_a_pattern_with_a_list(fs, store_directory):
+    fs.pipe({f"{store_directory}/a": b"a", f"{store_directory}/b": b"b"})
+    fs.mv(f"{store_directory}/*", [f"{store_directory}/2", f"{store_directory}/1"])
+    assert fs.cat(f"{store_directory}/*") == {f"{store_directory}/2": b"a", f"{store_directory}/1": b"b"}
 
 
 def test_searches_agree_with_the_local_file_system(fs, store_directory, tmp_path):
