@@ -22,6 +22,8 @@ constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
 constexpr Duration kStatRefreshTimeout = 10s;
+// The lookup can wait for a rename in the root, which can wait for the inode's lock that the caller holds.
+constexpr Duration kKernelSizeTimeout = 10s;
 // All threads may be in path lookups, which wait for this refresh.
 constexpr Duration kRootRefreshTimeout = 2s;
 
@@ -209,8 +211,11 @@ Task<bool> InodeRefresher::seek_file(InodeId inode_id) {
 }
 
 Task<Result<uint64_t>> InodeRefresher::read_kernel_size(InodeId inode_id) {
-  RIDGE_CO_ASSIGN(const CachedAttributes cached, co_await read_kernel_attributes(inode_id, threads_));
-  co_return cached.size;
+  const auto cached = co_await with_timeout(kKernelSizeTimeout, read_kernel_attributes(inode_id, threads_));
+  if (!cached)
+    co_return make_error(ErrorCode::kIo, "the lookup of the kernel's size of inode {} timed out", inode_id);
+  RIDGE_CO_TRY(*cached);
+  co_return (*cached)->size;
 }
 
 Task<Result<CachedAttributes>> InodeRefresher::read_kernel_attributes(InodeId inode_id, ThreadPool& threads) {

@@ -43,10 +43,13 @@ Task<Result<ContentLease>> lease_contents(Request& request, const OpenFile& file
 void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delivered, bool should_refresh) {
   if (!is_reply_delivered) {
     unregister_file(context, handle_id);
-  } else if (should_refresh) {
-    const auto handle = context.files.get(handle_id);
-    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
+    return;
   }
+  const auto handle = context.files.get(handle_id);
+  // A create cannot do this before its reply, because it may hold the root's lock.
+  handle->initial_refresh.spawn(context.refresher.cache_directory());
+  if (should_refresh)
+    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
 }
 
 // Also measures the round trip since the failed lookup that precedes a create.

@@ -289,19 +289,25 @@ def test_stat_during_local_saves_follows_a_truncation(directories):
             assert os.fstat(observer).st_size == size
 
 
-def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster):
+@pytest.mark.parametrize("are_files_new", [False, True])
+def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are_files_new):
     cluster = start_cluster(storage_count=2)
     mounts = cluster.mount(), cluster.mount()
-    write_source = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC), b'x')"
+    write_source = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY|os.O_SYNC|os.O_CREAT), b'x')"
     rename_source = "import os, sys; os.rename(sys.argv[1], sys.argv[1] + '.old')"
     slow_path = mounts[0] / "slow"
-    slow_path.touch()
-    with open_on_each_mount(mounts, os.O_RDWR) as (reader, writer), contextlib.ExitStack() as stack:
+    if not are_files_new:
+        slow_path.touch()
+        (mounts[0] / "file").touch()
+    with contextlib.ExitStack() as stack:
+        reader, writer = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in mounts)
+        stack.callback(os.close, reader)
+        stack.callback(os.close, writer)
         os.close(os.dup(reader))  # It waits for the background work of the open.
         cluster.run_local("pause", "storage-0", "storage-1")
         try:
             slow_writer = stack.enter_context(start_python(write_source, slow_path))
-            wait_until(lambda: slow_path.stat().st_size == 1, "the write is buffered")
+            wait_until(lambda: slow_path.exists() and slow_path.stat().st_size == 1, "the write is buffered")
             wait_for_blocked_request(slow_writer)
             renamer = stack.enter_context(start_python(rename_source, slow_path))
             channel_path = Path(f"/proc/{renamer.pid}/wchan")
