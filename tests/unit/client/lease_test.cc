@@ -158,6 +158,20 @@ SIMULATION_TEST_F(Leases, AGrantThatFollowsTheLastPollIsRecalledWithoutWaiting) 
   EXPECT_LT(get_time() - start_time, kValidityPeriod / 2);
 }
 
+SIMULATION_TEST_F(Leases, TheGrantOfADelayedRequestIsRecalledWithoutWaiting) {
+  CO_ASSERT_OK(co_await start_with_file());
+  get_simulator().get_network().block("test", "*");
+  TaskGroup lookup;
+  std::optional<bool> is_cached;
+  lookup.spawn(store_result(is_lookup_cached(in_root("a")), is_cached));
+  co_await sleep_for((kLeaseLifetimePeriodCount + 1) * kValidityPeriod);
+  get_simulator().get_network().unblock("test", "*");
+  co_await lookup.join();
+  const TimePoint start_time = get_time();
+  co_await overwrite_file();
+  EXPECT_LT(get_time() - start_time, kValidityPeriod / 2);
+}
+
 SIMULATION_TEST_F(Leases, SilentHolderHidesAWriteForOneWaitPeriod) {
   CO_ASSERT_OK(co_await start_with_file());
   const TimePoint start_time = get_time();
