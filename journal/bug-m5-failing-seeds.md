@@ -8,4 +8,13 @@ Found by long runs of the simulation.
 - **Rejected.** Waiting for the reservations to end: their creates wait for the directory's lock, so they would expire instead.
 - **Test.** The simulation's create workload. Seeds 203 and 381 failed just before the fix, and passed with it.
 - **Cost.** A new field in prepared transactions (format 4).
-- **Open.** "Silent lease holder waited out" (seed 2002004 on 6b000c6) and the exclusive lease of seed 1203132 on ff6ab01 are not diagnosed.
+
+## A lease was waited out without a fault
+
+Seen in seed 2002004 on 6b000c6 and 1203132 on ff6ab01, which were not run again. With faults turned off, 4 of 5,000 newer seeds gave the same two messages.
+
+- **Cause.** The client stopped polling for recalls while the shard still waited for it. It counted from its request, which can wait for seconds before the grant.
+  The simulation's allowance for clock rates also makes the wait for an exclusive lease longer than the lease.
+- **Fix.** The client polls for a lease's lifetime from the reply, and for 150 periods after an exclusive lease. The four seeds then passed.
+- **Test.** `Leases.TheGrantOfADelayedRequestIsRecalledWithoutWaiting`.
+- **Cost.** Five more idle polls after the last exclusive lease on a shard.

@@ -8,4 +8,7 @@
 
 **State:** With the queue at that lock, an unrelated move waited 0.4 s in one run, instead of 27 to 59 s. The scans remain, and no fix was tried.
 
+**Rejected by reasoning:** walking only the moved tree. A directory that is moved within the same quota during the walk would be missed, and
+so would removed directories with open files. Both would keep their old trees, which turns a stall into wrong usage.
+
 **Tests:** `test_many_directories_move_into_a_tree_of_a_large_store`, expected to fail.
