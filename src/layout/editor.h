@@ -76,7 +76,7 @@ struct MirrorFlagChange {
   std::optional<bool> is_preferred;
 };
 
-// The most stored chunks that a split or a restore changes, because each is one transaction.
+// The most stored chunks that one transaction changes.
 inline constexpr uint64_t kMaxAtomicChunkCount = 131072;
 
 // Changes one file inside one transaction. A method that returns an error has changed nothing. Every method
@@ -107,7 +107,8 @@ class LayoutEditor {
   // Keeps the retained snapshot until it is called again with SessionId{}. Call it before truncate().
   void set_truncating_session(SessionId session_id);
   // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.
-  Status restore_retained_snapshot();
+  // It reads every chunk, unless the caller has applied check_retained_chunk() to them.
+  Status restore_retained_snapshot(bool are_chunks_checked = false);
 
   // Background work.
 

@@ -54,7 +54,7 @@ void LayoutEditor::adopt_mirror_deletions(const FileLayout& source, MirrorKind k
       deleted_ids.push_back(mirror.id);
     }
   }
-  if (!has_remaining_copy || deleted_ids.empty()) return;
+  if (!has_remaining_copy || deleted_ids.empty() || has_sweep(layout_, Sweep::Kind::kRestore)) return;
   for (const MirrorId mirror_id : deleted_ids) erase_mirror(mirror_id);
   recheck_all_chunks();
 }

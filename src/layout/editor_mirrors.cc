@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
+#include "layout/restore.h"
 
 namespace ridge {
 namespace {
@@ -190,6 +191,7 @@ Status LayoutEditor::check_remaining_copy(MirrorId mirror_id,
 Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
                                           std::span<const MirrorId> unconfirmed_mirror_ids) const {
   RIDGE_ASSIGN(const Mirror* mirror, require_mirror(mirror_id));
+  RIDGE_TRY(check_restore_finished(layout_));
   Status status = check_remaining_copy(mirror_id, unconfirmed_mirror_ids);
   if (mirror->kind == MirrorKind::kData)
     return status ? check_retained_copy_count(layout_, mirror_id, 1) : status;

@@ -205,8 +205,7 @@ bool LayoutEditor::add_redundancy(ChunkWrite write) {
 }
 
 bool LayoutEditor::advance_current_mirrors(const ResyncScope& scope) {
-  // The counters do not include a pending kZero sweep.
-  if (has_sweep(layout_, Sweep::Kind::kZero)) return false;
+  if (has_content_sweep(layout_)) return false;
   bool has_advanced = false;
   // A parity mirror comes after its source.
   for (Mirror& mirror : layout_.mirrors) {

@@ -1,40 +1,19 @@
 // The LayoutEditor methods that take, advance, release and restore the snapshots of a file.
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
 #include "layout/health.h"
+#include "layout/restore.h"
 
 namespace ridge {
 namespace {
 
 constexpr size_t kMaxChangedRangeCount = 16;
 
-// Returns `chunk` with the retained copies of `mirror_ids` as its current contents. Their generations become
-// new ones from `first_generation` on, so that no copy of the discarded contents counts as a source of their
-// bytes. Each keeps its order, because a layer states what its ranges held at its generation.
-Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation first_generation) {
-  absl::btree_map<Generation, Generation> new_generations;
-  for (const MirrorId mirror_id : mirror_ids) {
-    const auto retained_copy = std::ranges::find(chunk.retained_copies, mirror_id, &ChunkCopy::mirror_id);
-    ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
-    copy = retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id} : *retained_copy;
-    new_generations.try_emplace(copy.generation);
-    for (const Layer& layer : copy.layers) new_generations.try_emplace(layer.generation);
-  }
-  for (auto& [old_generation, new_generation] : new_generations) new_generation = first_generation++;
-  chunk.generation = new_generations.rbegin()->second;
-  if (chunk.padded_generation != 0) chunk.padded_generation = chunk.generation;
-  for (const MirrorId mirror_id : mirror_ids) {
-    ChunkCopy& copy = *find_copy(chunk, mirror_id);
-    copy.generation = chunk.generation;
-    for (Layer& layer : copy.layers) layer.generation = new_generations.at(layer.generation);
-  }
-  return chunk;
-}
+// restore_chunk() uses at most one generation for each layer and copy of a record.
+constexpr Generation kMaxRestoredGenerationCount = Generation{1} << 20;
 
 }  // namespace
 
@@ -56,7 +35,7 @@ void LayoutEditor::take_snapshot() {
         make_snapshot([&](const Mirror& mirror) { return is_mirror_current(layout_, mirror); });
   } else if (is_resync_running && !layout_.candidate_snapshot &&
              layout_.truncating_session_id == SessionId{} && has_redundancy(layout_) &&
-             !has_sweep(layout_, Sweep::Kind::kZero) && !has_sweep(layout_, Sweep::Kind::kRecheck)) {
+             !has_content_sweep(layout_) && !has_sweep(layout_, Sweep::Kind::kRecheck)) {
     layout_.candidate_snapshot = make_snapshot([](const Mirror& mirror) { return !mirror.is_nosync; });
     layout_.unprotected_candidate_chunk_count = layout_.chunk_counts.needing_resync;
   }
@@ -109,58 +88,51 @@ void LayoutEditor::set_truncating_session(SessionId session_id) {
   if (std::exchange(layout_.truncating_session_id, session_id) != session_id) finish_edit();
 }
 
-Status LayoutEditor::restore_retained_snapshot() {
-  if (!layout_.retained_snapshot) {
-    return make_error(ErrorCode::kRefused,
-                      "no earlier protected contents are retained; overwrite or delete the file");
-  }
+Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked) {
+  RIDGE_ASSIGN(const std::vector<MirrorId> mirror_ids, list_restored_mirrors(layout_));
   const RetainedSnapshot snapshot = *layout_.retained_snapshot;
-  std::vector<MirrorId> mirror_ids = snapshot.mirror_ids;
-  std::erase_if(mirror_ids, [&](MirrorId mirror_id) { return get_mirror(mirror_id).is_nosync; });
-  if (mirror_ids.empty()) {
-    return make_error(ErrorCode::kRefused,
-                      "only nosync mirror {} retains generation {}; clear the flag first",
-                      snapshot.mirror_ids.front(), snapshot.generation);
+  // Only the primary is current in every stored chunk, and a file always needs such a mirror.
+  const bool is_atomic = std::ranges::count(mirror_ids, get_primary_mirror(layout_).id) == 0;
+  if (is_atomic && layout_.chunk_counts.total > kMaxAtomicChunkCount) {
+    return make_error(
+        ErrorCode::kTooLarge,
+        "a file of over {} chunks can be restored only if its primary mirror retains generation {}",
+        kMaxAtomicChunkCount, snapshot.generation);
   }
-
-  Generation generation = get_next_generation();
-  std::vector<std::pair<Chunk, Chunk>> changes;
-  uint64_t changed_lost_count = 0;
-  for (const ByteRange range : snapshot.changed_ranges) {
-    for (Chunk& old_chunk : store_.scan_chunks(range.begin / kChunkSize, range.end / kChunkSize,
-                                               kMaxAtomicChunkCount + 1 - changes.size())) {
-      Chunk chunk = old_chunk;
+  const Generation first_generation = get_next_generation();
+  Generation generation = first_generation + (are_chunks_checked ? kMaxRestoredGenerationCount : 0);
+  if (!are_chunks_checked) {
+    for (Chunk& chunk : store_.scan_chunks(0, kMaxFileSize / kChunkSize, SIZE_MAX)) {
       normalize_chunk(layout_, chunk);
-      changed_lost_count += old_chunk.flags.is_lost;
+      RIDGE_TRY(check_retained_chunk(snapshot.generation, mirror_ids, chunk, map_));
       if (chunk.generation > snapshot.generation)
-        chunk = restore_chunk(std::move(chunk), mirror_ids, get_next_generation());
-      generation = std::max(generation, chunk.generation);
-      if (const RangeList lost_ranges = find_lost_ranges(chunk, map_); !lost_ranges.empty()) {
-        return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes {} of chunk {}",
-                          snapshot.generation, format_ranges(lost_ranges), chunk.index);
-      }
-      changes.emplace_back(std::move(old_chunk), std::move(chunk));
+        generation =
+            std::max(generation, restore_chunk(std::move(chunk), mirror_ids, first_generation).generation);
     }
-    if (changes.size() > kMaxAtomicChunkCount) {
-      return make_error(ErrorCode::kTooLarge, "a restore may change at most {} chunks", kMaxAtomicChunkCount);
-    }
-  }
-  if (layout_.chunk_counts.lost > changed_lost_count) {
-    return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes in {} unchanged chunks",
-                      snapshot.generation, layout_.chunk_counts.lost - changed_lost_count);
   }
 
   layout_.data_generation = generation;
   layout_.size = snapshot.size;
   layout_.truncating_session_id = {};
-  std::erase_if(layout_.sweeps, [&](const Sweep& sweep) {
-    return sweep.kind == Sweep::Kind::kZero && sweep.generation > snapshot.generation;
-  });
-  // The candidate is newer than the retained snapshot, so `changes` has all of its copies.
+  // The candidate is newer than the retained snapshot, so the sweeps visit all of its copies.
   remove_candidate_snapshot();
-  for (auto& [old_chunk, chunk] : changes) {
-    normalize_chunk(layout_, chunk);
-    store_chunk(&old_chunk, std::move(chunk));
+  for (const ByteRange range : snapshot.changed_ranges) {
+    start_sweep({Sweep::Kind::kRestore,
+                 range,
+                 first_generation,
+                 mirror_ids.front(),
+                 {mirror_ids.begin() + 1, mirror_ids.end()}});
+  }
+  while (is_atomic && has_sweep(layout_, Sweep::Kind::kRestore)) {
+    swept_record_bytes_ = 0;
+    run_sweep(layout_.sweeps.back(), SIZE_MAX);
+    if (layout_.sweeps.back().range.empty()) layout_.sweeps.pop_back();
+  }
+  // Mirrors that are not restored still need these zeros in the chunks that the sweep has not visited.
+  if (!has_sweep(layout_, Sweep::Kind::kRestore)) {
+    std::erase_if(layout_.sweeps, [&](const Sweep& sweep) {
+      return sweep.kind == Sweep::Kind::kZero && sweep.generation > snapshot.generation;
+    });
   }
   for (const MirrorId mirror_id : mirror_ids) {
     get_mirror(mirror_id).generation = generation;

@@ -6,6 +6,7 @@
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
 #include "layout/omitted_bytes.h"
+#include "layout/restore.h"
 
 namespace ridge {
 namespace {
@@ -61,6 +62,15 @@ void apply_zero_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk
     copy.data_ranges = subtract_ranges(copy.data_ranges, zeroed_ranges);
     prune_layers(copy);
   }
+}
+
+void apply_restore_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk) {
+  if (chunk.generation <= layout.retained_snapshot->generation || chunk.generation >= sweep.generation)
+    return;
+  std::vector<MirrorId> mirror_ids = sweep.other_mirror_ids;
+  mirror_ids.insert(mirror_ids.begin(), sweep.mirror_id);
+  chunk = restore_chunk(std::move(chunk), mirror_ids, sweep.generation);
+  mark_omitted_bytes(chunk);
 }
 
 // Returns the number of domains with which `unit_count` data units always have a placement beside stripes of
@@ -161,7 +171,7 @@ bool has_redundancy(const FileLayout& layout) {
 
 bool is_file_synchronized(const FileLayout& layout) {
   return layout.chunk_counts.needing_resync == 0 && !has_stale_mirror(layout) &&
-         !has_sweep(layout, Sweep::Kind::kRecheck) && !has_sweep(layout, Sweep::Kind::kZero);
+         !has_sweep(layout, Sweep::Kind::kRecheck) && !has_content_sweep(layout);
 }
 
 bool is_file_protected(const FileLayout& layout) {
@@ -260,6 +270,7 @@ void normalize_chunk(const FileLayout& layout, Chunk& chunk) {
   drop_removed_mirrors(layout, chunk);
   for (const Sweep& sweep : layout.sweeps) {
     if (sweep.kind == Sweep::Kind::kZero) apply_zero_sweep(layout, sweep, chunk);
+    if (sweep.kind == Sweep::Kind::kRestore) apply_restore_sweep(layout, sweep, chunk);
   }
 }
 

@@ -40,6 +40,7 @@ struct Sweep {
     kRecheck = 0,  // The mirrors changed.
     kZero,         // `range` became zeros in `mirror_id` and `other_mirror_ids` at `generation`.
     kRelease,      // Retained copies became garbage.
+    kRestore,      // `mirror_id` and `other_mirror_ids` got their retained copies, from `generation` on.
   };
 
   Kind kind = Kind::kRecheck;
@@ -158,6 +159,10 @@ uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count
 uint64_t get_allocated_bytes(const FileLayout& layout);
 
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind);
+// True if a pending sweep changes contents, which the counters do not include yet.
+inline bool has_content_sweep(const FileLayout& layout) {
+  return has_sweep(layout, Sweep::Kind::kZero) || has_sweep(layout, Sweep::Kind::kRestore);
+}
 
 // Moves `chunk` to `generation`, and saves its copies first if a snapshot still needs them.
 void begin_chunk_change(const FileLayout& layout, Chunk& chunk, Generation generation);

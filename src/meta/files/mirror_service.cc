@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
-#include "layout/health.h"
 #include "meta/audit_scope.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
@@ -126,42 +125,6 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
   }
   return make_error(ErrorCode::kInvalidArgument, "mirror action {} or sync mode {} is unknown",
                     to_integer(change.action), to_integer(change.sync_mode));
-}
-
-// Decides from the present map, because the stored flags lag behind a target that has returned.
-Status check_restore_is_needed(const FileState& state, Transaction& transaction, const Inode& inode,
-                               const ClusterMap& map) {
-  const FileLayout& layout = inode.contents.layout;
-  // Bytes on a server that is only down may be back in seconds.
-  const auto is_intact = [&](const Chunk& chunk) { return find_lost_ranges(chunk, map).empty(); };
-  Error error =
-      make_error(ErrorCode::kRefused,
-                 "generation {} is not lost, and a restore would discard it; if its server is gone, run "
-                 "'ridge server fail' first",
-                 layout.data_generation);
-  // A chunk that needs no work has all its redundancy, and the snapshot has nothing better for it.
-  for (const ChunkIndex index :
-       ChunkTable::list_chunks_with_work(transaction, inode, 0, kMaxAtomicChunkCount)) {
-    Chunk chunk = *state.chunks.load_chunk(transaction, inode, index);
-    normalize_chunk(layout, chunk);
-    if (is_intact(chunk)) continue;
-    if (const auto& snapshot = layout.retained_snapshot;
-        snapshot && chunk.generation <= snapshot->generation) {
-      error =
-          make_error(ErrorCode::kRefused, "retained generation {} has lost bytes in the unchanged chunk {}",
-                     snapshot->generation, index);
-      continue;
-    }
-    visit_blobs(chunk, [&](BlobRef& blob) {
-      if (is_blob_available({.target_id = blob.target_id}, map) &&
-          state.map_tracker.is_unverified(blob.target_id))
-        blob.is_missing = false;
-    });
-    if (!is_intact(chunk)) return {};
-    error = make_error(ErrorCode::kBusy,
-                       "the missing blobs of chunk {} may be back; run 'ridge repair wait' first", index);
-  }
-  return error;
 }
 
 }  // namespace
@@ -413,26 +376,6 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
                   co_await inode_creator_->create_named_file(identity, request.header, request.inode_id,
                                                              change.new_link, split_mirror));
   co_return decode<ChangeMirrorsReply>(reply);
-}
-
-Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, InodeId inode_id) {
-  RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, inode_id));
-  FileEdit edit(state_, context.transaction, inode);
-  const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();
-  RIDGE_TRY(check_restore_is_needed(state_, context.transaction, inode, *map));
-  RIDGE_TRY(edit.get_editor().restore_retained_snapshot());
-  ++restore_count_;
-  record_content_change(context.caller, context.now, inode);
-  edit.finish_and_store();
-  return EmptyReply();
-}
-
-Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, RestoreFileRequest request) {
-  const AuditScope audit_scope(state_.shard, identity, request);
-  RIDGE_CO_TRY(co_await state_.connection.require_map_epoch(request.map_epoch));
-  const auto restore = [&](RequestContext& context) { return restore_snapshot(context, request.inode_id); };
-  co_return co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id,
-                                                           restore);
 }
 
 }  // namespace ridge

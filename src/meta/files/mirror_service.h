@@ -19,6 +19,7 @@ class MirrorService {
  private:
   struct Confirmation;
   struct ConfirmationJob;
+  struct RestoreCheck;
   using ConfirmationKey = std::tuple<SessionId, uint64_t, InodeId, MirrorId>;
 
   Task<Confirmation> confirm_blobs(Identity identity, ChangeMirrorsRequest request,
@@ -44,7 +45,8 @@ class MirrorService {
                            const Inode& new_inode);
   Status split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                     std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode);
-  Result<EmptyReply> restore_snapshot(RequestContext& context, InodeId inode_id);
+  Task<RestoreCheck> check_restore(Caller caller, InodeId inode_id);
+  Result<EmptyReply> restore_snapshot(RequestContext& context, InodeId inode_id, RestoreCheck check);
 
   Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
   Task<Result<EmptyReply>> restore_file(const Identity& identity, RestoreFileRequest request);

@@ -57,5 +57,31 @@ SIMULATION_TEST_F(LostRestore, LeavesATruncatedFileRepairable) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(LostRestore, BringsBackEveryChunkOfALargeFile) {
+  constexpr uint64_t kChunkCount = 1000;
+  co_await start_cluster();
+  const TestFile file = co_await put_file("file", 0, kTwoMirrors);
+  for (const char* record : {"old", "new"}) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+    for (ChunkIndex index = 0; index < kChunkCount; ++index)
+      CO_ASSERT_OK(co_await handle.write(index * kChunkSize, Bytes::copy_from(record)));
+    CO_ASSERT_OK(co_await handle.close());
+    if (record == std::string_view("old")) CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    co_await set_paused(true);
+  }
+  EXPECT_ERROR(co_await admin->restore_file(file.id), ErrorCode::kRefused);
+  co_await destroy_server(co_await get_server(file, 1));
+  CO_ASSERT_OK(co_await admin->restore_file(file.id));
+  EXPECT_TRUE((co_await list_lost_files()).empty());
+  for (uint64_t offset = 0; offset < kChunkCount * kChunkSize; offset += kChunkSize) {
+    CO_ASSERT_ASSIGN(const FileContents contents,
+                     co_await client->get_file({}, file.name, {offset, offset + 3}));
+    CO_ASSERT_EQ(contents.data.to_string(), "old");
+  }
+  co_await set_paused(false);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  co_await expect_clean_check();
+}
+
 }  // namespace
 }  // namespace ridge

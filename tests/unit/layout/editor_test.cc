@@ -225,5 +225,26 @@ TEST(Policy, DefaultsFollowTheDomainCountAndCanBePlaced) {
     EXPECT_FALSE(parse_geometry(text)) << text;
 }
 
+TEST(Restore, OfManyChunksStoresFewInOneStep) {
+  FakeDisks disks(4, 1);
+  FakeFile file(disks, {.data_mirror_count = 2});
+  Cells old_cells;
+  Cells new_cells;
+  for (ChunkIndex index = 0; index < 500; ++index) {
+    old_cells[index * kChunkSize / kCellSize] = 1;
+    new_cells[index * kChunkSize / kCellSize] = 2;
+  }
+  ASSERT_TRUE(file.write(old_cells));
+  file.resync();
+  ASSERT_TRUE(file.write(new_cells));
+  const Chunk last_chunk = file.store.chunks.rbegin()->second;
+  ASSERT_TRUE(file.edit().restore_retained_snapshot());
+  EXPECT_TRUE(file.store.chunks.rbegin()->second == last_chunk);
+  EXPECT_EQ(file.read_mirror(MirrorId{1}), old_cells);
+  file.resync();
+  EXPECT_TRUE(is_file_protected(file.layout));
+  EXPECT_EQ(file.read_mirror(MirrorId{2}), old_cells);
+}
+
 }  // namespace
 }  // namespace ridge

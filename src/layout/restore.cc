@@ -1,0 +1,66 @@
+#include "layout/restore.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "layout/health.h"
+
+namespace ridge {
+
+Status check_restore_finished(const FileLayout& layout) {
+  if (!has_sweep(layout, Sweep::Kind::kRestore)) return {};
+  return make_error(ErrorCode::kRefused,
+                    "a restore of the file is still being applied; run 'ridge resync wait' first");
+}
+
+Result<std::vector<MirrorId>> list_restored_mirrors(const FileLayout& layout) {
+  RIDGE_TRY(check_restore_finished(layout));
+  const std::optional<RetainedSnapshot>& snapshot = layout.retained_snapshot;
+  if (!snapshot) {
+    return make_error(ErrorCode::kRefused,
+                      "no earlier protected contents are retained; overwrite or delete the file");
+  }
+  std::vector<MirrorId> mirror_ids = snapshot->mirror_ids;
+  std::erase_if(mirror_ids, [&](MirrorId mirror_id) { return find_mirror(layout, mirror_id)->is_nosync; });
+  if (!mirror_ids.empty()) return mirror_ids;
+  return make_error(ErrorCode::kRefused, "only nosync mirror {} retains generation {}; clear the flag first",
+                    snapshot->mirror_ids.front(), snapshot->generation);
+}
+
+Status check_retained_chunk(Generation snapshot_generation, std::span<const MirrorId> mirror_ids, Chunk chunk,
+                            const ClusterMap& map) {
+  if (chunk.generation > snapshot_generation) {
+    const Generation first_generation = chunk.generation + 1;
+    chunk = restore_chunk(std::move(chunk), mirror_ids, first_generation);
+  }
+  const RangeList lost_ranges = find_lost_ranges(chunk, map);
+  if (lost_ranges.empty()) return {};
+  return make_error(ErrorCode::kRefused, "retained generation {} has lost bytes {} of chunk {}",
+                    snapshot_generation, format_ranges(lost_ranges), chunk.index);
+}
+
+// Returns `chunk` with the retained copies of `mirror_ids` as its current contents. Their generations become
+// new ones from `first_generation` on, so that no copy of the discarded contents counts as a source of their
+// bytes. Each keeps its order, because a layer states what its ranges held at its generation.
+Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation first_generation) {
+  absl::btree_map<Generation, Generation> new_generations;
+  for (const MirrorId mirror_id : mirror_ids) {
+    const auto retained_copy = std::ranges::find(chunk.retained_copies, mirror_id, &ChunkCopy::mirror_id);
+    ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
+    copy = retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id} : *retained_copy;
+    new_generations.try_emplace(copy.generation);
+    for (const Layer& layer : copy.layers) new_generations.try_emplace(layer.generation);
+  }
+  for (auto& [old_generation, new_generation] : new_generations) new_generation = first_generation++;
+  chunk.generation = new_generations.rbegin()->second;
+  if (chunk.padded_generation != 0) chunk.padded_generation = chunk.generation;
+  for (const MirrorId mirror_id : mirror_ids) {
+    ChunkCopy& copy = *find_copy(chunk, mirror_id);
+    copy.generation = chunk.generation;
+    for (Layer& layer : copy.layers) layer.generation = new_generations.at(layer.generation);
+  }
+  return chunk;
+}
+
+}  // namespace ridge
