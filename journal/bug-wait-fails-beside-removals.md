@@ -10,6 +10,10 @@
 directory itself was renamed, and skipping would then pass unprotected files. Those paths now start at a descriptor of the
 directory. Renames below it are covered by the shards' move logs (B6).
 
+**Wrong first:** only the walk used the descriptor, and the question for renamed files still used the path. A model that tested the
+fix made the path name another directory meanwhile, and the wait passed an unprotected file. The descriptor now stays open for the
+whole command (`test_wait_without_a_key_keeps_the_directory_that_its_path_named`, which failed before).
+
 **Test:** `test_wait_succeeds_while_entries_are_removed`, which failed before with and without a key.
 
 **Cost:** one `open` for each directory operand; not measured.

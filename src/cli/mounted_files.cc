@@ -30,15 +30,15 @@ Result<std::vector<NamedType>> read_directory_page(
   return entries;
 }
 
-Result<std::shared_ptr<UniqueDescriptor>> open_directory(const std::string& path) {
+Result<UniqueDescriptor> open_directory(const std::string& path) {
   const int descriptor = ::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return make_system_error(errno, "cannot open the directory");
-  return std::make_shared<UniqueDescriptor>(descriptor);
+  return UniqueDescriptor(descriptor);
 }
 
 // Like a listing, a walk omits an entry that is removed or renamed during it.
 bool was_removed_during_walk(const Operand& entry, const Error& error) {
-  return !entry.descriptor_path.empty() && is_removal_error(error);
+  return !entry.descriptor_path.empty() && !entry.descriptor_path.ends_with('/') && is_removal_error(error);
 }
 
 }  // namespace
@@ -48,24 +48,24 @@ Task<Status> MountedFiles::visit_entries(Selection selection, Visitor visitor) {
       selection.types == Selection::Types::kDirectories ? file_type::directory : file_type::regular;
   selection_ = selection;
   visitor_ = std::move(visitor);
-  for (const Operand& operand : operands_) co_await report_operand(operand);
+  for (Operand& operand : operands_) co_await report_operand(operand);
   const Status status = co_await batch_.visit_operands(
       [&](Operand operand) { return report_operand(operands_.emplace_back(std::move(operand))); }, 1);
   co_await visits_.join();
   co_return status;
 }
 
-Task<> MountedFiles::report_operand(Operand operand) {
+Task<> MountedFiles::report_operand(Operand& operand) {
   if (const Status status = co_await visit_operand(operand); !status)
     co_await batch_.report_failure(get_file_name(operand), status.error());
 }
 
-Task<Status> MountedFiles::visit_operand(Operand operand) {
+Task<Status> MountedFiles::visit_operand(Operand& operand) {
   if (operand.error) co_return *operand.error;
   if (operand.mount_config_path.empty())
     co_return make_error(ErrorCode::kInvalidArgument,
                          "without a key, each PATH must be inside a RidgeFS mount");
-  const auto get_type = [path = operand.text]() -> Result<file_type> {
+  const auto get_type = [path = operand.get_local_path()]() -> Result<file_type> {
     std::error_code error;
     const file_type type = std::filesystem::status(path, error).type();
     return error ? make_system_error(error.value(), "cannot resolve the path") : Result<file_type>(type);
@@ -74,28 +74,27 @@ Task<Status> MountedFiles::visit_operand(Operand operand) {
   const bool is_directory = type == file_type::directory;
   if (type != selected_type_ && !(is_directory && selection_.is_recursive))
     co_return make_type_error(selection_, is_directory);
+  if (is_directory && selection_.is_recursive && operand.descriptor_path.empty()) {
+    RIDGE_CO_ASSIGN(UniqueDescriptor descriptor,
+                    co_await threads_.run(std::bind_front(open_directory, operand.text)));
+    operand.descriptor_path =
+        fmt::format("/proc/self/fd/{}/", descriptors_.emplace_back(std::move(descriptor)).get());
+  }
   if (!probes_.contains(operand.mount_config_path)) {
     RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(operand, kProbeQuery));
     probes_[operand.mount_config_path] = {operand, change_count};
   }
-  SharedDescriptor descriptor;
-  if (is_directory && selection_.is_recursive) {
-    RIDGE_CO_ASSIGN(descriptor, co_await threads_.run(std::bind_front(open_directory, operand.text)));
-  }
-  co_await visit_tree(remove_trailing_slash(std::move(operand)), type, descriptor);
+  co_await visit_tree(remove_trailing_slash(operand), type);
   co_return {};
 }
 
-Task<> MountedFiles::visit_tree(Operand root, file_type type, SharedDescriptor operand_descriptor) {
+Task<> MountedFiles::visit_tree(Operand root, file_type type) {
   if (type == selected_type_) {
     co_await visits_.join(kMaxConcurrentCallCount - 1);
-    visits_.spawn(visit_entry(root, operand_descriptor));
+    visits_.spawn(visit_entry(root));
   }
   if (type != file_type::directory || !selection_.is_recursive) co_return;
-  const std::string path = root.descriptor_path.empty()
-                               ? fmt::format("/proc/self/fd/{}", operand_descriptor->get())
-                               : root.descriptor_path;
-  const auto read_page = [path,
+  const auto read_page = [path = root.descriptor_path,
                           iterator = std::make_shared<std::optional<std::filesystem::directory_iterator>>()] {
     return read_directory_page(path, *iterator);
   };
@@ -107,13 +106,13 @@ Task<> MountedFiles::visit_tree(Operand root, file_type type, SharedDescriptor o
     for (const auto& [name, entry_type] : *page) {
       Operand entry{.text = join_path(root.text, name),
                     .store_path = join_path(root.store_path, name),
-                    .descriptor_path = join_path(path, name)};
-      co_await visit_tree(std::move(entry), entry_type, operand_descriptor);
+                    .descriptor_path = join_path(root.descriptor_path, name)};
+      co_await visit_tree(std::move(entry), entry_type);
     }
   }
 }
 
-Task<> MountedFiles::visit_entry(Operand entry, SharedDescriptor /*operand_descriptor*/) {
+Task<> MountedFiles::visit_entry(Operand entry) {
   co_await batch_.run_job(get_file_name(entry), call_visitor(entry));
 }
 

@@ -34,22 +34,20 @@ class MountedFiles {
   }
 
  private:
-  using SharedDescriptor = std::shared_ptr<UniqueDescriptor>;
-
   struct Probe {
     Operand file;
     uint64_t change_count = 0;
   };
 
-  Task<Status> visit_operand(Operand operand);
-  // `operand_descriptor` keeps Operand::descriptor_path valid. It is null for an operand that is not walked.
-  Task<> visit_tree(Operand root, std::filesystem::file_type type, SharedDescriptor operand_descriptor);
-  Task<> visit_entry(Operand entry, SharedDescriptor operand_descriptor);
+  Task<Status> visit_operand(Operand& operand);
+  Task<> visit_tree(Operand root, std::filesystem::file_type type);
+  Task<> visit_entry(Operand entry);
   Task<Status> call_visitor(const Operand& entry);
-  Task<> report_operand(Operand operand);
+  Task<> report_operand(Operand& operand);
 
   FileBatch& batch_;
   std::deque<Operand> operands_;
+  std::vector<UniqueDescriptor> descriptors_;  // Of the walked directories among `operands_`.
   Selection selection_;
   std::filesystem::file_type selected_type_{};
   Visitor visitor_;

@@ -40,8 +40,8 @@ struct Operand {
   std::optional<Error> error;  // Why the kernel cannot resolve `text`.
   // Set if `store_path` begins with the kernel's name of a directory, which may be outdated.
   std::optional<NamedDirectory> unconfirmed_directory;
-  // Set for an entry that MountedFiles found. It starts at a descriptor of the walked directory, so that a
-  // rename of that directory or of an ancestor does not affect it.
+  // Set for a directory that MountedFiles walks, with a final slash, and for the entries below it. It starts
+  // at a descriptor of that directory, so that its rename does not affect it.
   std::string descriptor_path;
 
   const std::string& get_local_path() const { return descriptor_path.empty() ? text : descriptor_path; }

@@ -1,11 +1,14 @@
 """`resync wait DIRECTORY` while entries of that directory are renamed or removed."""
 
 import itertools
+import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import run_ridge
+from file_trees import write_files
+from harness import make_command, make_environment, run_ridge, wait_until
 
 
 @pytest.mark.parametrize("has_key", [True, False])
@@ -67,3 +70,22 @@ def test_wait_succeeds_while_entries_are_removed(start_cluster, tmp_path, has_ke
             stop_event.set()
         for change in changes:
             change.result()
+
+
+def test_wait_without_a_key_keeps_the_directory_that_its_path_named(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("resync", "pause")
+    write_files(tmp_path / "source", 200)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/run")
+    directory = cluster.mount() / "run"
+    last_name = [path.name for path in directory.iterdir() if path.stat().st_size > 0][-1]
+    command = make_command("resync", "wait", directory, "--timeout", "10s")
+    with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml")) as process:
+        # Each of the first 64 files has a thread.
+        wait_until(lambda: process.poll() is not None or len(os.listdir(f"/proc/{process.pid}/task")) > 64,
+                   "the wait has listed the directory")
+        cluster.run("mv", f"ridge:/run/{last_name}", "ridge:/run/unprotected")
+        cluster.run("mv", "ridge:/run", "ridge:/previous")
+        cluster.run("mkdir", "ridge:/run")
+        cluster.run("mirror", "resync", *directory.with_name("previous").glob("file-*"))
+    assert process.returncode == 1
