@@ -68,6 +68,13 @@ bool MountTable::has_ridge_mount_or_automount() const {
                              [](const Mount& mount) { return mount.is_ridge || mount.is_automount; });
 }
 
+std::optional<std::string> MountTable::find_mount_point_below(const std::string& canonical_path) const {
+  const std::string prefix = canonical_path + "/";
+  const auto mount = std::ranges::find_if(
+      mounts_, [&](const Mount& other) { return other.mount_point.starts_with(prefix); });
+  return mount != mounts_.end() ? std::optional(mount->mount_point) : std::nullopt;
+}
+
 std::vector<std::string> MountTable::list_mount_points(std::string_view store_path) const {
   if (store_path == "/") store_path = "";
   std::vector<std::string> mount_points;

@@ -31,6 +31,7 @@ class MountTable {
   // True if `name` is the last component of some mount point.
   bool has_mount_point_name(std::string_view name) const;
   bool has_ridge_mount_or_automount() const;
+  std::optional<std::string> find_mount_point_below(const std::string& canonical_path) const;
   // Returns the mount points, without a final slash, of the store's directory `store_path`.
   std::vector<std::string> list_mount_points(std::string_view store_path) const;
 

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 
+#include "api/mount_table.h"
 #include "cli/progress.h"
 #include "client/namespace/tree_walk.h"
 #include "config/client_config.h"
@@ -25,6 +27,19 @@ bool is_selected(const Selection& selection, FileType type) {
   if (type == FileType::kRegular) return selection.types != Selection::Types::kDirectories;
   if (type == FileType::kDirectory) return selection.types != Selection::Types::kRegularFiles;
   return selection.types == Selection::Types::kAll;
+}
+
+// A walk in the store would change the files that a mount below `local_path` covers. It blocks.
+Status check_no_nested_mount(const std::string& local_path) {
+  RIDGE_ASSIGN(const MountTable table, MountTable::load());
+  std::error_code error;
+  const std::string path = std::filesystem::canonical(local_path, error);
+  const std::optional<std::string> mount_point = error ? std::nullopt : table.find_mount_point_below(path);
+  if (!mount_point) return {};
+  return make_error(ErrorCode::kRefused,
+                    "it contains the mount point {}; to change the files that this covers, use a path that "
+                    "begins with 'ridge:/'",
+                    *mount_point);
 }
 
 Task<> skip_entry() { co_return; }
@@ -279,6 +294,11 @@ Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection,
   const bool should_visit_root = is_selected(selection, type) && !should_skip_root;
   if (!should_walk && !should_visit_root)
     co_await report_failure(get_file_name(root), make_type_error(selection, type == FileType::kDirectory));
+  if (should_walk && options_.is_mutating && !root.text.starts_with(kStorePrefix)) {
+    if (const Status status = co_await run_blocking(std::bind_front(check_no_nested_mount, root.text));
+        !status)
+      co_return co_await report_failure(get_file_name(root), status.error());
+  }
   if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
   if (should_walk) co_await walk_directory(root, selection, visitor);
   if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);
@@ -313,9 +333,12 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
           [&](const std::string& path, const Error& error) {
             // A subdirectory that was removed during the walk has no entries.
             if (is_removal_error(error) && path != root.path) return;
+            // For `rm`, a moved directory has left the tree, or makes the removal of its new parent fail.
+            if (error.code == ErrorCode::kConflict && selection.is_postorder) return;
             report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
           },
       .should_include_attributes = selection.needs_attributes || selection.should_visit_inode_once,
+      .should_skip_moved_directories = options_.is_mutating,
       .max_concurrent_visit_count = kMaxConcurrentFileCount};
   if (selection.is_postorder) tree_visitor.leave_directory = visit;
   const Semaphore::Permit permit = co_await walk_permits_.acquire();

@@ -62,6 +62,12 @@ std::filesystem::file_type get_entry_type(const std::string& path) {
   return std::filesystem::symlink_status(get_parent_prefix(path) + get_base_name(path), error).type();
 }
 
+bool is_mount_point(const std::string& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &status);
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 }  // namespace
 
 class OperandReader::BlockingReader {
@@ -102,6 +108,7 @@ class OperandReader::BlockingReader {
     if (!is_entry_name(name) || (mount_table_->has_mount_point_name(name) &&
                                  get_entry_type(operand.text) == std::filesystem::file_type::directory))
       return follow_symlink(std::move(operand.text));
+    if (mount_table_->has_mount_point_name(name) && is_mount_point(operand.text)) return operand;
     // The last component may be missing, or a symbolic link that the command must not follow.
     operand = make_local_operand(operand.text, locate_entry(operand.text));
     if (!operand.store_path.empty() || operand.error) return operand;

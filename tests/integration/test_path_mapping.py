@@ -68,6 +68,18 @@ def test_path_in_bind_mount_of_a_user_key(start_cluster, tmp_path, should_rename
     assert cluster.run("cat", "ridge:/current/file", exit_code=None).stdout == b"next" * should_rename
 
 
+@pytest.mark.parametrize("covered_name,removed_name", [("first", ""), ("first/a", "first/a")])
+def test_files_that_a_mount_covers_are_not_removed(shared_cluster, directory, tmp_path, covered_name,
+                                                   removed_name):
+    (tmp_path / "first").mkdir()
+    (tmp_path / "first/a").touch()
+    result = subprocess.run(
+        ["unshare", "--map-root-user", "--mount", "sh", "-ec", 'mount --bind "$1" "$2"; "$0" rm -r "$3"',
+         RIDGE, tmp_path / covered_name, directory / covered_name, directory / removed_name],
+        env=shared_cluster.environment)
+    assert (result.returncode, (directory / "first/a").exists()) == (3, True)
+
+
 @pytest.mark.parametrize("has_store_prefix", [False, True])
 def test_file_list_follows_changed_link(shared_cluster, store_directory, directory, has_store_prefix):
     remover = shared_cluster.spawn("rm", "-v", "--files-from", "-", stdin=subprocess.PIPE,

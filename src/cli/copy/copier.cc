@@ -93,6 +93,8 @@ class Copier {
   }
 
   Task<Status> check_not_into_itself(const Operand& operand) {
+    if (operand.error && !operand.store_path.empty() && ancestor_endpoint_ == store_.get())
+      co_return *operand.error;
     const EndpointPath source = co_await find_underlying_path(operand);
     if (source.endpoint != ancestor_endpoint_) co_return {};
     RIDGE_CO_ASSIGN(const CopyNode node,

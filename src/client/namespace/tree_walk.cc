@@ -16,12 +16,20 @@ class TreeWalker {
         visitor_(visitor),
         visit_slots_(std::max<size_t>(visitor.max_concurrent_visit_count, 1)) {}
 
-  Task<> walk_directory(InodeId directory_id, const std::string& path) {
+  // `subdirectory` is null for the root. Returns false if it was skipped because it has moved.
+  Task<bool> walk_directory(InodeId directory_id, const std::string& path,
+                            const TreeEntry* subdirectory = nullptr) {
     const std::string prefix = path.empty() || path.ends_with('/') ? path : path + "/";
     TaskGroup children;
+    bool has_moved = false;
     for (DirectoryCursor cursor = 0; cursor < kEndCursor;) {
       Result<DirectoryPage> page = co_await client_.read_directory(credentials_, directory_id, cursor,
                                                                    visitor_.should_include_attributes);
+      if (page && !page->entries.empty() && subdirectory != nullptr &&
+          visitor_.should_skip_moved_directories) {
+        if (const Status status = co_await check_not_moved(*subdirectory); !status) page = status.error();
+        has_moved = page.has_error_code(ErrorCode::kConflict);
+      }
       if (!page) {
         visitor_.report_error(path, page.error());
         break;
@@ -39,14 +47,23 @@ class TreeWalker {
       }
     }
     co_await children.join();
+    co_return !has_moved;
   }
 
  private:
+  Task<Status> check_not_moved(const TreeEntry& found) {
+    const Result<InodeReply> reply =
+        co_await client_.lookup_entry(credentials_, found.directory_id, found.entry.name);
+    if (!reply && !is_removal_error(reply.error())) co_return reply.error();
+    if (reply && reply->attributes.inode_id == found.entry.inode_id) co_return {};
+    co_return Error{ErrorCode::kConflict, "it was renamed meanwhile"};
+  }
+
   Task<> visit_leaf(TreeEntry entry, Semaphore::Permit /*permit*/) { co_await visitor_.visit_entry(entry); }
 
   Task<> visit_subtree(TreeEntry entry, Semaphore::Permit /*permit*/) {
     co_await visitor_.visit_entry(entry);
-    co_await walk_directory(entry.entry.inode_id, entry.path);
+    if (!co_await walk_directory(entry.entry.inode_id, entry.path, &entry)) co_return;
     if (visitor_.leave_directory) co_await visitor_.leave_directory(entry);
   }
 
@@ -66,6 +83,11 @@ struct TreeRemover {
   Task<> remove_directory(const TreeEntry& child) const {
     report_result(child.path,
                   co_await client.remove_directory(credentials, child.directory_id, child.entry.name));
+  }
+
+  // A directory that has moved within the tree makes the removal of its new parent fail.
+  void report_error(const std::string& path, const Error& error) const {
+    if (error.code != ErrorCode::kConflict) report_result(path, error);
   }
 
   NamespaceClient& client;
@@ -95,7 +117,8 @@ Task<> remove_tree(NamespaceClient& client, Credentials credentials, Link link, 
   co_await walk_tree(client, credentials, root->attributes.inode_id, path,
                      {.visit_entry = std::bind_front(&TreeRemover::remove_leaf, &remover),
                       .leave_directory = std::bind_front(&TreeRemover::remove_directory, &remover),
-                      .report_error = report_result,
+                      .report_error = std::bind_front(&TreeRemover::report_error, &remover),
+                      .should_skip_moved_directories = true,
                       .max_concurrent_visit_count = kMaxConcurrentRemovalCount});
   co_await remover.remove_directory(root_entry);
 }

@@ -29,6 +29,9 @@ struct TreeVisitor {
   // Called for a directory that cannot be listed. The walk continues.
   std::function<void(const std::string& path, const Error&)> report_error;
   bool should_include_attributes = false;
+  // Checks for each page of a subdirectory that it still has its name. If not, it may have left the tree:
+  // `report_error` gets kConflict, and the rest of it is skipped.
+  bool should_skip_moved_directories = false;
   size_t max_concurrent_visit_count = 1024;
 };
 

@@ -233,5 +233,24 @@ SIMULATION_TEST_F(Operations, RemovesATreeThatIsWiderAndDeeperThanTheTaskBound) 
   EXPECT_EQ(report.entry_count, 0);
 }
 
+Task<> move_to_root(NamespaceClient* names, const TreeEntry& found) {
+  EXPECT_EQ(found.entry.name, "directory");
+  EXPECT_OK(
+      co_await names->rename(kRoot, {found.directory_id, found.entry.name}, {kRootInode, found.entry.name}));
+}
+
+SIMULATION_TEST_F(Operations, WalkSkipsADirectoryThatLeftTheTreeAfterItWasListed) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId top_id = co_await create_directory(kRootInode, "top");
+  co_await create_file(co_await create_directory(top_id, "directory"), "file");
+  std::vector<ErrorCode> error_codes;
+  co_await walk_tree(*names, kRoot, top_id, "/top",
+                     {.visit_entry = std::bind_front(move_to_root, &*names),
+                      .report_error = [&](const std::string& /*path*/,
+                                          const Error& error) { error_codes.push_back(error.code); },
+                      .should_skip_moved_directories = true});
+  EXPECT_EQ(error_codes, std::vector{ErrorCode::kConflict});
+}
+
 }  // namespace
 }  // namespace ridge
