@@ -61,8 +61,9 @@ Task<> TargetSupervisor::recover_from_errors() {
       if (target_) std::ignore = co_await target_->check_segments();
     } while (target_ && get_time() < check_time);
     if (target_) {
-      if (target_->get_status().write_failure.empty()) continue;
-      if (!co_await target_->test_disk()) continue;
+      const bool is_writable_again =
+          !target_->get_status().write_failure.empty() && co_await target_->test_disk();
+      if (!is_writable_again && !co_await target_->can_recover_more_blobs()) continue;
       target_.reset();
     }
     if (!co_await open_target(false)) continue;

@@ -43,7 +43,8 @@ struct SegmentInfo {
   uint32_t damaged_blob_count = 0;
   // True while it holds only blobs that compaction moved here, and has lost none of them.
   bool is_compaction_output = true;
-  bool has_damage = false;  // A read of it has failed.
+  std::vector<uint32_t> unread_offsets;  // Of the first and the last block that recovery could not read.
+  bool has_damage = false;               // A read of it has failed.
   TimePoint last_deletion_time = TimePoint::min();
   TimePoint retry_time = TimePoint::min();  // After a failed compaction.
 

@@ -65,6 +65,12 @@ Task<> read_damaged_blobs(Engine& engine) {
     std::ignore = co_await engine.reader.read_blob(blob_id, DiskClass::kScrub);
 }
 
+Task<Status> read_block(TargetDirectory& directory, SegmentId segment_id, uint32_t offset) {
+  RIDGE_CO_ASSIGN(const std::unique_ptr<DiskFile> file, co_await directory.open_segment(segment_id));
+  RIDGE_CO_TRY(co_await file->read(offset, kDiskBlockSize));
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, uint64_t cluster_id) {
@@ -278,6 +284,17 @@ Task<Result<CheckBlobsReply>> BlobStore::check_blobs(CheckBlobsRequest request) 
 Task<> BlobStore::verify_blob(BlobId blob_id, Status& status) {
   const Result<Record> record = co_await engine_.reader.read_blob(blob_id, DiskClass::kScrub);
   if (record.has_error_code(ErrorCode::kIo) && is_intact(blob_id)) status = record.error();
+}
+
+Task<bool> BlobStore::can_recover_more_blobs() {
+  std::vector<std::pair<SegmentId, uint32_t>> blocks;
+  for (const auto& [segment_id, segment] : engine_.index.get_segments()) {
+    for (const uint32_t offset : segment.unread_offsets) blocks.emplace_back(segment_id, offset);
+  }
+  for (const auto& [segment_id, offset] : blocks) {
+    if (co_await engine_.run_maintenance(read_block(*engine_.directory, segment_id, offset))) co_return true;
+  }
+  co_return false;
 }
 
 bool BlobStore::is_intact(BlobId blob_id) const {

@@ -39,6 +39,8 @@ class BlobStore {
   Task<Status> check_segments() {
     return engine_.run_maintenance(find_missing_segments(*engine_.directory, engine_.index));
   }
+  // See Target::can_recover_more_blobs().
+  Task<bool> can_recover_more_blobs();
 
   TargetStatus get_status();
   // Keeps ClusterSettings::reserved_bytes from clients.

@@ -64,7 +64,7 @@ class SegmentScanner {
 
   uint32_t get_last_batch_offset() const { return last_batch_offset_; }
   uint64_t get_damaged_record_count() const { return damaged_record_count_; }
-  uint64_t get_unreadable_block_count() const { return unreadable_block_count_; }
+  const std::vector<uint32_t>& get_unread_offsets() const { return unread_offsets_; }
 
  private:
   // Returns at least `length` bytes from the current position on, unless the file ends first.
@@ -88,8 +88,9 @@ class SegmentScanner {
               co_await read_unaligned(file_, window_offset_ + blocks.size(), length)) {
         blocks.append(*block);
       } else {
+        if (unread_offsets_.size() == 2) unread_offsets_.pop_back();
+        unread_offsets_.push_back(window_offset_ + blocks.size());
         blocks.append_zeros(length);
-        ++unreadable_block_count_;
       }
     }
     co_return blocks.flatten();
@@ -102,13 +103,14 @@ class SegmentScanner {
   uint64_t window_offset_ = 0;
   uint32_t last_batch_offset_ = 0;
   uint64_t damaged_record_count_ = 0;
-  uint64_t unreadable_block_count_ = 0;
+  std::vector<uint32_t> unread_offsets_;  // As in SegmentInfo.
 };
 
 struct RecoveredSegment {
   std::vector<FooterEntry> entries;
   uint64_t size = 0;
   SegmentState state = SegmentState::kSealed;
+  std::vector<uint32_t> unread_offsets;
 };
 
 // The last batch can be readable without being durable: its process ended before the sync, or the sync failed
@@ -138,13 +140,13 @@ Task<Result<RecoveredSegment>> scan_and_seal(TargetDirectory& directory, DiskFil
     spdlog::warn("{}: left out {} torn or corrupt records; shards repair those that were acknowledged", path,
                  scanner.get_damaged_record_count());
   }
+  std::vector<uint32_t> unread_offsets = scanner.get_unread_offsets();
   // A disk that takes no writes still serves its blobs.
   const auto pin_after_failure = [&](const Error& error) -> Result<RecoveredSegment> {
     directory.record_write_status(error);
     if (!directory.get_write_failure()) return error;
-    return RecoveredSegment{std::move(entries), file_size, SegmentState::kPinned};
+    return RecoveredSegment{std::move(entries), file_size, SegmentState::kPinned, unread_offsets};
   };
-  bool is_readable = scanner.get_unreadable_block_count() == 0;
   uint64_t end_offset = 0;
   if (!entries.empty()) {
     const uint32_t batch_offset = scanner.get_last_batch_offset();
@@ -153,12 +155,12 @@ Task<Result<RecoveredSegment>> scan_and_seal(TargetDirectory& directory, DiskFil
     if (!is_rewritten) co_return pin_after_failure(is_rewritten.error());
     if (!*is_rewritten) {
       std::erase_if(entries, [&](const FooterEntry& entry) { return entry.offset >= batch_offset; });
-      is_readable = false;
+      if (unread_offsets.empty()) unread_offsets.push_back(batch_offset);
     }
   }
-  if (!is_readable) {
-    spdlog::error("{}: some blocks are unreadable; the file is kept until a restart can read them", path);
-    co_return RecoveredSegment{std::move(entries), file_end.offset, SegmentState::kPinned};
+  if (!unread_offsets.empty()) {
+    spdlog::error("{}: some blocks are unreadable; the file is kept until they are readable", path);
+    co_return RecoveredSegment{std::move(entries), file_end.offset, SegmentState::kPinned, unread_offsets};
   }
   file_end.offset = round_up(end_offset, kDiskBlockSize);
   const Result<uint64_t> size = co_await write_footer(file, entries, file_end);
@@ -170,9 +172,8 @@ Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, Segme
   Result<std::unique_ptr<DiskFile>> opened_file = co_await directory.open_segment(segment_id);
   // ext4 gives ESTALE for the name of a cleared inode.
   if (opened_file.has_error_code(ErrorCode::kIo) || opened_file.has_error_code(ErrorCode::kStaleHandle)) {
-    spdlog::error("{}; its blobs count as missing until a restart can read them",
-                  opened_file.error().message);
-    co_return RecoveredSegment{.state = SegmentState::kPinned};
+    spdlog::error("{}; its blobs count as missing until it is readable", opened_file.error().message);
+    co_return RecoveredSegment{.state = SegmentState::kPinned, .unread_offsets = {0}};
   }
   RIDGE_CO_ASSIGN(const std::unique_ptr<DiskFile> file, std::move(opened_file));
   RIDGE_CO_ASSIGN(const uint64_t file_size, file->get_size());
@@ -184,7 +185,8 @@ Task<Result<RecoveredSegment>> recover_segment(TargetDirectory& directory, Segme
 }
 
 void add_segment(BlobIndex& index, SegmentId segment_id, const RecoveredSegment& segment) {
-  index.get_segment(segment_id) = {.state = segment.state, .is_compaction_output = false};
+  index.get_segment(segment_id) = {
+      .state = segment.state, .is_compaction_output = false, .unread_offsets = segment.unread_offsets};
   index.set_segment_size(segment_id, segment.size);
   for (const FooterEntry& entry : segment.entries)
     index.insert_blob({entry.blob_id, {segment_id, entry.offset, entry.blob_size, false, entry.checksum}});

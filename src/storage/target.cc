@@ -256,6 +256,8 @@ Task<bool> Target::is_disk_dead() {
   co_return (co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo);
 }
 
+Task<bool> Target::can_recover_more_blobs() { return implementation_->store->can_recover_more_blobs(); }
+
 Task<Status> Target::check_segments() { return implementation_->store->check_segments(); }
 
 const std::vector<uint64_t>& Target::get_revoked_key_ids() const {

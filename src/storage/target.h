@@ -61,6 +61,8 @@ class Target {
   Task<Status> test_disk();
   // True if the disk fails to read its superblock, also after a rewrite. A working disk serves one read.
   Task<bool> is_disk_dead();
+  // True if a block that the opening could not read is readable now, so another opening may find more blobs.
+  Task<bool> can_recover_more_blobs();
   // Marks the blobs of deleted segment files as damaged.
   Task<Status> check_segments();
 

@@ -89,6 +89,17 @@ SIMULATION_TEST_F(UnreadableCopy, IdleDeadDiskIsRepaired) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(UnreadableCopy, BlobsReturnAfterReadErrorsDuringTheOpening) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 1});
+  const TestFile file = co_await put_file("file", 100'000, kOneMirror);
+  SimulatedDisk& disk = cluster->get_host("storage-0").get_disk();
+  disk.set_conditions({.read_error_probability = 0.8});
+  co_await sleep_for(5min);
+  disk.set_conditions({});
+  co_await sleep_for(70min);  // The longest interval between two openings is an hour.
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(UnreadableCopy, IdleDiskThatFailsOnlyReadsIsRepaired) {
   co_await start_cluster({.meta_count = 1, .storage_count = 3});
   const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
