@@ -293,7 +293,8 @@ def test_stat_during_local_saves_follows_a_truncation(directories):
 def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are_files_new):
     cluster = start_cluster(storage_count=2)
     mounts = cluster.mount(), cluster.mount()
-    write_source = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY|os.O_SYNC|os.O_CREAT), b'x')"
+    write_source = ("import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC | os.O_CREAT)\n"
+                    "print(); os.write(file, b'x')")
     rename_source = "import os, sys; os.rename(sys.argv[1], sys.argv[1] + '.old')"
     slow_path = mounts[0] / "slow"
     if not are_files_new:
@@ -307,7 +308,9 @@ def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are
         cluster.run_local("pause", "storage-0", "storage-1")
         try:
             slow_writer = stack.enter_context(start_python(write_source, slow_path))
-            wait_until(lambda: slow_path.exists() and slow_path.stat().st_size == 1, "the write is buffered")
+            slow_writer.stdout.readline()
+            if not are_files_new:  # The stat would cache the hidden directory.
+                wait_until(lambda: slow_path.stat().st_size == 1, "the write is buffered")
             wait_for_blocked_request(slow_writer)
             renamer = stack.enter_context(start_python(rename_source, slow_path))
             channel_path = Path(f"/proc/{renamer.pid}/wchan")
