@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <array>
+#include <latch>
+#include <thread>
 
 #include "fuse/operations.h"
 #include "fuse/private_mount.h"
@@ -28,6 +30,8 @@ constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kWriteBackTimeout = 60s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
+// The reply threads, and a few in each pool with their isolated threads.
+constexpr size_t kMinThreadCount = 24;
 
 fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{};
@@ -47,6 +51,19 @@ void disable_wakeup_preemption() {
   ::sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
+Status check_thread_limit() {
+  std::latch finished(1);
+  std::vector<std::jthread> threads;
+  const absl::Cleanup release_threads = [&] { finished.count_down(); };
+  try {
+    while (threads.size() < kMinThreadCount) threads.emplace_back([&] { finished.wait(); });
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIo, "a mount needs {} threads, but only {} could start: {}",
+                      kMinThreadCount, threads.size(), error.what());
+  }
+  return {};
+}
+
 Task<> stop_on_signal(Event& stopped) {
   co_await get_real_runtime().wait_for_termination_signal();
   stopped.set();
@@ -54,8 +71,12 @@ Task<> stop_on_signal(Event& stopped) {
 
 Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchdog& watchdog,
                          const std::function<void()>& report_ready) {
+  RIDGE_CO_TRY(check_thread_limit());
   ThreadPool refresh_threads(kMaxRefreshThreadCount);
   ThreadPool notification_threads(kMaxNotificationThreadCount);
+  // A pool that cannot start its first thread runs jobs on the event loop, which these pools' jobs wait for.
+  co_await refresh_threads.run([] {});
+  co_await notification_threads.run([] {});
   InodeRefresher refresher(client, refresh_threads, options.mount_point);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;

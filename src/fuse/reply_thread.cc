@@ -50,7 +50,11 @@ bool ReplyThread::offer_reply(pid_t caller_id, std::span<const iovec> vectors) {
   size_t size = 0;
   for (const iovec& vector : vectors) size += vector.iov_len;
   if (size > kMaxReplySize) return false;
-  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&ReplyThread::run, this));
+  try {
+    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&ReplyThread::run, this));
+  } catch (const std::system_error&) {
+    return false;
+  }
   if (caller_id_.exchange(caller_id) == 0) caller_id_.notify_one();
   Reply* const reply =
       std::ranges::find_if(replies_, [](const Reply& entry) { return entry.state == State::kFree; });

@@ -5,6 +5,7 @@ import fcntl
 import os
 import random
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, make_command, run_ridge, wait_until
 from mount_support import (expect_error, is_mounted, mount_in_foreground, open_descriptor, run_program,
                            start_python, wait_for_blocked_request)
 
@@ -243,3 +244,11 @@ def test_unavailable_file_gives_eio_and_logs_the_cause(start_cluster: StartClust
     assert "storage-0" in (tmp_path / "log").read_text()
     cluster.run_local("start", "storage-0")
     assert (mount_point / "file").read_bytes() == b"contents"
+
+
+def test_mount_is_refused_if_its_threads_cannot_start(shared_cluster, mount_point) -> None:
+    limits = ["prlimit", f"--stack={16 << 30}", f"--as={15 << 30}"]
+    result = subprocess.run([*limits, *make_command("mount", "--foreground", mount_point)],
+                            env=shared_cluster.environment, capture_output=True, timeout=30)
+    assert result.returncode > 0
+    assert b"a mount needs 24 threads" in result.stderr
