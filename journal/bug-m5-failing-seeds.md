@@ -15,6 +15,7 @@ Seen in seed 2002004 on 6b000c6 and 1203132 on ff6ab01, which were not run again
 
 - **Cause.** The client stopped polling for recalls while the shard still waited for it. It counted from its request, which can wait for seconds before the grant.
   The simulation's allowance for clock rates also makes the wait for an exclusive lease longer than the lease.
-- **Fix.** The client polls for a lease's lifetime from the reply, and for 150 periods after an exclusive lease. The four seeds then passed.
+- **Fix.** The client polls for a lease's lifetime from the reply, or for 150 periods if it takes exclusive leases. The four seeds then passed.
+- **Failed attempt.** Counting the 150 periods from the exclusive grant. Any later grant extends the shard's wait, and 1 of 3,271 seeds still failed.
 - **Test.** `Leases.TheGrantOfADelayedRequestIsRecalledWithoutWaiting`.
-- **Cost.** Five more idle polls after the last exclusive lease on a shard.
+- **Cost.** Five more idle polls after such a client's last grant on a shard.

@@ -188,8 +188,10 @@ std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, con
     shard.valid_until_wall_time = stamp.send_wall_time + grant.validity_period;
   }
   const TimePoint end_time = stamp.send_time + kLeaseLifetimePeriodCount * grant.validity_period;
-  // The shard counts from its grant, which can be much later than the request.
-  shard.last_end_time = std::max(shard.last_end_time, get_time() + (end_time - stamp.send_time));
+  // The shard counts from its last grant, which can be much later than the request. It waits as long for the
+  // holder of an exclusive lease as for that of a content lease.
+  const int period_count = should_lease_exclusively_ ? kContentPollingPeriodCount : kLeaseLifetimePeriodCount;
+  shard.last_end_time = std::max(shard.last_end_time, get_time() + period_count * grant.validity_period);
   if (shard.polling.size() == 0) shard.polling.spawn(poll_recalls(shard));
   if (grant.recall_sequence < shard.recall_sequence) return std::nullopt;
   return end_time;
@@ -261,11 +263,6 @@ Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   std::optional<TimePoint> end_time;
   if (reply && reply->lease) {
     end_time = accept_grant(stamp, *reply->lease);
-    // The shard waits as long for the holder of an exclusive lease as for that of a content lease.
-    if (reply->exclusive_directory) {
-      shard.last_end_time = std::max(shard.last_end_time,
-                                     get_time() + kContentPollingPeriodCount * reply->lease->validity_period);
-    }
     reserve_memory(shard, reply->name_hashes.size() * kHashBytes);
   }
   const auto entry = shard.name_sets.find(request.directory_id);
