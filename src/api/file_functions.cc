@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include "api/boundary.h"
+#include "api/open_file_source.h"
+#include "client/namespace/path_resolution.h"
 
 using namespace ridge;
 
@@ -11,6 +13,7 @@ struct ridge_file {
   const bool is_appending = false;
   const std::string path;
   std::optional<OpenFile> handle;  // For the loop thread only.
+  Link destination;                // Of an unnamed file: `path` as it was resolved at the open.
 };
 
 namespace {
@@ -21,10 +24,12 @@ constexpr Duration kCloseReportTimeout = 200ms;
 constexpr int kSupportedOpenFlags =
     O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC | O_LARGEFILE;
 
-Task<Result<OpenFile>> open_unnamed_file(ClientThread& thread, std::string path, uint32_t mode) {
+Task<Result<OpenFile>> open_unnamed_file(ridge_file& file, uint32_t mode) {
+  ClientThread& thread = *file.thread;
   Client& client = thread.get_client();
-  const Result<Link> link = co_await client.resolve_link(thread.get_credentials(), path);
-  if (!link) co_return add_context(link.error(), path);
+  const Result<Link> link = co_await client.resolve_link(thread.get_credentials(), file.path);
+  if (!link) co_return add_context(link.error(), file.path);
+  file.destination = *link;
   co_return co_await client.create_unnamed_file(thread.get_credentials(), *link, {.mode = mode});
 }
 
@@ -33,15 +38,14 @@ Task<Status> store_handle(ridge_file& file, Task<Result<OpenFile>> open) {
   co_return {};
 }
 
-// `open` takes the path and returns a Task<Result<OpenFile>>.
+// `open` takes the new ridge_file and returns a Task<Result<OpenFile>>.
 template <typename Open>
 int create_file(ridge_client* client, const char* path, bool is_appending, ridge_file** file, Open open) {
   return call_with_object(client, [&] {
     if (path == nullptr || file == nullptr) return report_null_argument("path or file");
     *file = nullptr;
     auto new_file = std::make_unique<ridge_file>(client->thread, is_appending, parse_path(path));
-    const Status status =
-        client->thread->run_task([&] { return store_handle(*new_file, open(new_file->path)); });
+    const Status status = client->thread->run_task([&] { return store_handle(*new_file, open(*new_file)); });
     if (status) *file = new_file.release();
     return report_status(status);
   });
@@ -66,10 +70,16 @@ Task<Result<Attributes>> put_unnamed_file(ridge_file& file) {
   OpenFile& handle = *file.handle;
   const Result<Attributes> published = co_await handle.publish(CreateMode::kExclusive);
   if (!published.has_error_code(ErrorCode::kAlreadyExists)) co_return published;
-  RIDGE_CO_ASSIGN(const Attributes source, co_await fetch_attributes(file));
-  const auto read_range = [&](ByteRange range) { return handle.read(range.begin, range.size()); };
-  co_return co_await file.thread->get_client().put_file(
-      file.thread->get_credentials(), file.path, FileSource{source.size, read_range}, {.mode = source.mode});
+  RIDGE_CO_ASSIGN(const FileSource source, co_await make_file_source(handle));
+  Client& client = file.thread->get_client();
+  const Credentials& credentials = file.thread->get_credentials();
+  const PutOptions options{.mode = handle.get_cached_attributes().mode};
+  const Result<Attributes> stored = co_await client.put_file(credentials, file.destination, source, options);
+  if (!stored.has_error_code(ErrorCode::kSymlinkLoop)) co_return stored;
+  RIDGE_CO_ASSIGN(const Link referent,
+                  co_await resolve_parent(client.get_namespace(), credentials, file.destination.name,
+                                          SymlinkMode::kFollow, file.destination.directory_id));
+  co_return co_await client.put_file(credentials, referent, source, options);
 }
 
 Task<Status> stop_reporting(ridge_file& file) {
@@ -96,16 +106,16 @@ int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode,
     return report_failure(EINVAL,
                           fmt::format("open flags {:#o} are not supported", flags & ~kSupportedOpenFlags));
   }
-  return create_file(client, path, (flags & O_APPEND) != 0, file, [&](std::string parsed_path) {
+  return create_file(client, path, (flags & O_APPEND) != 0, file, [&](const ridge_file& new_file) {
     ClientThread& thread = *client->thread;
-    return thread.get_client().open_file(thread.get_credentials(), std::move(parsed_path), flags,
+    return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags,
                                          thread.apply_umask(mode));
   });
 }
 
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {
-  return create_file(client, path, false, file, [&](std::string parsed_path) {
-    return open_unnamed_file(*client->thread, std::move(parsed_path), client->thread->apply_umask(mode));
+  return create_file(client, path, false, file, [&](ridge_file& new_file) {
+    return open_unnamed_file(new_file, client->thread->apply_umask(mode));
   });
 }
 
@@ -120,7 +130,7 @@ int ridge_publish(ridge_file* file) {
 int ridge_put_unnamed(ridge_file* file) {
   return call_with_object(file, [&] {
     const Result<Attributes> attributes = file->thread->run_task([&] { return put_unnamed_file(*file); });
-    return attributes ? 0 : report_failure(attributes.error());
+    return attributes ? 0 : report_failure(add_context(attributes.error(), file->path));
   });
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "api/boundary.h"
+#include "api/open_file_source.h"
 #include "api/symlink_referents.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_walk.h"
@@ -198,11 +199,8 @@ Task<Status> PathRequest::upload_file(ClientThread& thread) {
 Task<Status> PathRequest::copy_file(ClientThread& thread) {
   RIDGE_CO_ASSIGN(OpenFile file,
                   co_await thread.get_client().open_file(thread.get_credentials(), path_, O_RDONLY));
-  co_await file.flush();
-  const Attributes source = file.get_cached_attributes();
-  std::optional<uint64_t> generation = source.data_generation;
-  const auto read_range = [&](ByteRange range) { return file.read_generation(range, generation); };
-  co_return co_await put_file(thread, new_path_, FileSource{source.size, read_range});
+  RIDGE_CO_ASSIGN(FileSource source, co_await make_file_source(file));
+  co_return co_await put_file(thread, new_path_, std::move(source));
 }
 
 Task<Status> PathRequest::get_file(ClientThread& thread) {

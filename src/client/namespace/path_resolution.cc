@@ -7,11 +7,14 @@ namespace {
 
 bool is_dot_name(std::string_view name) { return name == "." || name == ".."; }
 
-// Walks a path from the root, one component at a time.
+// Walks a path, one component at a time.
 class PathWalker {
  public:
-  PathWalker(NamespaceClient& client, const Credentials& credentials)
-      : client_(client), credentials_(credentials) {}
+  PathWalker(NamespaceClient& client, const Credentials& credentials, InodeId start_directory_id = kRootInode)
+      : client_(client),
+        credentials_(credentials),
+        directory_id_(start_directory_id),
+        directory_path_(start_directory_id == kRootInode ? "" : ".") {}
 
   // Puts the components of `path` before the remaining ones.
   Status push_path(const std::string& path) {
@@ -78,7 +81,7 @@ class PathWalker {
 
   NamespaceClient& client_;
   const Credentials& credentials_;
-  InodeId directory_id_ = kRootInode;
+  InodeId directory_id_;
   std::string directory_path_;
   std::vector<std::string> remaining_names_;  // The next one is last.
   size_t followed_symlink_count_ = 0;
@@ -114,8 +117,8 @@ Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials crede
 }
 
 Task<Result<Link>> resolve_parent(NamespaceClient& client, Credentials credentials, std::string path,
-                                  SymlinkMode symlink_mode) {
-  PathWalker walker(client, credentials);
+                                  SymlinkMode symlink_mode, InodeId start_directory_id) {
+  PathWalker walker(client, credentials, start_directory_id);
   RIDGE_CO_TRY(walker.push_path(path));
   while (true) {
     RIDGE_CO_ASSIGN(Link link, co_await walker.walk_to_last_name());

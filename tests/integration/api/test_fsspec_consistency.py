@@ -140,6 +140,34 @@ def test_transaction_keeps_the_inode_of_an_existing_file(fs, shared_cluster, sha
     assert mounted_path.read_bytes() == contents
 
 
+@pytest.mark.parametrize("data_offsets", [[], [8 * MIB - 2, 40 * MIB]])
+def test_transaction_and_copy_keep_holes(fs, shared_mounts, path, data_offsets):
+    expected = bytearray(64 * MIB)
+    fs.pipe(path, b"old")
+    with fs.transaction, fs.open(path, "wb") as file:
+        for offset in data_offsets:
+            file.seek(offset)
+            file.write(b"data")
+            expected[offset:offset + 4] = b"data"
+        file.truncate(len(expected))
+    fs.copy(path, f"{path}-copy")
+    for name in (path, f"{path}-copy"):
+        # The data is in three chunks of 8 MiB. A mount reports at least one block.
+        assert (shared_mounts[0] / name[1:]).stat().st_blocks * 512 <= (24 * MIB if data_offsets else 512)
+        assert fs.cat(name) == expected
+
+
+def test_transaction_commits_into_its_renamed_directory(fs, shared_mounts, path):
+    fs.pipe({f"{path}/existing": b"old", f"{path}/referent": b"old"})
+    (shared_mounts[0] / path[1:] / "symlink").symlink_to("referent")
+    with fs.transaction:
+        fs.pipe({f"{path}/{name}": b"new" for name in ("created", "existing", "symlink")})
+        fs.mv(path, f"{path}-renamed")
+        fs.mkdir(path)
+    assert fs.ls(path) == []
+    assert [fs.cat(f"{path}-renamed/{name}") for name in ("created", "existing", "referent")] == [b"new"] * 3
+
+
 def test_nested_transaction_commits_with_outer_one(fs, path):
     with fs.transaction:
         fs.pipe(f"{path}-outer", b"")

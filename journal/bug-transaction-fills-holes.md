@@ -1,0 +1,14 @@
+# A transaction over an existing file stored holes as zeros
+
+**Found by:** a model that did not write the code.
+
+**Symptom:** one byte at offset 1 GiB gave ENOSPC on a cluster of 768 MiB. If the directory was renamed and created again during
+the transaction, new files went to the old directory and overwritten ones to the new one.
+
+**Cause:** the fix for [replaced inodes](bug-transaction-replaces-the-inode.md) copied every chunk, and resolved the path a second time.
+`RIDGE_COPY` copied every chunk too.
+
+**Fix:** both use `make_file_source`, which omits the chunks without data. The put uses the directory of the open, also for a
+relative symbolic link. As in every put, a hole inside a chunk with data is stored as zeros. `ridge cp -` needs no change: a stream has no holes.
+
+**Test:** `test_transaction_and_copy_keep_holes` and `test_transaction_commits_into_its_renamed_directory`; both failed before.
