@@ -91,13 +91,20 @@ Status check_placement(Session& session, const Policy& policy) {
   return Error{ErrorCode::kRefused, status.error().message};
 }
 
-Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy) {
+Task<Result<Policy>> set_directory_policy(FileBatch& batch, const StoreEntry& directory,
+                                          const PolicyOptions& options) {
   Session& session = batch.get_session();
+  const Policy policy = options.apply_to(directory.attributes.policy.value_or(Policy{}));
   RIDGE_CO_TRY(check_placement(session, policy));
-  if (batch.get_arguments().is_dry_run) co_return {};
-  RIDGE_CO_TRY(co_await session.get_namespace().set_attributes(
-      session.get_credentials(), directory.attributes.inode_id, {.policy = policy}));
-  co_return {};
+  if (batch.get_arguments().is_dry_run) co_return policy;
+  // `directory` can be out of date, so the shard supplies the settings that `options` omit.
+  const AttributeChange change{.policy = policy,
+                               .should_keep_mirrors = !options.data_mirror_count && !options.geometry,
+                               .should_keep_sync_mode = !options.sync_mode};
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await session.get_namespace().set_attributes(session.get_credentials(),
+                                                                  directory.attributes.inode_id, change));
+  co_return reply.attributes.policy.value_or(policy);
 }
 
 Status check_server_name(const ClusterMap& map, const std::string& name) {

@@ -56,8 +56,9 @@ CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& time
 
 // Returns kRefused if the policy is past a limit, or the cluster has too few failure domains for it.
 Status check_placement(Session& session, const Policy& policy);
-// With --dry-run, it only calls check_placement().
-Task<Status> set_directory_policy(FileBatch& batch, const StoreEntry& directory, const Policy& policy);
+// Returns the resulting policy. With --dry-run, it only calls check_placement().
+Task<Result<Policy>> set_directory_policy(FileBatch& batch, const StoreEntry& directory,
+                                          const PolicyOptions& options);
 Status check_server_name(const ClusterMap& map, const std::string& name);
 
 Json convert_policy_to_json(const Policy& policy);

@@ -123,7 +123,7 @@ Task<Status> convert_entry(FileBatch& batch, const MirrorArguments& arguments, c
   const Policy policy = arguments.policy.apply_to(entry.attributes.policy.value_or(Policy{}));
   bool is_changed = entry.attributes.policy != policy;
   if (entry.attributes.type == FileType::kDirectory) {
-    RIDGE_CO_TRY(co_await set_directory_policy(batch, entry, policy));
+    RIDGE_CO_TRY(co_await set_directory_policy(batch, entry, arguments.policy));
   } else {
     RIDGE_CO_ASSIGN(is_changed, co_await batch.get_session().get_file_admin().convert_mirrors(
                                     entry.attributes.inode_id, policy,

@@ -228,8 +228,7 @@ Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
 }
 
 Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
-  const Policy policy = arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}));
-  RIDGE_CO_TRY(co_await set_directory_policy(batch, directory, policy));
+  RIDGE_CO_ASSIGN(const Policy policy, co_await set_directory_policy(batch, directory, arguments.policy));
   batch.get_report().add_success(get_file_name(directory), format_policy(policy),
                                  convert_policy_to_json(policy));
   co_return {};

@@ -14,6 +14,17 @@ std::string format_flags(const MirrorFlagChange& change) {
   return fmt::to_string(fmt::join(flags, ","));
 }
 
+std::string format_policy_change(const AttributeChange& change) {
+  const Policy& policy = *change.policy;
+  std::vector<std::string> options;
+  if (!change.should_keep_mirrors)
+    options.push_back(
+        fmt::format("-N {}{}", policy.data_mirror_count, format_parity_option(policy.geometry)));
+  if (!change.should_keep_sync_mode)
+    options.push_back(fmt::format("--sync {}", format_sync_mode(policy.sync_mode)));
+  return fmt::to_string(fmt::join(options, " "));
+}
+
 AuditedOperation describe_change(const MirrorChange& change) {
   const std::string mirror_option = fmt::format("--mirror-id {}", change.mirror_id);
   const std::string parity_option = format_parity_option(change.geometry);
@@ -52,7 +63,7 @@ std::optional<AuditedOperation> describe_request(const RestoreFileRequest& reque
 
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request) {
   if (!request.change.policy) return std::nullopt;
-  return AuditedOperation{"policy set", format_policy(*request.change.policy), request.inode_id};
+  return AuditedOperation{"policy set", format_policy_change(request.change), request.inode_id};
 }
 
 std::optional<AuditedOperation> describe_request(const CreateRequest& request) {

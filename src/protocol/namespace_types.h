@@ -90,6 +90,9 @@ struct AttributeChange {
   bool is_extension_only = false;    // fallocate(2): `size` is ignored unless it is above the present size.
   // As a write does. Ignored unless the caller owns the file or `is_open_for_writing` is set.
   bool should_clear_set_id_bits = false;
+  // With `policy`: the directory keeps its mirror count and parity, or its sync mode.
+  bool should_keep_mirrors = false;
+  bool should_keep_sync_mode = false;
 };
 
 // One name of an inode.

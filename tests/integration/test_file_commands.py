@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from file_trees import MIB, UNUSUAL_NAMES, make_bytes, write_files
-from harness import Cluster, parse_json_lines, run_ridge
+from harness import COMMAND_TIMEOUT_S, Cluster, parse_json_lines, run_ridge
 
 
 def list_paths(cluster: Cluster, directory: str) -> set[str]:
@@ -285,3 +285,15 @@ def test_symbolic_links_in_a_mount_mean_what_they_mean_to_the_kernel(
     cluster.run("rm", "-r", local_link, exit_code=3)
     cluster.run("mv", local_link, mount_point / "renamed", exit_code=3)
     assert sorted(os.listdir(mount_point / "step")) == ["a", "file", "moved"]
+
+
+def test_concurrent_policy_changes_keep_each_others_settings(shared_cluster, store_directory):
+    paths = [f"ridge:{store_directory}/{index}" for index in range(300)]
+    shared_cluster.run("mkdir", *paths)
+    for mirror_count, sync_mode in [(3, "immediate"), (2, "delayed")] * 3:
+        processes = [shared_cluster.spawn("policy", "set", *paths, *options, stdout=subprocess.DEVNULL)
+                     for options in (["-N", mirror_count], ["--sync", sync_mode])]
+        assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 0]
+        policies = shared_cluster.run_json("policy", "get", *paths)
+        settings = {(policy["mirror_count"], policy["sync"]) for policy in policies}
+        assert settings == {(mirror_count, sync_mode)}

@@ -9,6 +9,12 @@
 namespace ridge {
 namespace {
 
+Policy merge_policy(const AttributeChange& change, const Policy& current_policy) {
+  Policy policy = change.should_keep_mirrors ? current_policy : *change.policy;
+  policy.sync_mode = change.should_keep_sync_mode ? current_policy.sync_mode : change.policy->sync_mode;
+  return policy;
+}
+
 // Returns the inode with all of the change but its size, which it removes from `request` if it does not
 // apply. Stores nothing.
 Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
@@ -26,6 +32,7 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
     request.change.size.reset();
   }
   if (request.change.policy) {
+    if (inode.directory) request.change.policy = merge_policy(request.change, inode.directory->policy);
     RIDGE_TRY(validate_policy(*request.change.policy, count_usable_domains(services.shard.get_map())));
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
