@@ -15,3 +15,5 @@ Its write hold lets the writer reach its close and delays the next `O_TRUNC`, so
 **Cost.** A conversion is refused if one such open lasts through three holds, 14 s. A file that was empty at the open is not affected.
 
 **Rejected by reasoning.** Keeping the snapshot's copies without their mirrors. A restore would have to add the mirrors again, because it needs their parity.
+
+**Follow-up.** A model that did not write the code found that `--dry-run` missed the new refusal. It now checks the removals too, in the same tests.

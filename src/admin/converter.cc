@@ -56,10 +56,7 @@ class Converter {
         co_return step_count > 0;
       }
       if (options.is_dry_run) {
-        for (MirrorChange& addition : plan.additions) {
-          addition.is_dry_run = true;
-          RIDGE_CO_TRY(co_await admin_.change_mirrors(inode_id_, addition));
-        }
+        RIDGE_CO_TRY(co_await check_plan(layout, std::move(plan)));
         co_return true;
       }
       const bool is_removal = plan.additions.empty();
@@ -75,6 +72,23 @@ class Converter {
         ErrorCode::kConflict,
         "the conversion did not finish in {} steps, because other commands change the file's mirrors",
         kMaxConversionStepCount);
+  }
+
+  // Returns the refusal that `plan` would meet if the file stayed as it is.
+  Task<Status> check_plan(FileLayout layout, ConversionPlan plan) {
+    for (MirrorChange& addition : plan.additions) {
+      addition.is_dry_run = true;
+      RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply, co_await admin_.change_mirrors(inode_id_, addition));
+      // The removals depend only on the number of added mirrors.
+      for (size_t count = reply.added_mirror_ids.size(); count > 0; --count)
+        layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++}});
+    }
+    for (const MirrorChange& removal : plan.removals) {
+      if (const Status status = check_retained_redundancy(layout, removal.mirror_id); !status)
+        co_return Error{ErrorCode::kRefused, status.error().message};
+      remove_mirror(layout, removal.mirror_id);
+    }
+    co_return {};
   }
 
   Task<Status> apply_addition(MirrorChange addition) {

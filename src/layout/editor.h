@@ -203,6 +203,9 @@ class LayoutEditor {
   uint64_t swept_record_bytes_ = 0;  // At kStepRecordBytes, the sweeps continue in a later edit.
 };
 
+// Removes a mirror and its parity from `layout`, without a check, and changes no chunk.
+void remove_mirror(FileLayout& layout, MirrorId mirror_id);
+
 // Returns kConflict if a conversion cannot remove the mirror until a writer that opened the file with O_TRUNC
 // has closed it. Resync does not give new mirrors the earlier contents, so those need the old ones.
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id);

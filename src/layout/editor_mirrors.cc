@@ -69,9 +69,7 @@ Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, s
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id) {
   if (find_mirror(layout, mirror_id) == nullptr) return {};
   FileLayout new_layout = layout;
-  std::erase_if(new_layout.mirrors, [&](const Mirror& mirror) {
-    return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
-  });
+  remove_mirror(new_layout, mirror_id);
   const Status status = check_retained_copy_count(layout, mirror_id, has_redundancy(new_layout) ? 2 : 1);
   return status ? status : Error{ErrorCode::kConflict, status.error().message};
 }
@@ -202,14 +200,16 @@ Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
                     mirror_id);
 }
 
-void LayoutEditor::erase_mirror(MirrorId mirror_id) {
-  std::erase_if(layout_.mirrors, [&](const Mirror& mirror) {
+void remove_mirror(FileLayout& layout, MirrorId mirror_id) {
+  std::erase_if(layout.mirrors, [&](const Mirror& mirror) {
     return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
   });
-  if (!layout_.retained_snapshot) return;
-  std::erase(layout_.retained_snapshot->mirror_ids, mirror_id);
-  if (layout_.retained_snapshot->mirror_ids.empty()) layout_.retained_snapshot.reset();
+  if (!layout.retained_snapshot) return;
+  std::erase(layout.retained_snapshot->mirror_ids, mirror_id);
+  if (layout.retained_snapshot->mirror_ids.empty()) layout.retained_snapshot.reset();
 }
+
+void LayoutEditor::erase_mirror(MirrorId mirror_id) { remove_mirror(layout_, mirror_id); }
 
 Status LayoutEditor::delete_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) {
   RIDGE_TRY(check_mirror_removal(mirror_id, unconfirmed_mirror_ids));

@@ -33,6 +33,9 @@ class TruncatedFile : public FileCluster {
     co_await start_cluster({.storage_count = 8});
     file = co_await put_protected_file("file", 100'000, old_policy);
     CO_ASSERT_ASSIGN(OpenFile handle, co_await open_and_save());
+    EXPECT_OK(co_await admin->convert_mirrors(file.id, kOneMirror, {.is_dry_run = true}));
+    EXPECT_ERROR(co_await admin->convert_mirrors(file.id, new_policy, {.is_dry_run = true}),
+                 ErrorCode::kRefused);
     EXPECT_ERROR(co_await admin->convert_mirrors(file.id, new_policy), ErrorCode::kRefused);
     EXPECT_EQ(get_mirror_set((co_await describe_layout(file)).layout),
               get_mirror_set(make_file_layout(old_policy)));
