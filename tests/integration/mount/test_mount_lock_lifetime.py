@@ -283,3 +283,21 @@ def test_unlock_saves_the_writes_to_another_file(directories: Directories, set_l
         os.write(writer, b"new")
         set_lock(holder, fcntl.LOCK_UN)
         assert (directories[1] / "data").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize(("method", "operation"), [
+    ("copy", fcntl.LOCK_UN), ("copy", fcntl.LOCK_SH), ("write", fcntl.LOCK_SH)])
+def test_end_of_an_exclusive_lock_saves_another_file(directories, set_lock, method, operation):
+    contents = b"n" * mmap.PAGESIZE  # The kernel sends a copy of a partial page as a write.
+    (directories[0] / "source").write_bytes(contents)
+    with (open_descriptor(directories[0] / "source", os.O_RDONLY) as source,
+          open_descriptor(directories[0] / "data", os.O_WRONLY | os.O_CREAT) as writer,
+          open_descriptor(directories[0] / "lock", os.O_RDWR | os.O_CREAT) as holder):
+        set_lock(holder, fcntl.LOCK_EX)
+        if method == "copy":
+            os.copy_file_range(source, writer, len(contents))
+        else:
+            os.write(writer, contents)
+        set_lock(holder, operation)
+        assert (directories[1] / "data").read_bytes() == contents
