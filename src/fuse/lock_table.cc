@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "fuse/system_call.h"
+
 namespace ridge {
 namespace {
 
@@ -157,11 +159,13 @@ void LockTable::extend_fences(InodeId inode_id, uint64_t handle_id, std::span<co
   for (const OwnerKey& key : list_owners(inode_id, handle_id)) {
     Owner& owner = owners_.at(key);
     for (const auto fences = owner.fences; const auto& [process_id, fence] : fences) {
-      if (std::ranges::count(ancestor_ids, process_id) > 0) {
+      // An exiting process can leave `ancestor_ids` before its own close has passed the fence on.
+      const bool may_be_ancestor = std::ranges::count(ancestor_ids, process_id) > 0 || is_exiting(process_id);
+      const bool has_ended = ::getpgid(process_id) < 0;
+      if (may_be_ancestor || has_ended) {
         for (const pid_t child_id : child_ids) add_fence(owner, {child_id, fence});
-      } else if (::getpgid(process_id) < 0) {
-        remove_fence(owner, {process_id, fence});
       }
+      if (has_ended) remove_fence(owner, {process_id, fence});
     }
   }
 }

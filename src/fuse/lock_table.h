@@ -39,8 +39,8 @@ class LockTable {
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
 
-  // Copies to `child_ids` the fences that the locks of the handle have for `ancestor_ids`. The fences of
-  // processes that have ended are dropped, because their ids can be reused.
+  // Copies to `child_ids` the fences that the locks of the handle have for `ancestor_ids` and for processes
+  // that are exiting or have ended. Those of ended processes are dropped, because their ids can be reused.
   void extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
                      std::span<const pid_t> child_ids);
   bool has_fences() const { return !fence_counts_.empty(); }

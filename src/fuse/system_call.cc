@@ -11,6 +11,8 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <map>
+#include <set>
 #include <sstream>
 
 #include "runtime/real/unique_descriptor.h"
@@ -34,6 +36,7 @@ constexpr int kMaxPollCount = 20'000;
 constexpr std::array<int64_t, 3> kExplicitCloseCalls = {SYS_close, SYS_io_uring_enter, 6};
 constexpr Duration kBlockedPollInterval = 100ms;
 constexpr int kBlockedPollCount = 10;
+constexpr int kMaxChildPassCount = 16;
 constexpr Duration kDescriptorSearchTimeout = 5s;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
@@ -55,12 +58,6 @@ std::string read_status(pid_t thread_id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), text, '\0');
   return text;
-}
-
-// An exiting thread releases its memory before its descriptors.
-bool is_exiting(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
-  return !status.empty() && status.find("\nVmSize:") == std::string::npos;
 }
 
 bool has_thread_state(pid_t thread_id, char state) {
@@ -222,19 +219,34 @@ std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
   return process_ids;
 }
 
+// An exiting thread releases its memory before its descriptors.
+bool is_exiting(pid_t thread_id) {
+  const std::string status = read_status(thread_id);
+  return !status.empty() && status.find("\nVmSize:") == std::string::npos;
+}
+
 pid_t read_process_id(pid_t thread_id) {
   const std::vector<pid_t> process_ids = read_lineage(thread_id, 1);
   return process_ids.empty() ? 0 : process_ids.front();
 }
 
-// The format is that of proc_tid_children(5).
+// The format is that of proc_tid_children(5). The kernel's lists of threads and of children can skip an entry
+// if one that they have returned ends. The next pass then lacks that one, so two equal passes are complete.
 std::vector<pid_t> read_child_ids(pid_t thread_id) {
-  std::vector<pid_t> child_ids;
-  for (const std::filesystem::path& path : list_proc_directory(fmt::format("/proc/{}/task", thread_id))) {
-    std::ifstream file(path / "children");
-    for (pid_t child_id = 0; file >> child_id;) child_ids.push_back(child_id);
+  std::set<pid_t> child_ids;
+  std::map<std::filesystem::path, std::vector<pid_t>> previous_children;
+  for (int pass_count = 0; pass_count < kMaxChildPassCount; ++pass_count) {
+    decltype(previous_children) children_by_thread;
+    for (const std::filesystem::path& path : list_proc_directory(fmt::format("/proc/{}/task", thread_id))) {
+      std::vector<pid_t>& children = children_by_thread[path];
+      std::ifstream file(path / "children");
+      for (pid_t child_id = 0; file >> child_id;) children.push_back(child_id);
+      child_ids.insert(children.begin(), children.end());
+    }
+    if (children_by_thread == previous_children) break;
+    previous_children = std::move(children_by_thread);
   }
-  return child_ids;
+  return {child_ids.begin(), child_ids.end()};
 }
 
 Task<std::vector<pid_t>> find_reparented_children(pid_t thread_id, InodeId inode_id, ThreadPool& threads) {

@@ -51,6 +51,8 @@ std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count = 64);
 
 // Returns zero if the thread has ended or is outside the mount's PID namespace.
 pid_t read_process_id(pid_t thread_id);
+// True also for a zombie.
+bool is_exiting(pid_t thread_id);
 // Returns the child processes of all threads of the thread's process.
 std::vector<pid_t> read_child_ids(pid_t thread_id);
 // The children of an exiting process with several threads can pass to an ancestor before its descriptors are

@@ -85,6 +85,20 @@ try:
 except OSError as error:
     print(errno.errorcode[error.errno])
 """
+# Runs DAEMON_SCRIPT as many times as its fourth argument says, each time with its own lock file.
+DAEMON_GROUP_SCRIPT = SCRIPT_PREFIX + """
+import ctypes, mmap, threading
+def print(line):
+    os.write(1, f"{line}\\n".encode())
+input = sys.stdin.read
+for index in range(int(sys.argv[4])):
+    if os.fork() == 0:
+        sys.argv[1] += f"/{index}"
+        break
+    os.wait()
+else:
+    sys.exit()
+""" + DAEMON_SCRIPT
 # Arguments: the lock file, the flock operation, and the file that the lock guards.
 LOCK_HOLDER_SCRIPT = """
 import fcntl, os, sys
@@ -166,6 +180,23 @@ def test_daemon_that_lost_an_inherited_lock_is_fenced(start_cluster: Callable[..
             (directory / "data").write_bytes(b"next")
         assert daemon.communicate("\n")[0] == "EIO\n"
     assert (directory / "data").read_bytes() == b"next"
+
+
+@pytest.mark.slow
+def test_every_daemon_of_a_threaded_parent_is_fenced(start_cluster, mount_point):
+    """The exit of the parent's threads races with the mount's search for its children."""
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    daemon_count = 200
+    with start_python(DAEMON_GROUP_SCRIPT, mount_point, "flock", "threads", daemon_count) as daemons:
+        for _ in range(daemon_count):
+            assert daemons.stdout.readline() == "ready\n"
+        daemons.wait()
+        with pause_processes(mount_process.pid):
+            for index in range(daemon_count):
+                with open_descriptor(directory / f"{index}.lock", os.O_RDWR) as descriptor:
+                    take_lock(descriptor, "flock")
+        assert daemons.communicate("")[0].count("EIO\n") == daemon_count
 
 
 @pytest.mark.slow
