@@ -14,6 +14,10 @@ A file's node is an alias for that one call. `stat`, `unlink` and `link` work on
 pages and sizes are kept for that one only. All callers outside the PID namespace have thread id 0, so any name that they looked up in the last 2 s
 counts as the first lookup, unless the mount has since handled a rename or unlink in that directory.
 
+**Regression.** A model that did not write the code found that each open of a file that was replaced twice a second gave ESTALE, if another caller listed its temporary name.
+After the wait, the kernel's only retry found the next inode and got an alias again. Now a name gets no alias from the ESTALE until the retry's open or setattr, or for 1 s if none comes.
+A rename onto that name is unprotected in that interval, because its lookup looks like the retry's.
+
 **Failed attempts.** One ESTALE is not enough: if the new name is cached, the kernel only repeats that lookup. An unchanged change time does not rule out a
 rename if name and inode are read on two shards: 24 of 200 directories were claimed twice. An entry notification could replace the 2 s, because it
 waits for the directory's lock. It was not built: a killed mount cannot end a thread that waits there.

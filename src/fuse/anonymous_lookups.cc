@@ -8,6 +8,7 @@ namespace {
 // A pause of the mount counts as one tick.
 constexpr Duration kTickInterval = 200ms;
 constexpr uint64_t kLifetimeTickCount = 10;
+constexpr Duration kRetryTimeout = 1s;
 
 }  // namespace
 
@@ -47,6 +48,28 @@ Task<> AnonymousLookups::wait_for_expiry(InodeId inode_id) {
   };
   while (records_.contains(inode_id) && std::ranges::any_of(records_.at(inode_id), is_earlier))
     co_await records_expired_.wait();
+}
+
+void AnonymousLookups::begin_retry(InodeId inode_id) {
+  if (const Link* link = alias_links_.find(inode_id))
+    retries_.push_back({*link, get_time() + kRetryTimeout, std::nullopt});
+}
+
+void AnonymousLookups::match_retries(const Link& link, std::optional<InodeId> inode_id) {
+  std::erase_if(retries_, [&](const Retry& retry) {
+    return retry.deadline <= get_time() || (!inode_id && retry.link == link);
+  });
+  if (!inode_id) return;
+  for (Retry& retry : retries_) {
+    if (retry.link != link) continue;
+    retry.inode_id = inode_id;
+    erase_lookups(*inode_id);
+  }
+}
+
+void AnonymousLookups::end_retry(InodeId inode_id) {
+  const auto retry = std::ranges::find(retries_, std::optional(inode_id), &Retry::inode_id);
+  if (retry != retries_.end()) retries_.erase(retry);
 }
 
 Task<> AnonymousLookups::expire_records() {

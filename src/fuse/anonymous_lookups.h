@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "protocol/namespace_types.h"
 #include "runtime/task_group.h"
@@ -32,6 +33,15 @@ class AnonymousLookups {
   // Returns when the present records of the inode have expired or were renewed.
   Task<> wait_for_expiry(InodeId inode_id);
 
+  // The kernel repeats a call only once after ESTALE, so that retry must get no alias, even if its name has
+  // been replaced again. A retry lasts from the refusal of an alias of `inode_id` until end_retry() for the
+  // inode that its name then has, until a lookup of that name fails, or for 1 s.
+  void record_alias(InodeId inode_id, const Link& link) { alias_links_.insert(inode_id, link); }
+  void begin_retry(InodeId inode_id);
+  // If `link` has a retry, erases the records of `inode_id`, which is absent if the lookup failed.
+  void match_retries(const Link& link, std::optional<InodeId> inode_id);
+  void end_retry(InodeId inode_id);
+
  private:
   struct Stamp {
     uint64_t sequence = 0;
@@ -43,9 +53,16 @@ class AnonymousLookups {
     std::optional<WallTime> change_time;
     Stamp stamp;
   };
+  struct Retry {
+    Link link;
+    TimePoint deadline;
+    std::optional<InodeId> inode_id;
+  };
 
   Task<> expire_records();
 
+  BoundedCache<InodeId, Link> alias_links_;
+  std::vector<Retry> retries_;
   absl::flat_hash_map<InodeId, std::vector<Record>> records_;
   absl::flat_hash_map<NodeId, Stamp> exclusive_requests_;
   absl::btree_multiset<uint64_t> request_ticks_;

@@ -13,15 +13,18 @@ std::vector<Link> list_possible_sources(const Request& request, const Link& link
                                         const Result<InodeReply>& reply) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
-  if (thread_id == 0)
+  const auto inode_id = reply ? std::optional(reply->attributes.inode_id) : std::nullopt;
+  if (thread_id == 0) {
+    context.anonymous_lookups.match_retries(link, inode_id);
     return reply ? context.anonymous_lookups.list_earlier_links(link, reply->attributes)
                  : std::vector<Link>();
+  }
   RecentLookups lookups;
   if (const RecentLookups* recent = context.recent_lookups.find(thread_id)) {
     // The kernel repeats a lookup that has invalidated a cached name.
     lookups.previous = recent->last.link == link ? recent->previous : recent->last;
   }
-  lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt};
+  lookups.last = {link, inode_id};
   context.recent_lookups.insert(thread_id, lookups);
   if (!reply || lookups.previous.inode_id != lookups.last.inode_id) return {};
   return {lookups.previous.link};
@@ -59,7 +62,10 @@ Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& l
     if (co_await is_lookup_retried(thread_id)) co_return false;
   }
   if (old_link) {
-    if (attributes.type == FileType::kRegular || attributes.type == FileType::kSymlink) co_return true;
+    if (attributes.type == FileType::kRegular || attributes.type == FileType::kSymlink) {
+      if (thread_id == 0) context.anonymous_lookups.record_alias(attributes.inode_id, link);
+      co_return true;
+    }
     context.recent_lookups.erase(thread_id);
     if (thread_id == 0) context.anonymous_lookups.erase_lookups(attributes.inode_id);
     // An alias of a FIFO or socket would be another channel. Any call repeats its lookups once after ESTALE.
@@ -78,8 +84,12 @@ Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& l
 Task<Status> refuse_file_alias(const Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
   context.recent_lookups.erase(request.get_thread_id());
-  if (!context.directory_nodes.is_file_alias(request.get_node_id())) co_return {};
+  if (!context.directory_nodes.is_file_alias(request.get_node_id())) {
+    if (request.get_thread_id() == 0) context.anonymous_lookups.end_retry(inode_id);
+    co_return {};
+  }
   co_await context.anonymous_lookups.wait_for_expiry(inode_id);
+  if (request.get_thread_id() == 0) context.anonymous_lookups.begin_retry(inode_id);
   co_return make_error(ErrorCode::kStaleHandle, "node {} is an alias of inode {}", request.get_node_id(),
                        inode_id);
 }

@@ -131,3 +131,20 @@ def test_one_rename_onto_a_cached_name_succeeds(shared_cluster, store_directory,
             create_job(directories[0] / "queued")
             assert all((directory / "job").exists() for directory in directories)
             check_outcome(sum(pool.map(claim_job, directories)), 1)
+
+
+@requires_root
+def test_file_replaced_twice_opens_outside_the_pid_namespace(shared_cluster, directories, tmp_path):
+    directory = tmp_path / "mount" / directories[0].name
+
+    def replace_file(contents):
+        (directories[0] / "state.tmp").write_bytes(contents)
+        (directory / "state.tmp").stat()
+        (directories[0] / "state.tmp").rename(directories[0] / "state")
+
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"), ThreadPoolExecutor(1) as pool:
+        replace_file(b"first")
+        read = pool.submit((directory / "state").read_bytes)
+        time.sleep(1)  # The open waits for 2 s.
+        replace_file(b"second")
+        assert read.result() in (b"first", b"second")
