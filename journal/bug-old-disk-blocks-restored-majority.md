@@ -13,3 +13,4 @@ Found by a model that did not write the code.
 - **Rejected.** Preferring a restored majority to every other log. An old image of a restored disk and a node that was restored late would then undo acknowledged changes.
 - **Test.** `Incarnations.RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore`.
 - **Cost.** None.
+- **Still open.** A model that tested the fix found that a restore numbers the nodes from 1, and the restart rule then waits for an id that a replaced node's old disk does not have. No fix was tried.

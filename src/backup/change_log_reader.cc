@@ -17,6 +17,28 @@ struct PageRange {
   auto operator<=>(const PageRange&) const = default;
 };
 
+// The restores and overrides of a shard.
+struct RestoreHistory {
+  Task<> visit_page(BlobId /*blob_id*/, Result<ChangeLogPage> page) {
+    if (page && page->follows_restore && page->restored_content_sequence)
+      restored_content_sequences[page->first_sequence + 1] = *page->restored_content_sequence;
+    co_return;
+  }
+
+  // Follows the ancestors of the present state back to the batch `sequence`.
+  bool is_undone(uint64_t sequence) const {
+    uint64_t ancestor_sequence = UINT64_MAX;
+    for (auto entry = restored_content_sequences.rbegin();
+         entry != restored_content_sequences.rend() && entry->first > sequence + 1; ++entry) {
+      if (entry->first <= ancestor_sequence) ancestor_sequence = entry->second;
+    }
+    return sequence + 1 >= ancestor_sequence;
+  }
+
+  // By the first content sequence of each incarnation.
+  std::map<uint64_t, uint64_t> restored_content_sequences;
+};
+
 struct ChangeLogReader {
   Task<> visit_page(BlobId blob_id, Result<ChangeLogPage> page) {
     if (!page) {
@@ -26,7 +48,8 @@ struct ChangeLogReader {
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       if (sequence >= first_sequence) {
-        for (const InodeChange& change : batch.changes) visitor(sequence, change);
+        for (const InodeChange& change : batch.changes)
+          visitor(sequence, change, history.is_undone(sequence));
       }
       ++sequence;
     }
@@ -79,6 +102,7 @@ struct ChangeLogReader {
   ShardId shard_id{};
   uint64_t first_sequence = 0;
   InodeChangeVisitor visitor;
+  RestoreHistory history;
   std::set<PageRange> ranges;
   uint64_t restore_sequence = first_sequence;
   // By the first content sequence of each incarnation.
@@ -95,7 +119,11 @@ Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, Ch
   const auto seal = co_await connection.call_shard(shard_id, SealChangeLogRequest{});
   RIDGE_CO_TRY(co_await connection.refresh_map());
   ChangeLogReader reader{shard_id, backup_state.end_sequence, std::move(visitor)};
-  PageLister lister(connection, get_first_page_blob_id(shard_id, backup_state.next_page_number));
+  const BlobId first_blob_id = get_first_page_blob_id(shard_id, backup_state.next_page_number);
+  PageLister history_lister(connection, first_blob_id);
+  co_await visit_pages(connection, history_lister,
+                       std::bind_front(&RestoreHistory::visit_page, &reader.history));
+  PageLister lister(connection, first_blob_id);
   co_await visit_pages(connection, lister, std::bind_front(&ChangeLogReader::visit_page, &reader));
   RIDGE_CO_TRY(seal);
   std::vector<TargetId> unread_ids;

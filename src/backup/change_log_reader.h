@@ -7,7 +7,8 @@
 
 namespace ridge {
 
-using InodeChangeVisitor = std::function<void(uint64_t sequence, const InodeChange& change)>;
+// `is_undone` is set if a restore or an override has taken the change back.
+using InodeChangeVisitor = std::function<void(uint64_t sequence, const InodeChange& change, bool is_undone)>;
 
 // Visits the changes of one shard between the backup that holds `backup_state` and the call. A batch may come
 // more than once, and out of order. If some may be missing, it visits the others and then fails with

@@ -161,11 +161,15 @@ Task<Status> compare_with_change_log(ClusterConnection& connection, std::string 
                          path);
   BackupInodes newer = older;
   absl::btree_set<InodeId> deleted_ids;
-  const auto apply_change = [&](uint64_t sequence, const InodeChange& change) {
+  // For the inodes that the backup lacks, the changes that are still in effect take precedence.
+  BackupInodes present;
+  absl::btree_set<InodeId> undone_deletion_ids;
+  const auto apply_change = [&](uint64_t sequence, const InodeChange& change, bool is_undone) {
+    const bool is_new = !older.summaries.contains(change.inode_id);
     if (change.link)
-      merge_change(sequence, change, older, newer);
+      merge_change(sequence, change, older, is_new && !is_undone ? present : newer);
     else
-      deleted_ids.insert(change.inode_id);
+      (is_new && is_undone ? undone_deletion_ids : deleted_ids).insert(change.inode_id);
   };
   Status result;
   for (const auto& [shard_id, change_log] : older.change_logs) {
@@ -175,6 +179,8 @@ Task<Status> compare_with_change_log(ClusterConnection& connection, std::string 
   for (const InodeId inode_id : unreadable_inode_ids) {
     if (older.summaries.contains(inode_id)) newer.summaries[inode_id].is_unreadable = true;
   }
+  for (const InodeId inode_id : undone_deletion_ids) newer.summaries.erase(inode_id);
+  for (auto& [inode_id, summary] : present.summaries) newer.summaries[inode_id] = std::move(summary);
   for (const InodeId inode_id : deleted_ids) newer.summaries.erase(inode_id);
   visit_differences(older, newer, visitor);
   co_return result;

@@ -191,6 +191,19 @@ SIMULATION_TEST_F(DiscardedHistory, DiffFailsWhileARestoreHasUndoneChangesOfItsB
   EXPECT_THAT(co_await list_changes("/backups/2"), ElementsAre(error));
 }
 
+SIMULATION_TEST_F(DiscardedHistory, DiffNamesFilesWhoseRemovalOrRenameARestoreHasUndone) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  for (const char* path : {"/removed", "/renamed", "/temporary"})
+    CO_ASSERT_OK(co_await put_file(path, "new"));
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "temporary"));
+  co_await back_up("/backups/2");
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "removed"));
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, "renamed"}, {kRootInode, "other"}));
+  co_await restore({"/backups/2"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre("created /removed", "created /renamed"));
+}
+
 SIMULATION_TEST_F(DiscardedHistory, DiffFailsAfterAnOverrideOfASurvivorWithoutALog) {
   co_await start_cluster();
   co_await stop_node("meta-2");
