@@ -92,10 +92,8 @@ Task<Status> close_handle(ridge_file& file) {
   const InodeId inode_id = file.handle->get_inode_id();
   file.handle.reset();
   // A process can end without closing its session, as the workers of Python's multiprocessing do.
-  if (ShardCaller& caller = file.thread->get_client().get_shard_caller(); !caller.is_open(inode_id)) {
-    const ReportCloseRequest request{.inode_id = inode_id};
-    co_await with_timeout(kCloseReportTimeout, caller.call_read(get_shard_id(inode_id), request));
-  }
+  co_await with_timeout(kCloseReportTimeout,
+                        file.thread->get_client().get_shard_caller().report_close(inode_id));
   co_return status;
 }
 

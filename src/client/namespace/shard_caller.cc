@@ -152,6 +152,14 @@ void ShardCaller::expedite_reports() {
   reports_expedited_.notify_all();
 }
 
+Task<Status> ShardCaller::report_close(InodeId inode_id) {
+  const ShardSession& session = get_shard_session(get_shard_id(inode_id));
+  const bool has_pending_open = session.new_opens.use_count() > 1 || !session.earlier_opens.expired();
+  if (is_open(inode_id) || has_pending_open) co_return {};
+  RIDGE_CO_TRY(co_await call_read(get_shard_id(inode_id), ReportCloseRequest{.inode_id = inode_id}));
+  co_return {};
+}
+
 SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) {
   if (session.received_timestamp && session.earlier_opens.expired()) {
     session.complete_until = *std::exchange(session.received_timestamp, std::nullopt);

@@ -78,6 +78,8 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
+  // Sends a ReportCloseRequest, unless the file is still open or a request in progress may open it.
+  Task<Status> report_close(InodeId inode_id);
   // The requests for the opened file carry the reply's capabilities until its last reference is removed.
   void record_capabilities(const InodeReply& reply);
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.

@@ -167,6 +167,24 @@ SIMULATION_TEST_F(Sessions, ExpiredSessionKeepsItsOpenFilesThatAreUnlinkedLater)
   co_await expect_consistent_namespace();
 }
 
+SIMULATION_TEST_F(Sessions, CloseReportDoesNotEndAnOpenWhoseReplyIsInFlight) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId open_id = co_await create_file(kRootInode, "open");
+  const InodeId closed_id = co_await create_file(kRootInode, "closed");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  for (const InodeId inode_id : {closed_id, open_id}) {
+    CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+    silent_client->names.release_file(inode_id);
+    const auto pending_open = inode_id == open_id ? silent_client->caller.begin_open(kShard) : nullptr;
+    CO_ASSERT_OK(co_await silent_client->caller.report_close(inode_id));
+  }
+  silent_client.reset();
+  for (const char* name : {"open", "closed"}) CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, name));
+  co_await sleep_for(4 * kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(open_id));
+  EXPECT_FALSE(co_await has_inode(closed_id));
+}
+
 SIMULATION_TEST_F(Sessions, RetentionIgnoresTheWallClock) {
   CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
   const InodeId inode_id = co_await create_file(kRootInode, "file");

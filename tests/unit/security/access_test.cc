@@ -230,6 +230,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                ReadBlobRequest::kMethod,
                                                KeepAliveRequest::kMethod,
                                                CloseSessionRequest::kMethod,
+                                               ReportCloseRequest::kMethod,
                                                GetMinimumIssueTimeRequest::kMethod,
                                                LookupRequest::kMethod,
                                                GetInodeRequest::kMethod,
