@@ -27,6 +27,8 @@ the waiting lookup's owner and mode. Turning off FUSE_ATOMIC_O_TRUNC: the shard 
 **Not reproduced.** A CREATE that finds an existing file also forces its size; that file would have to be open here under another name.
 Any reply that changes the size truncates the page cache after it has released the inode's spinlock, so a thread that is preempted there could discard a newer page.
 
-**Test.** `test_mount_forced_sizes.py`.
+**Open.** A caller outside the mount's PID namespace has thread id 0, so the mount cannot wait for its open with `O_TRUNC`.
+
+**Test.** `test_mount_forced_sizes.py`. Its `test_late_open_outside_the_pid_namespace_keeps_the_size` is expected to fail.
 
 **Cost.** The first attribute reply to another thread after such a call waits for one local lookup. After `O_TRUNC` without a write, another client's first save waits at least 2 ms.

@@ -79,6 +79,7 @@ InodeRefresher::InodeRefresher(Client& client, ThreadPool& threads, std::string 
       directory_name_(generate_secret_name()) {}
 
 Task<> InodeRefresher::cache_directory() {
+  const Semaphore::Permit permit = co_await directory_lookup_mutex_.acquire();
   if (!std::exchange(is_directory_cached_, true))
     std::ignore = co_await look_up_path(threads_, make_path(""));
 }

@@ -53,6 +53,7 @@ class InodeRefresher {
   Task<> cache_directory();
   // Call it when the kernel has evicted the hidden directory.
   void forget_directory() { is_directory_cached_ = false; }
+  std::string get_directory_path() const { return make_path(""); }
   static Attributes get_directory_attributes();
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
@@ -158,6 +159,7 @@ class InodeRefresher {
   std::string mount_point_;
   const std::string directory_name_;
   bool is_directory_cached_ = false;
+  Semaphore directory_lookup_mutex_{1};
   absl::flat_hash_map<std::string, std::shared_ptr<Attempt>> attempts_;  // By secret name.
   Condition attempt_finished_;
   uint64_t reply_count_ = 0;

@@ -10,6 +10,9 @@
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
+#include <future>
+#include <thread>
+
 #include "api/mount_table.h"
 #include "runtime/real/unique_descriptor.h"
 
@@ -39,6 +42,18 @@ Result<UniqueDescriptor> clone_mount(const std::string& mount_point) {
   return root;
 }
 
+// Keeps `path` in the kernel's cache until the result is destroyed. The thread has its own descriptor table,
+// for the reason in isolated_thread.h.
+std::promise<void> pin_path(std::string path) {
+  std::promise<void> pin;
+  std::thread([path = std::move(path), released = pin.get_future()] {
+    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+    const UniqueDescriptor descriptor(::open(path.c_str(), O_PATH | O_CLOEXEC));
+    released.wait();
+  }).detach();
+  return pin;
+}
+
 Task<> wait_for_unmount(int root) {
   struct statx status{};
   ::statx(root, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
@@ -62,6 +77,7 @@ Task<> hold_private_mount(MountContext& context, std::string mount_point) {
   }
   // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
   context.refresher.set_mount_point(fmt::format("/proc/self/fd/{}", root->get()));
+  const std::promise<void> directory_pin = pin_path(context.refresher.get_directory_path());
   co_await wait_for_unmount(root->get());
   while (!context.files.get_entries().empty()) co_await sleep_for(kUnmountPollInterval);
   context.refresher.set_mount_point(std::move(mount_point));

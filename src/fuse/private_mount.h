@@ -7,7 +7,8 @@
 namespace ridge {
 
 // Gives `context.refresher` a bind mount of `mount_point` that is in no namespace, so that nobody can move or
-// cover it. A descriptor of the mount itself would make umount(2) fail with EBUSY.
+// cover it. A descriptor of the mount itself would make umount(2) fail with EBUSY. The refresher's hidden
+// directory stays open in it, so that the kernel cannot evict that directory.
 //
 // The bind mount keeps the file system alive. It is closed once the file system has no open file and no mount
 // point in this namespace.

@@ -6,9 +6,11 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from mount_support import Directories, open_descriptor, start_python
+from known_issues import check_outcome, mark_known_issue
+from mount_support import Directories, mount_in_pid_namespace, open_descriptor, requires_root, start_python
 
 PAGE = b"a" * mmap.PAGESIZE
+TRUNCATING_OPEN = "os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))"
 # The children spin on the caller's CPU, so the caller runs some time after each reply.
 DELAYED_CALLER = """
 import ctypes, os, signal, sys
@@ -28,13 +30,8 @@ for line in sys.stdin:
 """
 
 
-@pytest.mark.parametrize("statement", [
-    pytest.param("os.utime(path)", id="utimensat"),
-    pytest.param("os.link(path, path + line)", id="link"),
-    pytest.param("os.truncate(path, 0)", id="truncate"),
-    pytest.param("os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))", id="open"),
-])
-def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, statement: str) -> None:
+def count_missed_saves(directories: Directories, statement: str) -> int:
+    missed_count = 0
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(PAGE)
     with (start_python(DELAYED_CALLER, path, statement) as caller,
@@ -50,7 +47,26 @@ def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, sta
             size = (index + 2) * len(PAGE)
             os.ftruncate(writer, size)
             caller.stdout.readline()
-            assert os.sendfile(sink, reader, size - 1, 1) == 1
+            missed_count += os.sendfile(sink, reader, size - 1, 1) != 1
+    return missed_count
+
+
+@pytest.mark.parametrize("statement", [
+    pytest.param("os.utime(path)", id="utimensat"),
+    pytest.param("os.link(path, path + line)", id="link"),
+    pytest.param("os.truncate(path, 0)", id="truncate"),
+    pytest.param(TRUNCATING_OPEN, id="open"),
+])
+def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, statement: str) -> None:
+    assert count_missed_saves(directories, statement) == 0
+
+
+@requires_root
+@mark_known_issue("the mount cannot see when the caller's open returns", is_deterministic=False)
+def test_late_open_outside_the_pid_namespace_keeps_the_size(shared_cluster, directories, tmp_path):
+    directory = tmp_path / "mount" / directories[0].name
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
+        check_outcome(count_missed_saves((directory, directories[1]), TRUNCATING_OPEN), 0)
 
 
 def test_late_reply_keeps_the_size_of_a_file_that_is_opened_meanwhile(directories: Directories) -> None:

@@ -1,6 +1,7 @@
 """Calls whose effect depends on the kernel's cached size of a file."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import itertools
@@ -18,11 +19,12 @@ from harness import wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (KERNEL_VERSION, expect_error, mount_in_foreground, open_descriptor, run_program,
-                           start_python, wait_for_blocked_request)
+from mount_support import (KERNEL_VERSION, expect_error, mount_in_foreground, open_descriptor, requires_root,
+                           run_program, start_python, wait_for_blocked_request)
 from test_mount_kernel_copies import get_kernel_size
 
 IORING_OP_WRITE = 23
+MS_REMOUNT = 32
 RWF_NOAPPEND = 0x20
 
 
@@ -289,8 +291,10 @@ def test_stat_during_local_saves_follows_a_truncation(directories):
             assert os.fstat(observer).st_size == size
 
 
-@pytest.mark.parametrize("are_files_new", [False, True])
-def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are_files_new):
+@pytest.mark.parametrize(("are_files_new", "should_evict_names"), [
+    (False, False), (True, False), pytest.param(True, True, marks=requires_root)])
+def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are_files_new,
+                                                              should_evict_names):
     cluster = start_cluster(storage_count=2)
     mounts = cluster.mount(), cluster.mount()
     write_source = ("import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC | os.O_CREAT)\n"
@@ -312,6 +316,8 @@ def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are
             if not are_files_new:  # The stat would cache the hidden directory.
                 wait_until(lambda: slow_path.stat().st_size == 1, "the write is buffered")
             wait_for_blocked_request(slow_writer)
+            if should_evict_names:  # A remount frees unused names, as memory pressure does.
+                assert ctypes.CDLL(None).mount(None, bytes(mounts[0]), None, MS_REMOUNT, None) == 0
             renamer = stack.enter_context(start_python(rename_source, slow_path))
             channel_path = Path(f"/proc/{renamer.pid}/wchan")
             wait_until(lambda: re.search("lock_two|rename|rwsem", channel_path.read_text()),
