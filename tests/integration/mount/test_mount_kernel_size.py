@@ -9,13 +9,14 @@ import os
 import random
 import re
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import COMMAND_TIMEOUT_S, make_command, wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
 from known_issues import check_outcome, mark_known_issue
@@ -296,7 +297,26 @@ def test_stat_during_local_saves_follows_a_truncation(directories):
 def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are_files_new,
                                                               should_evict_names):
     cluster = start_cluster(storage_count=2)
-    mounts = cluster.mount(), cluster.mount()
+    check_refresh_with_locked_root(cluster, cluster.mount(), are_files_new, should_evict_names)
+
+
+@pytest.mark.slow
+@requires_root
+@mark_known_issue("only a private bind mount keeps the hidden directory cached", is_deterministic=False)
+def test_size_is_refreshed_without_a_private_mount(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=open_tree:error=EPERM",
+               *make_command("mount", mount_point)]
+    subprocess.run(command, env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
+    try:
+        check_refresh_with_locked_root(cluster, mount_point, are_files_new=True, should_evict_names=True)
+    except OSError as error:
+        assert error.errno == errno.EIO
+        pytest.fail("the other mount's save timed out")
+
+
+def check_refresh_with_locked_root(cluster, mount_point, are_files_new, should_evict_names):
+    mounts = mount_point, cluster.mount()
     write_source = ("import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC | os.O_CREAT)\n"
                     "print(); os.write(file, b'x')")
     rename_source = "import os, sys; os.rename(sys.argv[1], sys.argv[1] + '.old')"
