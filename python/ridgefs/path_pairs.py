@@ -50,13 +50,27 @@ class PairVisitor:
         source, destination = self._get_operands(recursive, options.get("maxdepth"))
         if isinstance(destination, str):
             destination = _STORE_PREFIX + destination.removeprefix(_STORE_PREFIX)
-        AbstractFileSystem.copy(self, source, destination, recursive, *arguments, **options)
+        self._visit_pairs(AbstractFileSystem.copy, source, destination, recursive, *arguments, **options)
 
     def run_get(self, recursive: bool, **options: Any) -> None:
         """The destination is local."""
         with convert_read_errors():
             source, destination = self._get_operands(recursive, options.get("maxdepth"))
-        AbstractFileSystem.get(self, source, destination, recursive, **options)
+        self._visit_pairs(AbstractFileSystem.get, source, destination, recursive, **options)
+
+    def _visit_pairs(self, method: Callable[..., None], *arguments: Any, **options: Any) -> None:
+        sources_by_destination: dict[str, str] = {}
+
+        def check_pair(source: str, destination: str, **_: Any) -> None:
+            first_source = sources_by_destination.setdefault(destination, source)
+            if first_source != source and not all(map(self._source_fs.isdir, (first_source, source))):
+                raise ValueError(f"{first_source} and {source} have the same destination, {destination}")
+
+        # A current fsspec keeps only the base names of a list of sources.
+        if isinstance(self._source, list) and not isinstance(self._destination, list):
+            checker = PairVisitor(self._store, self._source_fs, self._source, self._destination, check_pair)
+            method(checker, *arguments, **options)
+        method(self, *arguments, **options)
 
     def _get_operands(self, recursive: bool, max_depth: int | None) -> tuple[Any, Any]:
         if isinstance(self._source, list) and isinstance(self._destination, list):

@@ -65,6 +65,17 @@ def test_unsorted_sequences_are_paired_by_index(transfer, sequence_type):
     assert transfer.read_destinations() == {name: name for name in names}
 
 
+def test_sources_with_one_base_name_do_not_overwrite_each_other(transfer):
+    names = ["a/x", "b/x"]
+    transfer.write_sources(names)
+    try:
+        transfer.copy_files([f"{transfer.source}/{name}" for name in names], f"{transfer.destination}/")
+    except ValueError as error:
+        assert "same destination" in str(error) and transfer.read_destinations() == {}
+    else:  # fsspec 2022.11 keeps the paths below the common parent.
+        assert sorted(transfer.read_destinations().values()) == names
+
+
 def test_recursive_copy_of_two_lists_includes_descendants(transfer):
     transfer.write_sources(["b/inner/file", "a"])
     transfer.copy_files([f"{transfer.source}/b", f"{transfer.source}/a"],
