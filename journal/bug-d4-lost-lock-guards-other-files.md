@@ -23,3 +23,6 @@ cannot write its output either. Not measured.
 
 **A test that expected the old behaviour.** `test_paused_mount_cannot_write_after_it_lost_its_lock` expected a write to another file, made under
 the lock, to be saved after the pause. That is the write which this fix refuses. The test now makes it before the lock.
+
+**Open.** A commit carries the fences of all its changes, so one lost lock also fails the unsaved writes of other processes to that file
+(`known_issue_lost_lock_fails_other_writer`).

@@ -11,3 +11,4 @@ Found by a model that did not write the code.
 - **Limit.** A table that was written while space was ample can still need a compaction that is too large, if another program fills the disk at once.
 - **Tests.** `test_full_metadata_disks.py`. All three cases fail on 6b000c6.
 - **Cost.** On a disk with a warning, compaction takes up to a tenth of one thread's time, and half on a full one. Not measured.
+- **Open.** RocksDB writes when it opens a store, so a node that restarts with 0 free bytes retries until space is freed (`test_node_serves_after_a_restart_on_a_full_disk`).

@@ -6,7 +6,7 @@
 
 **Cause:** Byte counts wrapped at 2^64. A split was charged with the file's size, not the mirror's. The mark of a failed save extended a file without a check. A removed directory was in no tree.
 
-**Fix:** Counters have 128 bits, and comparisons saturate. A split is charged with its mirror. A mark whose extension cannot be reserved within 5 s adds one lost byte instead. Unlinked files keep the counter of their directory, which follows its innermost remaining tree. A counter that had wrapped before the upgrade stays too low until those files are removed.
+**Fix:** Counters have 128 bits, and comparisons saturate. A split is charged with its mirror. A mark whose extension cannot be reserved within 5 s adds one lost byte instead. Unlinked files keep the counter of their directory, which follows its innermost remaining tree. A counter that had wrapped before the upgrade stays too low until those files are removed (`test_overflowed_usage_is_recomputed`).
 
 **Tests:** `tests/integration/mount/test_mount_quota_limits.py`.
 

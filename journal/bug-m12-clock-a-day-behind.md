@@ -8,7 +8,7 @@ It was a documented limit.
 
 **Fix.** Each reply with the cluster map has the time of the root group's leader, and no request is dated earlier. Sending the refused request again
 with a new date was rejected: a client whose machine was frozen for a day looks the same, and its request may have run. The error remains if that
-leader's clock is a day behind too.
+leader's clock is a day behind too, or if the client's clock is set back after it has connected (`known_issue_clock_set_back`).
 
 **Test.** `Sessions.ClientThatStartsWithItsClockBehindThePurgeGetsNoError`.
 

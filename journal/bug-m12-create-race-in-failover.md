@@ -4,7 +4,7 @@ It was a documented limit ([journal 331](331-name-reservations.md)), and was not
 
 **Cause.** The reservation that decides the kernel's one retry was only in the leader's memory.
 
-**Fix.** It is stored, and the next leader keeps it for 2 s. A mount that stalls for longer than its reservation can still get the error. A reservation without
+**Fix.** It is stored, and the next leader keeps it for 2 s. A mount that stalls for longer than its reservation can still get the error (`known_issue_create_after_stall`). A reservation without
 an end would let a dead mount block the name until its session expires.
 
 **Test.** `Sessions.NameReservationSurvivesAFailover`.

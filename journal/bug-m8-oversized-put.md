@@ -15,7 +15,7 @@ Open descriptors kept the old inode, and their later saves were lost with it. So
 if the file may be open. The put repeats it for 15 s, because a shard learns of a close late.
 
 **Still open:** such a put changes the inode number, and there is no retained snapshot. Chunks are keyed by inode, so keeping it needs
-a commit that spans transactions, which was not attempted.
+a commit that spans transactions, which was not attempted (`known_issue_oversized_put_of_linked_file`).
 
 **Test:** `WholeFile.OversizedPutKeepsLayoutAndMetadata`, `OversizedPutDoesNotReplaceAnOpenFile`, and `test_huge_sparse_upload_keeps_inode`.
 

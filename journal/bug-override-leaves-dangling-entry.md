@@ -12,4 +12,4 @@ Found by a model that did not write the code.
 - **Mounts.** The kernel removes only a name that it can look up. Its repeated lookup now gets placeholder attributes, so `rmdir` and `unlink` work, and `stat` still fails
   (`test_name_of_a_discarded_directory_is_removable`).
 - **Limit.** Files that were renamed into a discarded directory keep their space;
-  `ridge fsck` reports them.
+  `ridge fsck` reports them (`known_issue_file_in_discarded_directory`).

@@ -89,3 +89,16 @@ def test_restarted_node_without_quorum_refuses_revoked_key(start_cluster):
     cluster.run_local("start", "meta-0")
     result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=1)
     assert b"is revoked" in result.stderr
+
+
+@mark_known_issue("a metadata node learns of revocations only from the root group")
+def test_node_that_missed_a_revocation_refuses_the_key(start_cluster):
+    cluster = start_cluster(storage_count=1, meta_count=3)
+    admin = KeyHolder(cluster, "create", "--role", "admin")
+    cluster.run("metadata", "wait")
+    cluster.run_local("kill", "meta-0")
+    assert "meta-0" in cluster.run_json("key", "revoke", admin.key_id)[0]["unconfirmed_nodes"]
+    cluster.run_local("kill", "meta-1", "meta-2", "storage-0")
+    cluster.run_local("start", "meta-0")
+    result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=None)
+    check_outcome((result.returncode, b"is revoked" in result.stderr), (1, True))

@@ -7,6 +7,7 @@ import os
 import pytest
 from disk_images import move_to_disk_image, requires_loop_devices
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 
 LINK_COUNT = 500
 
@@ -43,6 +44,18 @@ def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta
         assert cluster.read_file("/saved") == b"saved contents"
 
 
+def start_on_full_disk(cluster):
+    disk = cluster.directory / "meta-0"
+    with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+        while filler.write(bytes(1024)):
+            pass
+    start = cluster.spawn("local", "start", cluster.directory, "meta-0")
+    log_path = cluster.directory / "logs/meta-0.log"
+    wait_until(lambda: start.poll() is not None or log_path.read_text().count("stops and recovers") > 4,
+               "the node has tried to open its stores")
+    return start
+
+
 @requires_loop_devices
 def test_node_starts_on_a_disk_without_a_free_block(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
@@ -51,13 +64,21 @@ def test_node_starts_on_a_disk_without_a_free_block(start_cluster, tmp_path):
     disk = cluster.directory / "meta-0"
     (disk / "reserve").unlink(missing_ok=True)
     with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
-        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
-            while filler.write(bytes(1024)):
-                pass
-        start = cluster.spawn("local", "start", cluster.directory, "meta-0")
-        log_path = cluster.directory / "logs/meta-0.log"
-        wait_until(lambda: start.poll() is not None or log_path.read_text().count("stops and recovers") > 4,
-                   "the node has tried to open its stores")
+        start = start_on_full_disk(cluster)
         (disk / "filler").unlink()
         assert start.wait() == 0
+        assert cluster.read_file("/saved") == b"saved contents"
+
+
+@requires_loop_devices
+@mark_known_issue("opening a metadata store needs free space")
+def test_node_serves_after_a_restart_on_a_full_disk(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/saved", b"saved contents")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    # A running node releases its reserve when the disk fills, and another program can take that space too.
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
+        check_outcome(start_on_full_disk(cluster).poll(), 0)
         assert cluster.read_file("/saved") == b"saved contents"

@@ -3,10 +3,12 @@
 import errno
 import os
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
+from known_issues import mark_known_issue
 from mount_support import PYTHON, expect_error, open_descriptor, run_program
 
 MIB = 1 << 20
@@ -61,6 +63,26 @@ def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]
             file.write(data)
         (tree / "file").write_bytes(data)
         (tree / "file").unlink()
+
+
+@mark_known_issue("only a writer reports its close of an unlinked file at once", is_deterministic=False)
+def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    tree = cluster.mount()
+    cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
+    data = b"x" * (LIMIT_BYTES * 3 // 4)
+    (tree / "temporary").touch()
+    writer_path = cluster.mount() / "temporary"
+    with open(tree / "temporary", "rb"):
+        with open(writer_path, "wb") as file:
+            writer_path.unlink()
+            file.write(data)
+        time.sleep(0.5)  # The writer's mount reports its close.
+    try:
+        (tree / "file").write_bytes(data)
+    except OSError as error:
+        assert error.errno == errno.EDQUOT
+        pytest.fail("the closed file still counts toward the quota")
 
 
 def test_split_is_charged_with_the_size_of_its_mirror(start_cluster) -> None:

@@ -237,6 +237,30 @@ SIMULATION_TEST_F(TwoShardIncarnations, EntryOfADiscardedDirectoryIsRemovable) {
   co_await expect_consistency();
 }
 
+SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_FileInADiscardedDirectoryIsFreed) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "contents"));
+  co_await stop_survivor();
+  std::string name;
+  InodeId directory_id = kRootInode;
+  while (get_shard_id(directory_id) != ShardId{2}) {
+    name += 'a';
+    CO_ASSERT_ASSIGN(const auto reply,
+                     co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
+    directory_id = reply.attributes.inode_id;
+  }
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, "file"}, {directory_id, "file"}));
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  co_await wait_for_restore();
+  CO_ASSERT_OK(co_await client->get_namespace().remove_directory({}, kRootInode, name));
+  co_await sleep_for(2min);
+  CO_ASSERT_EQ(co_await read_file("/file"), describe_error(ErrorCode::kNotFound));
+  EXPECT_FALSE(co_await client->get_namespace().get_inode({}, file.inode_id))
+      << "the unreachable file still exists";
+}
+
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
   co_await start_cluster();
   co_await stop_survivor();

@@ -76,6 +76,20 @@ SIMULATION_TEST_F(LockFencing, RefusesTheBufferedWritesOfTheHolderToAnotherFile)
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("b")), "next"));
 }
 
+SIMULATION_TEST_F(LockFencing, DISABLED_SavesTheWritesOfAHandleWithoutTheLock) {
+  CO_ASSERT_ASSIGN(const OpenFile locked_file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(OpenFile fenced_file,
+                   co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
+  CO_ASSERT_ASSIGN(OpenFile unfenced_file, co_await client->open_file(root_user, in_root("b"), O_RDWR));
+  fenced_file.set_lock_fences({client->get_namespace().get_lock_fence(locked_file.get_inode_id())});
+  CO_ASSERT_OK(co_await unfenced_file.write(0, to_chain("kept")));
+  CO_ASSERT_OK(co_await fenced_file.write(4, to_chain("late")));
+  CO_ASSERT_OK(co_await end_session(locked_file));
+  const Status status = co_await unfenced_file.sync();
+  EXPECT_FALSE(status.has_error_code(ErrorCode::kIo)) << "the save without a lock failed with EIO";
+  EXPECT_OK(status);
+}
+
 SIMULATION_TEST_F(LockFencing, EndsWithTheLastLock) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kFirstByteRelease));

@@ -249,6 +249,17 @@ SIMULATION_TEST_F(WholeFile, OversizedPutDoesNotReplaceAnOpenFile) {
   EXPECT_OK(co_await client->put_file(root_user, in_root("a"), source));
 }
 
+SIMULATION_TEST_F(WholeFile, DISABLED_OversizedPutKeepsHardLinks) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const Attributes file,
+                   co_await client->put_file(root_user, in_root("a"), to_chain("old")));
+  CO_ASSERT_OK(co_await client->get_namespace().link(root_user, file.inode_id, kRootInode, "b"));
+  const FileSource source{33 * kGiB + 100, std::bind_front(read_sparse_source, 33 * kGiB + 100)};
+  const Result<Attributes> result = co_await client->put_file(root_user, in_root("a"), source);
+  EXPECT_FALSE(result.has_error_code(ErrorCode::kTooLarge)) << "the put failed with EFBIG";
+  EXPECT_TRUE(result && result->inode_id == file.inode_id);
+}
+
 SIMULATION_TEST_F(WholeFile, CountsOptionalRedundancyAgainstTheBlobLimitOfACommit) {
   // Each chunk has up to 24 blobs.
   CO_ASSERT_OK(co_await start({.data_mirror_count = 4, .geometry = {4, 2}}));

@@ -95,6 +95,16 @@ SIMULATION_TEST_F(Sessions, ClientThatStartsWithItsClockBehindThePurgeGetsNoErro
   EXPECT_OK(co_await new_client->names.create({.directory_id = kRootInode, .name = "file"}));
 }
 
+SIMULATION_TEST_F(Sessions, DISABLED_ClientWhoseClockIsSetBackGetsNoError) {
+  CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
+  CO_ASSERT_OK(co_await send_request(make_request(1)));
+  co_await sleep_for(60s);
+  simulator.get_host("test").get_clock().jump_wall_time(-1h);
+  const Result<InodeReply> reply = co_await names->create({.directory_id = kRootInode, .name = "file"});
+  EXPECT_FALSE(reply.has_error_code(ErrorCode::kSessionExpired)) << "the request was refused as expired";
+  EXPECT_OK(reply);
+}
+
 SIMULATION_TEST_F(Sessions, UnlinkedFileLivesWhileAnotherClientHasItOpen) {
   CO_ASSERT_OK(co_await start());
   const std::unique_ptr<TestClient> reader = co_await connect_client();
@@ -232,6 +242,23 @@ SIMULATION_TEST_F(Sessions, NameReservationSurvivesAFailover) {
   EXPECT_OK(co_await other_client->connection->call_shard(kShard, reserved_request));
   co_await creation.join();
   EXPECT_ERROR(*other_reply, ErrorCode::kAlreadyExists);
+}
+
+SIMULATION_TEST_F(Sessions, DISABLED_NameReservationSurvivesAStall) {
+  CO_ASSERT_OK(co_await start());
+  const std::unique_ptr<TestClient> other_client = co_await connect_client();
+  EXPECT_ERROR(co_await names->lookup(kRoot, kRootInode, "file", {.should_reserve_name = true}),
+               ErrorCode::kNotFound);
+  const CreateRequest request{.directory_id = kRootInode, .name = "file"};
+  std::optional<Result<InodeReply>> other_reply;
+  TaskGroup creation;
+  creation.spawn(store_result(other_client->names.create(request), other_reply));
+  co_await sleep_for(2s);
+  // A mount reports kAlreadyExists as ESTALE, and the kernel has used its only retry.
+  const Result<InodeReply> reply = co_await names->create(request);
+  EXPECT_FALSE(reply.has_error_code(ErrorCode::kAlreadyExists)) << "another client created the reserved name";
+  EXPECT_OK(reply);
+  co_await creation.join();
 }
 
 SIMULATION_TEST_F(Sessions, OpenOutlastsASlowCommit) {

@@ -109,6 +109,25 @@ SIMULATION_TEST_F(UserKey, CannotFillTheTableOfLeaseHolders) {
       co_await owner->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
 }
 
+SIMULATION_TEST_F(UserKey, DISABLED_SeveralKeysCannotFillTheTableOfLeaseHolders) {
+  CO_ASSERT_OK(co_await start());
+  uint64_t session_count = 0;
+  for (uint32_t user_id = 2000; user_id < 2008; ++user_id) {
+    CO_ASSERT_ASSIGN(const auto client, co_await connect_client(make_user_identity(user_id)));
+    for (int batch_index = 0; batch_index < 8; ++batch_index) {
+      std::vector<Task<Result<LeaseGrant>>> calls;
+      while (calls.size() < 2048)
+        calls.push_back(
+            client->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
+      std::ignore = co_await when_all(std::move(calls));
+    }
+  }
+  const Result<LeaseGrant> grant = co_await other_user->get_connection().call_shard(
+      kShard, RenewLeasesRequest{SessionId{++session_count}});
+  EXPECT_FALSE(grant.has_error_code(ErrorCode::kRefused)) << "a key without leases was refused";
+  EXPECT_OK(grant);
+}
+
 SIMULATION_TEST_F(UserKey, StoresBlobsOnlyUnderItsOwnGrants) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_ASSIGN(const auto own_grant,

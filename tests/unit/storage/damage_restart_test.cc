@@ -23,5 +23,21 @@ SIMULATION_TEST_F(DamageRestart, BlobStaysDamagedAcrossRestartsUntilItIsWrittenA
   EXPECT_TRUE(store->get_index().get_damaged_blob_ids().empty());
 }
 
+SIMULATION_TEST_F(DamageRestart, DISABLED_BlobOfAnUnwritableDiskStaysDamaged) {
+  const std::vector<TestBlob> blobs = make_test_blobs(100, 100000);
+  options.capacity_bytes = 16 * kMiB;
+  CO_ASSERT_OK(co_await open_store());
+  CO_ASSERT_OK(co_await put_blobs(blobs));
+  corrupt_record(blobs[0], 99000);
+  get_disk().set_conditions({.write_error_probability = 1});
+  CO_ASSERT_TRUE(!co_await verify_blob(blobs[0], IoClass::kScrub));
+  co_await sleep_for(100ms);
+  CO_ASSERT_EQ(store->get_index().get_damaged_blob_ids().size(), 1U);
+  store.reset();
+  get_disk().set_conditions({});
+  CO_ASSERT_OK(co_await open_store());
+  EXPECT_FALSE(store->get_index().get_damaged_blob_ids().empty()) << "the corrupt blob counts as intact";
+}
+
 }  // namespace
 }  // namespace ridge::storage
