@@ -6,9 +6,12 @@ Found by a model that did not write the code.
 
 **Cause.** The groups of thread 0 cannot be read, and the shard enforced an empty list.
 
-**Fix.** With `default_permissions`, such a request says that the kernel has checked the groups. The shard then accepts what either the group's or the others' bits allow.
-The flag is not used where the kernel checks nothing: for a file that a create finds, and for the queries of `ridge` commands.
+**Failed attempt.** With `default_permissions`, such a request said that the kernel had checked the groups, and the shard accepted what the group's bits allowed.
+A model that tested this read another user's file in 39 of 1,249 races with a `chmod`, most likely because the kernel checked an older reply's mode. That is worse
+than the needless errors, so it was undone.
 
-**Test.** `test_groups_count_outside_the_pid_namespace`.
+**Fix, in part.** `chmod` of a directory keeps the set-group-id bit if the kernel has kept it. The rest is open.
 
-**Cost.** Such a caller's membership is checked against the kernel's attributes, so a call that overlaps a `chgrp` can use the earlier group. A create that needs a supplementary group takes two requests.
+**Test.** `test_chmod_outside_the_pid_namespace_keeps_set_group_id`. `test_groups_count_outside_the_pid_namespace` is expected to fail.
+
+**Cost.** None.

@@ -222,12 +222,9 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
   request.mark_as_repeatable();
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
-    Credentials credentials = request.get_credentials();
-    // A query can reach inodes that the kernel has not checked.
-    credentials.has_prechecked_groups = false;
     std::string reply;
-    RIDGE_CO_TRY(co_await request.run_until_interrupted(
-        request.get_context().queries.answer_query(credentials, inode_id, std::move(name), reply)));
+    RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
+        request.get_credentials(), inode_id, std::move(name), reply)));
     reply_with_xattr_bytes(request, reply, capacity);
     co_return {};
   }

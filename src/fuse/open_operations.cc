@@ -143,17 +143,8 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
 }
 
 Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_t mode) {
-  Client& client = request.get_client();
-  Credentials credentials = request.get_credentials();
-  // The kernel has checked the directory, but not a file that another client has created since the lookup.
-  const bool has_prechecked_groups = std::exchange(credentials.has_prechecked_groups, false);
-  Result<OpenFile> file = co_await client.open_file(credentials, link, flags | O_CREAT, mode & ALLPERMS);
-  if (has_prechecked_groups && file.has_error_code(ErrorCode::kPermissionDenied)) {
-    credentials.has_prechecked_groups = true;
-    file = co_await client.open_file(credentials, link, flags | O_CREAT | O_EXCL, mode & ALLPERMS);
-    if (file.has_error_code(ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0)
-      co_return Error{ErrorCode::kStaleHandle, file.error().message};
-  }
+  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
+                                                                  flags | O_CREAT, mode & ALLPERMS);
   // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kSymlinkLoop))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
@@ -164,9 +155,7 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
 std::optional<OpenFile> defer_create(const Request& request, const Link& link, int flags, mode_t mode) {
   if (!request.get_context().defers_creates || (flags & (O_ACCMODE | O_EXCL)) != O_WRONLY)
     return std::nullopt;
-  const Credentials credentials = request.get_credentials();
-  if (credentials.has_prechecked_groups) return std::nullopt;
-  return request.get_client().defer_create(credentials, link, mode & ALLPERMS);
+  return request.get_client().defer_create(request.get_credentials(), link, mode & ALLPERMS);
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {

@@ -32,11 +32,6 @@ bool has_linux_capability(const Caller& caller, const Subject& subject, int capa
                                    is_mapped(capabilities.group_ids, subject.group_id));
 }
 
-// Only for a rule that the kernel applies too.
-bool may_be_group_member(const Caller& caller, uint32_t group_id) {
-  return caller.credentials.has_prechecked_groups || is_group_member(caller, group_id);
-}
-
 // The message has no name, which the caller might not be allowed to see. The client adds the path.
 // `Subject` is Inode or Attributes.
 template <typename Subject>
@@ -52,8 +47,6 @@ Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask 
     granted >>= 6;
   } else if (is_group_member(caller, subject.group_id)) {
     granted >>= 3;
-  } else if (credentials.has_prechecked_groups) {
-    granted |= granted >> 3;
   }
   if (has_linux_capability(caller, subject, CAP_DAC_READ_SEARCH) && (access & kWriteAccess) == 0)
     granted |= kReadAccess | (subject.type == FileType::kDirectory ? kExecuteAccess : 0);
@@ -84,8 +77,7 @@ Status check_ownership_change(const Caller& caller, const AttributeChange& chang
   if (change.user_id && *change.user_id != inode.user_id) {
     return make_error(ErrorCode::kNotPermitted, "only root may change the owner");
   }
-  if (change.group_id && *change.group_id != inode.group_id &&
-      !may_be_group_member(caller, *change.group_id)) {
+  if (change.group_id && *change.group_id != inode.group_id && !is_group_member(caller, *change.group_id)) {
     return make_error(ErrorCode::kNotPermitted, "uid {} is not a member of group {}",
                       caller.credentials.user_id, *change.group_id);
   }
@@ -174,7 +166,7 @@ void set_initial_ownership(const Caller& caller, const Attributes& directory, ui
   if (inode.type == FileType::kDirectory) {
     inode.mode = (inode.mode & (ACCESSPERMS | S_ISVTX)) | (inherits_group ? S_ISGID : 0);
   } else if (!has_linux_capability(caller, directory, CAP_FSETID) &&
-             !may_be_group_member(caller, inode.group_id)) {
+             !is_group_member(caller, inode.group_id)) {
     inode.mode &= ~uint32_t{S_ISGID};
   }
 }
@@ -191,7 +183,10 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   inode.group_id = change.group_id.value_or(inode.group_id);
   if (change.mode) {
     inode.mode = *change.mode & ALLPERMS;
-    if (!has_linux_capability(caller, inode, CAP_FSETID) && !may_be_group_member(caller, inode.group_id))
+    // The bit of a directory gives no privilege, so the kernel's decision is enough.
+    const bool is_prechecked = caller.credentials.has_prechecked_groups && inode.type == FileType::kDirectory;
+    if (!is_prechecked && !has_linux_capability(caller, inode, CAP_FSETID) &&
+        !is_group_member(caller, inode.group_id))
       inode.mode &= ~uint32_t{S_ISGID};
   }
   if (change.access_time) inode.access_time = change.access_time->time.value_or(now);
