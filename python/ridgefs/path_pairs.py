@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import pathlib
 import re
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -22,6 +23,14 @@ def convert_paths(paths: Any) -> str | list[str]:
     return [os.fsdecode(path) for path in paths]
 
 
+def _check_source(source: str | list[str]) -> str | list[str]:
+    """fsspec appends the last component of a source to the destination."""
+    for path in [source] if isinstance(source, str) else source:
+        if pathlib.PurePosixPath(path).name == "..":
+            raise ValueError(f"source {path!r} ends in '..'; pass the directory's own name")
+    return source
+
+
 class PairVisitor:
     """Acts as `fs` in AbstractFileSystem.copy and get, and calls `visit_pair` for each pair of paths."""
 
@@ -29,7 +38,7 @@ class PairVisitor:
                  visit_pair: Callable[..., None]) -> None:
         self._store = store
         self._source_fs = source_fs
-        self._source = convert_paths(source)
+        self._source = _check_source(convert_paths(source))
         self._destination = convert_paths(destination)
         self.cp_file = self.get_file = visit_pair
 

@@ -65,6 +65,13 @@ def test_unsorted_sequences_are_paired_by_index(transfer, sequence_type):
     assert transfer.read_destinations() == {name: name for name in names}
 
 
+def test_source_that_ends_in_two_dots_is_refused(transfer):
+    transfer.write_sources(["file", "child/file"])
+    with pytest.raises(ValueError, match="ends in"):
+        transfer.copy_files(f"{transfer.source}/child/..", f"{transfer.destination}/child/", recursive=True)
+    assert transfer.read_destinations() == {}
+
+
 def test_sources_with_one_base_name_do_not_overwrite_each_other(transfer):
     names = ["a/x", "b/x"]
     transfer.write_sources(names)
