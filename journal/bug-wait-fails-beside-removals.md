@@ -16,4 +16,4 @@ whole command (`test_wait_without_a_key_keeps_the_directory_that_its_path_named`
 
 **Test:** `test_wait_succeeds_while_entries_are_removed`, which failed before with and without a key.
 
-**Cost:** one `open` for each directory operand; not measured.
+**Cost:** one descriptor for each directory operand. More operands than the hard limit fail with an error, which is a known issue.

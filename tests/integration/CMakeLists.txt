@@ -1,6 +1,6 @@
 if(RIDGE_SANITIZER)
   # These load the libraries into programs that lack the sanitizer's runtime.
-  set(exclusion --ignore-glob=*_package.py)
+  set(exclusion --ignore-glob=${CMAKE_CURRENT_SOURCE_DIR}/*_package.py)
 endif()
 # conftest.py chooses the number of workers. CTest lowers PROCESSORS to its own job count.
 add_test(NAME integration

@@ -1,11 +1,11 @@
-"""Commands in a process that cannot start a thread, or allocate memory."""
+"""Commands in a process that cannot start a thread, allocate memory, or open a descriptor."""
 
 import resource
 import subprocess
 
 import pytest
 from file_trees import CHUNK_SIZE, make_bytes, read_files, write_files
-from harness import IS_SANITIZED
+from harness import IS_SANITIZED, make_command, make_environment
 from known_issues import check_outcome, mark_known_issue
 
 
@@ -38,3 +38,13 @@ def test_failed_allocation_is_an_error(shared_cluster, store_directory):
         resource.prlimit(process.pid, limit, (0, 0))
     process.communicate(f"ridge:{store_directory}/large\n".encode())
     check_outcome(process.returncode, 1)
+
+
+@mark_known_issue("a walk without a key keeps a descriptor for each directory operand")
+def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mounts, store_directory, tmp_path):
+    paths = [shared_mounts[0] / store_directory[1:] / str(index) for index in range(100)]
+    for path in paths:
+        path.mkdir()
+    result = subprocess.run(["prlimit", "--nofile=64", *make_command("resync", "wait", *paths)],
+                            env=make_environment(tmp_path / "absent.toml"))
+    check_outcome(result.returncode, 0)
