@@ -112,9 +112,9 @@ class StorageThread {
     if (status) co_return;
     if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
     spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
-    if (++failed_disk_count_ == options_.targets.size())
-      stop_thread(
-          make_error(ErrorCode::kIo, "none of the {} targets can be opened", options_.targets.size()));
+    if (++failed_disk_count_ < options_.targets.size()) co_return;
+    stop_thread(add_context(status.error(),
+                            fmt::format("none of the {} targets can be opened", options_.targets.size())));
   }
 
   Task<Status> start_target(const std::string& directory, Target& target) {

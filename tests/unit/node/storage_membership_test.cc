@@ -198,6 +198,23 @@ SIMULATION_TEST_F(StorageMembership, ServerWithAWrongSecretExits) {
   EXPECT_ERROR(co_await run_node_until_exit("storage-4"), ErrorCode::kUnauthenticated);
 }
 
+SIMULATION_TEST_F(StorageMembership, ServerWithOnlyCorruptTargetsExitsWithTheCause) {
+  CO_ASSERT_OK(co_await start_cluster({.targets_per_server = 2}));
+  SimulatedHost& host = cluster->get_host("storage-0");
+  host.kill();
+  for (const TargetOptions& target : cluster->get_storage_options("storage-0").targets) {
+    // The superblock has two copies of 512 bytes.
+    for (const uint64_t offset : {0, 512})
+      host.get_disk().corrupt_byte(target.directory + "/superblock", offset);
+  }
+  const Status status = co_await run_node_until_exit("storage-0");
+  CO_ASSERT_TRUE(!status);
+  EXPECT_ERROR(status, ErrorCode::kCorrupt);
+  const std::string& message = status.error().message;
+  EXPECT_TRUE(message.starts_with("none of the 2 targets can be opened")) << message;
+  EXPECT_TRUE(message.ends_with("superblock is damaged")) << message;
+}
+
 SIMULATION_TEST_F(StorageMembership, IdleDiskThatHangsGoesDown) {
   CO_ASSERT_OK(co_await start_cluster());
   cluster->get_host("storage-0").get_disk().set_conditions({.latency = {1h, 1h}});
