@@ -9,6 +9,15 @@ operations in one step. The work was linear, so the first guess, a quadratic loo
 **Fix:** the flags are derived once, and a lost chunk is not assessed. Skipping only the assessment was not enough. Seed 10022209
 then still failed, because resync planned and rechecked a lost chunk in one step. It now yields between them.
 
-**Test:** those seeds fail without the change and pass with it. There is no test that is independent of a seed.
+**Test:** those seeds fail without the change and pass with it. These changes have no test that is independent of a seed.
 
 **Cost:** the recheck of an unchanged chunk also checks it for omitted bytes; not measured.
+
+## Work that was quadratic in the number of copies
+
+Seeds 20022788 and 20024334 still failed on 95c6c43. `plan_replacements` searched all copies for the sources of each damaged
+layer, and repeated that for the same layer of every other mirror and snapshot. The result depends only on the layer's generation
+and ranges, so `LostRangeCache` now computes it once for each pair. The plans are the same.
+
+Both seeds pass. `WorkCount.FlagsOfALostChunkAreLinearInItsCopies` fails without the cache: 256,000 operations for 4 copies, and
+936,000 for 8. A derivation is still one step, whose work grows with the chunk's ranges and distinct damaged layers.

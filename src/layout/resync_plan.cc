@@ -25,17 +25,36 @@ bool is_copy_striped(const ChunkCopy& copy) {
   return !copy.layers.empty() && copy.layers.back().units.size() > 1;
 }
 
+// The ranges of layers that no copy can supply. As isolate_layer() depends only on a layer's generation and
+// ranges, the mirrors and snapshots of a layer share one entry.
+class LostRangeCache {
+ public:
+  LostRangeCache(const Chunk& chunk, const ClusterMap& map) : chunk_(chunk), map_(map) {}
+
+  // `layer` belongs to the chunk. The result is valid until the next call.
+  const RangeList& get_lost_ranges(const Layer& layer) {
+    for (const auto& [other, lost_ranges] : entries_) {
+      if (other->generation == layer.generation && other->ranges == layer.ranges) return lost_ranges;
+    }
+    return entries_.emplace_back(&layer, find_lost_ranges(isolate_layer(chunk_, layer), map_)).second;
+  }
+
+ private:
+  const Chunk& chunk_;
+  const ClusterMap& map_;
+  std::vector<std::pair<const Layer*, RangeList>> entries_;
+};
+
 // Adds the blobs of `copy` that must be replaced and whose bytes have a source.
-void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterMap& map,
+void plan_replacements(LostRangeCache& cache, const ChunkCopy& copy, const ClusterMap& map,
                        const ResyncScope& scope, ResyncPlan& plan) {
   std::vector<BlobId>& blob_ids = plan.replaced_blob_ids;
   for (const Layer& layer : copy.layers) {
     if (plan.rewrites_layer(copy.mirror_id, layer)) continue;
-    std::optional<RangeList> lost_ranges;
     const auto has_source = [&](size_t unit_index) {
-      if (!lost_ranges) lost_ranges = find_lost_ranges(isolate_layer(chunk, layer), map);
+      const RangeList& lost_ranges = cache.get_lost_ranges(layer);
       const bool is_parity = unit_index >= layer.units.size();
-      return intersect_ranges(*lost_ranges, is_parity ? layer.ranges : get_unit_offsets(layer, unit_index))
+      return intersect_ranges(lost_ranges, is_parity ? layer.ranges : get_unit_offsets(layer, unit_index))
           .empty();
     };
     size_t unit_index = 0;
@@ -56,11 +75,12 @@ void plan_replacements(const Chunk& chunk, const ChunkCopy& copy, const ClusterM
 void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const ResyncScope& scope,
                            ResyncPlan& plan) {
   plan.replaced_blob_ids.clear();
-  for (const ChunkCopy& copy : chunk.copies) plan_replacements(chunk, copy, map, scope, plan);
+  LostRangeCache cache(chunk, map);
+  for (const ChunkCopy& copy : chunk.copies) plan_replacements(cache, copy, map, scope, plan);
   // Retained copies are about to be released if resync can proceed.
   if (!plan.copies.empty()) return;
   for (const auto* copies : {&chunk.retained_copies, &chunk.candidate_copies}) {
-    for (const ChunkCopy& copy : *copies) plan_replacements(chunk, copy, map, scope, plan);
+    for (const ChunkCopy& copy : *copies) plan_replacements(cache, copy, map, scope, plan);
   }
 }
 
