@@ -14,3 +14,10 @@ that has blobs if a remaining one is unreadable, and the error says so. A remova
 `test_failed_conversion_keeps_the_old_mirrors_only`.
 
 **Cost.** The rollback reads the remaining mirrors. A command that is killed or loses its shard rolls nothing back, and can be repeated.
+
+**Changed tests and limits.**
+
+- `BusyFile.ConversionGivesUpIfEachResyncOutlastsTheWriteHold` was changed in a0ac41d (timeout from 30 to 90 minutes) and in 8265d0f
+  (5 writers instead of 2, slower disks). It was removed in 09cff55.
+- The hold count was raised from 12 to 24 (f560d1e) to make a seed-sensitive test pass, and then to 60 (a0ac41d).
+- No test now makes a conversion fail with the "faster than resync" error. `ConversionGivesUpWithoutProgress` ends with the refusal for a file that is open after `O_TRUNC`.

@@ -28,6 +28,9 @@ class FaultModel:
         self._destructive_faults = [fault for fault in faults if fault.fields.get("is_destructive")]
         self._outages = [fault for fault in faults if fault.fields.get("is_outage")]
         self._client_faults = [fault for fault in faults if fault.fields.get("clients")]
+        self._servers = {server for fault in self._storage_faults for server in fault.fields["storage"]}
+        for layout in (layout for layout in history if layout.kind in ("layout", "final_layout")):
+            self._servers.update(*(mirror["servers"] for mirror in layout.fields.get("mirrors", [])))
         waits = [wait for wait in history if wait.kind == "resync_wait" and wait.fields.get("is_complete")]
         self._wait_starts = [wait.start for wait in waits]
         ends = itertools.accumulate((wait.end for wait in reversed(waits)), min, initial=math.inf)
@@ -57,6 +60,20 @@ class FaultModel:
             and fault.end >= operation.start
             for fault in self._client_faults
         )
+
+    def has_timed_out_without_domains(self, key: Key, write: Operation) -> bool:
+        """Whether too few servers, each a failure domain, were up for REQUEST_TIMEOUT_S of `write`."""
+        faults = self.list_storage_faults(write)
+        times = {write.start, write.end}
+        for fault in faults:
+            times |= {fault.start - self._clock_skew_s, fault.end + DETECTION_S}
+        shortage_s = 0.0
+        for start, end in itertools.pairwise(sorted(times)):
+            active_faults = self._select_active(faults, (start + end) / 2, (start + end) / 2)
+            up_count = len(self._servers.difference(*(fault.fields["storage"] for fault in active_faults)))
+            if write.start <= start < write.end and up_count < POLICIES[key.policy].required_domain_count:
+                shortage_s += end - start
+        return shortage_s >= REQUEST_TIMEOUT_S
 
     def _get_protection_time(self, key: Key, operations: list[Operation], write: Operation) -> float:
         """Returns a time by which the system had stated that `write` is protected."""
@@ -120,7 +137,10 @@ def check_error(
         if not model.was_client_killed(failed):
             yield f"P5 hang: no reply to {failed}"
         return
-    needs_bytes = key is not None and _needs_stored_bytes(key, failed)
+    is_eio = failed.error.startswith(f"[Errno {errno.EIO}]")
+    if key and is_eio and failed.kind in WRITE_KINDS and model.has_timed_out_without_domains(key, failed):
+        return
+    needs_bytes = key is not None and is_eio and failed.kind in READ_KINDS
     if model.is_client_faulted(failed) or (
         key and needs_bytes and model.may_be_unreadable(key, operations, failed)
     ):
@@ -135,10 +155,3 @@ def check_error(
         yield f"P1 unreadable: no fault exceeds the file's protection: {failed}"
     else:
         yield f"P1 unexpected error: {failed}"
-
-
-def _needs_stored_bytes(key: Key, failed: Operation) -> bool:
-    """Whether `failed` may have failed for lack of a source. An immediate write reads to protect the file."""
-    if failed.kind in WRITE_KINDS:
-        return POLICIES[key.policy].is_immediate and key.family != WHOLE
-    return failed.kind in READ_KINDS and failed.error.startswith(f"[Errno {errno.EIO}]")

@@ -60,14 +60,14 @@ _SIGNATURES = {
 class LibraryClient:
     """One connection. Its file handles are integers, as those of MountClient are."""
 
-    def __init__(self, deployment: Deployment, uses_cache: bool = True) -> None:
+    def __init__(self, deployment: Deployment, uses_cache: bool = True, uses_leases: bool = False) -> None:
         self._library = ctypes.CDLL(str(deployment.build_directory / "lib" / "libridge.so"))
         for name, (result_type, *argument_types) in _SIGNATURES.items():
             function = getattr(self._library, f"ridge_{name}")
             function.restype, function.argtypes = result_type, argument_types
         self._client = c_void_p()
         options = _Options(os.fsencode(deployment.config_path), 0, 0, UNAVAILABLE_TIMEOUT_MS,
-                           cache_bytes=0 if uses_cache else 1, enables_leases=1)
+                           cache_bytes=0 if uses_cache else 1, enables_leases=uses_leases)
         self._call("connect", byref(options), byref(self._client))
 
     def _call(self, name: str, *arguments: object) -> int:

@@ -412,6 +412,25 @@ def test_any_change_of_a_file_is_detected(size: int) -> None:
         assert decode_file_range(WHOLE, data[:BLOCK_BYTES] + other[BLOCK_BYTES:], 0, reached_end=True) is None
 
 
+@pytest.mark.parametrize(("policy", "error", "duration_s", "down_count", "fault_s", "is_allowed"), [
+    ("immediate-mirrored", EIO, 60, 3, 70, True),
+    ("immediate-mirrored", "[Errno 28] no space", 60, 3, 70, False),
+    ("immediate-mirrored", EIO, 59, 3, 70, False),
+    ("immediate-mirrored", EIO, 60, 2, 70, False),
+    ("immediate-mirrored", EIO, 60, 3, 30, False),
+    ("mirrored", EIO, 60, 3, 70, False),
+])
+def test_immediate_write_may_fail_only_after_a_shortage_of_domains(
+    policy: str, error: str, duration_s: int, down_count: int, fault_s: int, is_allowed: bool
+) -> None:
+    history = [
+        make("layout", 0, 1, SHARED, **make_layout(1, *["in-sync"] * 4)),
+        make("fault", 0, fault_s, "", fault="kill", storage=["s1", "s2", "s3"][:down_count]),
+        make("append", 2, 2 + duration_s, f"/blackbox/{policy}/log/0", error, version=1),
+    ]
+    assert classify_violations(history) == (set() if is_allowed else {"P1 unexpected error"})
+
+
 def test_failed_write_of_a_mount_is_buffered_only_for_a_while() -> None:
     failed_put = make("put", 2, 3, error=EIO, version=2, interface="mount")
     for time, is_stale in ((5, False), (500, True)):

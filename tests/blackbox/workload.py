@@ -26,6 +26,8 @@ class Policy:
     # The server losses that a protected file survives.
     fault_tolerance: int
     is_immediate: bool = False
+    # A write may fail while fewer failure domains are up. Only for immediate sync.
+    required_domain_count: int = 0
 
 
 # Mirror commands run on these files, and may leave them with one mirror.
@@ -36,8 +38,12 @@ POLICIES = {
     "mirrored": Policy(("-N", "2"), 1),
     "parity": Policy(("--ec", "4+2"), 2),
     "both": Policy(("-N", "2", "--ec", "2+1"), 2),
-    "immediate-mirrored": Policy(("-N", "2", "--sync", "immediate"), 1, is_immediate=True),
-    "immediate-parity": Policy(("--ec", "4+2", "--sync", "immediate"), 2, is_immediate=True),
+    "immediate-mirrored": Policy(
+        ("-N", "2", "--sync", "immediate"), 1, is_immediate=True, required_domain_count=2
+    ),
+    "immediate-parity": Policy(
+        ("--ec", "4+2", "--sync", "immediate"), 2, is_immediate=True, required_domain_count=6
+    ),
     OPERATED: Policy(("-N", "2"), 0),
     WIDE_PARITY: Policy(("--ec", "8+2"), 2),
 }

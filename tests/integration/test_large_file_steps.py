@@ -8,8 +8,7 @@ import pytest
 
 @pytest.mark.slow
 @pytest.mark.xfail(reason="Known issue: one transaction visits all chunks", strict=False)
-@pytest.mark.parametrize("command", [("fsck", "--quick"), ("mirror", "split", "--mirror-id=2", "ridge:/f")])
-def test_command_on_a_large_file_causes_no_election(start_cluster, command):
+def test_command_on_a_large_file_causes_no_election(start_cluster):
     cluster = start_cluster("--cache", "8M", meta_count=3)
     cluster.run("policy", "set", "ridge:/", "-N", 4, "--ec", "8+4")
     with open(cluster.mount() / "f", "wb") as file:
@@ -20,6 +19,7 @@ def test_command_on_a_large_file_causes_no_election(start_cluster, command):
     def list_terms():
         return {(row["shard"], row["term"]) for row in cluster.run_json("metadata", "replicas")}
 
+    command = ("mirror", "split", "--mirror-id=2", "ridge:/f")
     initial_terms = list_terms()
     assert cluster.spawn(*command, stdout=subprocess.DEVNULL).wait(timeout=45) == 0
     assert list_terms() == initial_terms

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, make_command, wait_until
+from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (PYTHON, expect_error, is_mounted, mount_in_foreground, requires_root, run_program,
                            start_python, wait_for_blocked_request)
@@ -108,7 +108,7 @@ def wait_for_mark(cluster: Cluster) -> None:
 def unmount_and_read(cluster: Cluster, mount_point: Path, process: subprocess.Popen[bytes]) -> bytes:
     """The mount sends all of its marks before it exits."""
     run_program("fusermount3", "-u", "-z", mount_point)
-    process.wait()
+    process.wait(COMMAND_TIMEOUT_S)
     return cluster.read_file("/limited/file")
 
 
@@ -123,12 +123,16 @@ def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -
     """Returns true if the file is lost afterwards."""
     cluster.mount().joinpath("limited/file").chmod(0o666)
     command = ["setpriv", "--bounding-set=-sys_ptrace", *make_command("mount", "--foreground", mount_point)]
-    with subprocess.Popen(command, env=cluster.environment):
+    process = subprocess.Popen(command, env=cluster.environment)
+    try:
+        wait_until(lambda: is_mounted(mount_point), "it is mounted")
         try:
-            wait_until(lambda: is_mounted(mount_point), "it is mounted")
             run_program(PYTHON, "-Ic", SCRIPT_PREFIX + source, "limited/file", cwd=mount_point, user=1)
         finally:
             run_program("fusermount3", "-u", "-z", mount_point)
+        process.wait(COMMAND_TIMEOUT_S)
+    finally:
+        process.kill()
     return bool(cluster.run_json("lost", "list", exit_code=None))
 
 
@@ -185,7 +189,7 @@ def test_idle_mapping_does_not_mark_a_reported_failure(cluster: Cluster, mount_p
 @pytest.mark.parametrize("uses_sendfile", [False, True])
 def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster: Cluster,
                                                                         uses_sendfile: bool) -> None:
-    path = cluster.mount() / "limited/file"
+    path, other_path = (cluster.mount() / "limited/file" for _ in range(2))
     descriptor = os.open(path, os.O_RDWR)
     if uses_sendfile:
         with open(os.devnull, "wb") as sink:
@@ -198,7 +202,7 @@ def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster:
 
     def is_first_page_marked() -> bool:
         try:
-            with open(path, "rb", buffering=0) as file:
+            with open(other_path, "rb", buffering=0) as file:
                 file.read(3)
         except OSError as error:
             return error.errno == errno.EIO

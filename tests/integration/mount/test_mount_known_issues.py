@@ -21,7 +21,8 @@ def test_asynchronous_rwf_noappend_overwrites_another_mounts_append(directories)
     check_outcome((directories[1] / "file").read_bytes(), b"new")
 
 
-@mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace")
+@mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace",
+                  is_deterministic=False)
 @requires_root
 def test_rwf_append_outside_the_pid_namespace_overwrites_nothing(shared_cluster, directories, tmp_path):
     path = tmp_path / "mount" / directories[0].name / "file"

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster, make_command, run_ridge, wait_until
+from harness import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, IS_SANITIZED, Cluster, make_command, run_ridge,
+                     wait_until)
 from mount_support import (expect_error, is_mounted, mount_in_foreground, open_descriptor, run_program,
                            start_python, wait_for_blocked_request)
 
@@ -246,6 +247,7 @@ def test_unavailable_file_gives_eio_and_logs_the_cause(start_cluster: StartClust
     assert (mount_point / "file").read_bytes() == b"contents"
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="shadow memory exceeds the address space limit")
 def test_mount_is_refused_if_its_threads_cannot_start(shared_cluster, mount_point) -> None:
     limits = ["prlimit", f"--stack={16 << 30}", f"--as={15 << 30}"]
     result = subprocess.run([*limits, *make_command("mount", "--foreground", mount_point)],

@@ -111,12 +111,15 @@ def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
     assert cluster.read_file("/parity/overwritten") == b"overwritten\n" * 12500
 
 
-def test_backup_is_restored_after_resync(cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_later_backup", [True, False])
+def test_backup_is_restored_after_resync(cluster: Cluster, has_later_backup: bool) -> None:
     cluster.run("resync", "resume")
     cluster.wait_for_resync()
+    # The grace period of deletions (4 s) exceeds the idle time after which a shard seals its log (0.5 s).
     wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
-    # A backup returns once the change log is sealed, so the diff must be complete.
-    cluster.run("backup", "create", cluster.directory / "later-backup")
+    if has_later_backup:
+        # A backup returns once the change log is sealed, so the diff must be complete.
+        cluster.run("backup", "create", cluster.directory / "later-backup")
     cluster.run_local("wipe", "meta-0")
     run_ridge("backup", "restore", cluster.directory / "backup", "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0")

@@ -197,7 +197,7 @@ SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
   const InodeId stuck_id = inode_id;
   refresh_delay = 300s;
   TimePoint start_time = get_time();
-  EXPECT_FALSE(co_await put_bytes(1));
+  EXPECT_ERROR(co_await put_bytes(1), ErrorCode::kTimeout);
   EXPECT_LT(get_time() - start_time, 60s + 200ms);
   EXPECT_FALSE(cached_page_ids.contains(stuck_id));
   links.back().name = "other";
@@ -209,7 +209,7 @@ SIMULATION_TEST_F(ContentLeasing, StuckRefreshDelaysOnlyItsOwnFile) {
 SIMULATION_TEST_F(ContentLeasing, MountCatchesUpAfterAStuckRefresh) {
   CO_ASSERT_OK(co_await start_with_files());
   refresh_delay = 180s;
-  for (const size_t size : {1, 2}) EXPECT_FALSE(co_await put_bytes(size));
+  for (const size_t size : {1, 2}) EXPECT_ERROR(co_await put_bytes(size), ErrorCode::kTimeout);
   EXPECT_EQ(cached_size, 0U);
   co_await sleep_for(std::exchange(refresh_delay, 200ms));
   EXPECT_EQ(cached_size, 2U);
