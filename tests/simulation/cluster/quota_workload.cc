@@ -14,9 +14,13 @@ namespace ridge {
 namespace {
 
 constexpr Usage kLimit{30'000, 16};
+constexpr Duration kSessionExpiryTimeout = 18s;
 
 class QuotaWorkload final : public Workload {
  public:
+  explicit QuotaWorkload(const Scenario& scenario)
+      : orphan_retention_(scenario.cluster.meta.shard.orphan_retention) {}
+
   Task<Status> create_files(Client& client) override {
     for (const char* name : {"limited", "tree-a", "tree-b"}) {
       RIDGE_CO_ASSIGN(const InodeId tree_id, co_await create_directory(client, name));
@@ -61,8 +65,10 @@ class QuotaWorkload final : public Workload {
                                 const Error& error) { ADD_FAILURE() << path << ": " << error.message; },
              .should_include_attributes = true});
         TreeReport report;
-        // A file that grew after its unlink counts until the sessions that may have it open have expired.
-        for (const TimePoint deadline = get_time() + 30s;; co_await sleep_for(1s)) {
+        // A file that grew after its unlink counts until the sessions that may have it open have expired,
+        // and `orphan_retention` has passed after that.
+        for (const TimePoint deadline = get_time() + kSessionExpiryTimeout + orphan_retention_;;
+             co_await sleep_for(1s)) {
           CO_ASSERT_ASSIGN(report, co_await get_tree_report(client.get_connection(), {}, tree_id));
           if (report.usage.byte_count <= expected.byte_count ||
               report.usage.file_count != expected.file_count || get_time() > deadline)
@@ -143,6 +149,7 @@ class QuotaWorkload final : public Workload {
     co_return {};
   }
 
+  Duration orphan_retention_;
   // Each has the top of a tree first.
   std::vector<InodeId> limited_ids_;
   std::vector<InodeId> movable_ids_;
@@ -150,6 +157,8 @@ class QuotaWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_quota_workload() { return std::make_unique<QuotaWorkload>(); }
+std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario) {
+  return std::make_unique<QuotaWorkload>(scenario);
+}
 
 }  // namespace ridge

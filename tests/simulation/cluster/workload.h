@@ -43,7 +43,7 @@ std::unique_ptr<Workload> make_create_workload();
 // Creates files under exclusive leases, while other clients access their names.
 std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 // Fills a tree with a quota, and moves files and directories between trees.
-std::unique_ptr<Workload> make_quota_workload();
+std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});

@@ -1,4 +1,5 @@
 #include "cluster/map_changes.h"
+#include "protocol/quota_messages.h"
 #include "unit/namespace/fixture.h"
 
 namespace ridge {
@@ -153,6 +154,23 @@ SIMULATION_TEST_F(Sessions, UnlinkedFileOfASilentClientLivesForTheRetentionTime)
   EXPECT_FALSE(co_await has_inode(late_id));
   EXPECT_FALSE(co_await has_inode(inode_id));
   co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Sessions, GrowthOfARetainedFileCountsForTheRetentionTime) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 700}));
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  silent_client.reset();
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 1000}));
+  for (const uint64_t expected_byte_count : {300U, 0U}) {
+    co_await sleep_for(6min);
+    const GetQuotaRequest request{.tree_id = kRootInode};
+    CO_ASSERT_ASSIGN(const auto reply, co_await client->connection->call_shard(kShard, request));
+    EXPECT_EQ(reply.usage.byte_count, expected_byte_count);
+  }
 }
 
 SIMULATION_TEST_F(Sessions, ExpiredSessionKeepsItsOpenFilesThatAreUnlinkedLater) {
