@@ -1,0 +1,11 @@
+# A file was not protected just after both waits had returned
+
+**Found by:** the simulation, seed 20043807 on 487dd19.
+
+**Symptom:** two of four servers are failed and return. 0.5 s after the faults, `repair wait` and `resync wait` have returned, and
+the final check finds `files-1/file-2` not protected.
+
+**Cause:** not diagnosed. Two seeds with the same message came from rebalancing that left a chunk needing resync; this one fails with
+that fix. It is not known whether the file still had its fault tolerance.
+
+**Fix:** none tried. The seed is the only reproduction.
