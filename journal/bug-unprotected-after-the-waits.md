@@ -6,6 +6,6 @@
 the final check finds `files-1/file-2` not protected.
 
 **Cause:** not diagnosed. Two seeds with the same message came from rebalancing that left a chunk needing resync; this one fails with
-that fix. It is not known whether the file still had its fault tolerance.
+that fix. The file has no stale mirror and no exposed or degraded chunk; two chunks need resync.
 
 **Fix:** none tried. The seed is the only reproduction.
