@@ -369,7 +369,10 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             Request(_binding.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
 
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        PairVisitor(self, self, path1, path2, self.cp_file).run_copy(recursive, *arguments, **options)
+        visitor = PairVisitor(self, self, path1, path2, self.cp_file)
+        if recursive and "raise" in (*arguments, options.get("on_error")):
+            visitor.check_sources_exist()
+        visitor.run_copy(recursive, *arguments, **options)
 
     def cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
         source_info = self.info(path1)

@@ -15,7 +15,7 @@ from fsspec.implementations.local import LocalFileSystem, make_path_posix
 from fsspec.utils import other_paths
 
 from ridgefs import patterns
-from ridgefs.errors import convert_read_errors
+from ridgefs.errors import MISSING_ERRORS, convert_read_errors
 from ridgefs.file import RawFile, make_change_error
 from ridgefs.path_pairs import PairVisitor, convert_paths
 
@@ -33,11 +33,27 @@ _DOES_PUT_PAIR_LIKE_COPY = patterns.FSSPEC_VERSION >= (2023, 1)
 
 
 class _LocalSource(LocalFileSystem):  # type: ignore[misc]
-    """Tells names from patterns as the store does. AbstractFileSystem.put expands existing names too."""
+    """The inherited walk, which find and glob use, takes a directory that it cannot list for empty."""
 
-    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None,
-                    **options: Any) -> list[str]:
-        return patterns.expand_paths(self, path, recursive, maxdepth)
+    def walk(self, path: str, maxdepth: int | None = None,
+             **options: Any) -> Iterator[tuple[str, dict[str, Any], dict[str, Any]]]:
+        directories: dict[str, Any] = {}
+        files: dict[str, Any] = {}
+        try:
+            entries = list(os.scandir(path))
+        except MISSING_ERRORS:
+            return
+        for entry in entries:
+            info = {"name": entry.path, "type": "file", "islink": entry.is_symlink()}
+            if not entry.is_dir():
+                files[entry.name] = info
+                continue
+            inode = (entry.stat().st_dev, entry.stat().st_ino) if entry.is_symlink() else None
+            directories[entry.name] = {**info, "type": "directory", "ino": inode}
+        yield path, directories, files
+        for info in directories.values():
+            if maxdepth != 1 and not info["islink"]:
+                yield from self.walk(str(info["name"]), maxdepth and maxdepth - 1)
 
 
 class _PairRecorder:
@@ -62,7 +78,10 @@ def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursiv
     local_path, store_path = convert_paths(local_path), convert_paths(store_path)
     if isinstance(local_path, str):
         local_path = make_path_posix(local_path)
-    PairVisitor(fs, _LocalSource(), local_path, store_path, recorder.add_pair).run_copy(recursive, **options)
+    visitor = PairVisitor(fs, _LocalSource(), local_path, store_path, recorder.add_pair)
+    if recursive:
+        visitor.check_sources_exist()
+    visitor.run_copy(recursive, **options)
     if not _DOES_PUT_PAIR_LIKE_COPY and isinstance(store_path, str):
         sources = [source for source, _ in recorder.pairs]
         destinations = other_paths(sources, store_path, exists=fs.isdir(store_path))

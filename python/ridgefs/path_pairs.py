@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import errno
 import os
 import pathlib
 import re
@@ -31,6 +33,20 @@ def _check_source(source: str | list[str]) -> str | list[str]:
     return source
 
 
+def _iterate_tree(fs: Any, root: str, max_depth: int | None,
+                  entered_inodes: tuple[Any, ...] = ()) -> Iterator[str]:
+    """Yields the paths below `root`. A copy follows symbolic links, so this does too, unlike `find`."""
+    for path, info in fs.find(root, max_depth, withdirs=True, detail=True).items():
+        if path == root:
+            continue
+        yield path
+        depth = max_depth and max_depth - os.path.relpath(path, root).count("/") - 1
+        if info["islink"] and info["type"] == "directory" and depth != 0:
+            if info["ino"] in entered_inodes:
+                raise OSError(errno.ELOOP, f"the symbolic link {path} leads to a directory that contains it")
+            yield from _iterate_tree(fs, path, depth, (*entered_inodes, info["ino"]))
+
+
 class PairVisitor:
     """Acts as `fs` in AbstractFileSystem.copy and get, and calls `visit_pair` for each pair of paths."""
 
@@ -48,11 +64,20 @@ class PairVisitor:
     def isdir(self, path: str) -> bool:
         return bool((self._store if path.startswith(_STORE_PREFIX) else self._source_fs).isdir(path))
 
-    def expand_path(self, path: Any, **options: Any) -> Any:
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None,
+                    **options: Any) -> Any:
         # fsspec 2022.11 would sort the sources but not the destinations.
         if isinstance(path, list) and isinstance(self._destination, list):
             return path
-        return self._source_fs.expand_path(self._source, **options)
+        with convert_read_errors() if self._source_fs is self._store else contextlib.nullcontext():
+            return patterns.expand_paths(self._source_fs, self._source, recursive, maxdepth,
+                                         list_tree=_iterate_tree)
+
+    def check_sources_exist(self) -> None:
+        """With `recursive`, fsspec would skip a missing element of a list."""
+        for path in self._source if isinstance(self._source, list) else []:
+            if not self._source_fs.exists(path) and not patterns.is_pattern(self._source_fs, path):
+                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
 
     def run_copy(self, recursive: bool, *arguments: Any, **options: Any) -> None:
         """The destination is in the store."""
@@ -64,6 +89,8 @@ class PairVisitor:
     def run_get(self, recursive: bool, **options: Any) -> None:
         """The destination is local."""
         with convert_read_errors():
+            if recursive:
+                self.check_sources_exist()
             source, destination = self._get_operands(recursive, options.get("maxdepth"))
         self._visit_pairs(AbstractFileSystem.get, source, destination, recursive, **options)
 
@@ -95,6 +122,5 @@ class PairVisitor:
             yield source, destination
             if recursive and self._source_fs.isdir(source):
                 root = self._source_fs._strip_protocol(source)
-                for path in self._source_fs.find(root, max_depth, withdirs=True):
-                    if path != root:
-                        yield path, os.path.join(destination, os.path.relpath(path, root))
+                for path in _iterate_tree(self._source_fs, root, max_depth):
+                    yield path, os.path.join(destination, os.path.relpath(path, root))

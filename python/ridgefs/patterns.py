@@ -5,7 +5,7 @@ from __future__ import annotations
 import glob
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
 import fsspec
@@ -70,8 +70,13 @@ def _find_matches(fs: fsspec.AbstractFileSystem, path: str, requires_wildcard: b
     return [directory + match or "/" for match in matches]
 
 
+def _list_tree(fs: fsspec.AbstractFileSystem, root: str, max_depth: int | None) -> list[str]:
+    return list(fs.find(root, max_depth, withdirs=True))
+
+
 def expand_paths(fs: fsspec.AbstractFileSystem, paths: Path | Iterable[Path], recursive: bool = False,
-                 max_depth: int | None = None, requires_wildcard: bool = False) -> list[str]:
+                 max_depth: int | None = None, requires_wildcard: bool = False,
+                 list_tree: Callable[[Any, str, int | None], Iterable[str]] = _list_tree) -> list[str]:
     """AbstractFileSystem.expand_path. With `requires_wildcard`, only "*" and "?" make a path a pattern."""
     if max_depth is not None and max_depth < 1:
         raise ValueError(f"maxdepth is {max_depth}, but must be at least 1")
@@ -87,7 +92,7 @@ def expand_paths(fs: fsspec.AbstractFileSystem, paths: Path | Iterable[Path], re
         expanded.update(roots)
         if recursive and depth != 0:
             for root in roots:
-                expanded.update(fs.find(root, depth, withdirs=True))
+                expanded.update(list_tree(fs, root, depth))
     if not expanded:
         raise FileNotFoundError(paths)
     return sorted(expanded)

@@ -122,6 +122,8 @@ Task<Result<Link>> resolve_parent(NamespaceClient& client, Credentials credentia
   RIDGE_CO_TRY(walker.push_path(path));
   while (true) {
     RIDGE_CO_ASSIGN(Link link, co_await walker.walk_to_last_name());
+    if (link.name.empty() && symlink_mode == SymlinkMode::kFollow)
+      co_return make_error(ErrorCode::kIsDirectory, "the path {} names a directory", quote_name(path));
     if (link.name.empty()) {
       co_return make_error(ErrorCode::kInvalidArgument, "the path {} is the root or ends in '.' or '..'",
                            quote_name(path));

@@ -17,7 +17,7 @@ Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials crede
 
 // Returns the directory and the name of the last component, which need not exist. With kFollow, it looks that
 // component up and follows symbolic links, as open(2) with O_CREAT does. Trailing slashes are ignored.
-// Returns kInvalidArgument if the path is the root or ends in "." or "..".
+// Returns kInvalidArgument if the path is the root or ends in "." or "..", or kIsDirectory with kFollow.
 // A `path` without a leading '/' starts at `start_directory_id`.
 Task<Result<Link>> resolve_parent(NamespaceClient& client, Credentials credentials, std::string path,
                                   SymlinkMode symlink_mode = SymlinkMode::kNoFollow,

@@ -1,10 +1,12 @@
 """What fsspec expects of every file system. Run it in an environment with a newer fsspec too."""
 
+import errno
+import os
 import pathlib
 import types
 
 import pytest
-from api_environment import connect_file_system, fsspec
+from api_environment import connect_file_system, fsspec, ridgefs
 
 
 @pytest.fixture
@@ -63,6 +65,66 @@ def test_unsorted_sequences_are_paired_by_index(transfer, sequence_type):
         transfer.copy_files(sources, destinations[1:])
     transfer.copy_files(sources, destinations)
     assert transfer.read_destinations() == {name: name for name in names}
+
+
+@pytest.mark.parametrize("is_destination_list", [False, True])
+def test_recursive_copy_reports_a_missing_listed_source(transfer, is_destination_list):
+    transfer.write_sources(["file"])
+    names = ["file", "missing"]
+    destinations = [f"{transfer.destination}/{name}" for name in names]
+    with pytest.raises(FileNotFoundError, match="missing"):
+        transfer.copy_files([f"{transfer.source}/{name}" for name in names],
+                            destinations if is_destination_list else transfer.destination, recursive=True,
+                            **({"on_error": "raise"} if transfer.copy_files.__name__ == "cp" else {}))
+    assert transfer.read_destinations() == {}
+
+
+def test_recursive_copy_skips_a_missing_source_as_fsspec_documents(fs, store_directory):
+    fs.pipe(f"{store_directory}/file", b"contents")
+    fs.copy([f"{store_directory}/missing", f"{store_directory}/file"],
+            [f"{store_directory}/first", f"{store_directory}/second"], recursive=True)
+    assert fs.find(store_directory) == [f"{store_directory}/file", f"{store_directory}/second"]
+
+
+@pytest.fixture
+def local_source(transfer, shared_mounts):
+    """The source directory as a local path."""
+    is_local = transfer.copy_files.__name__ == "put"
+    return pathlib.Path(transfer.source) if is_local else shared_mounts[0] / transfer.source[1:]
+
+
+@pytest.mark.parametrize("make_operand", [str, lambda path: [path]], ids=["string", "list"])
+def test_recursive_copy_follows_links_to_directories(transfer, local_source, make_operand):
+    transfer.write_sources(["run/file", "inputs/grid/file"])
+    (local_source / "run/first").symlink_to("../inputs")
+    (local_source / "run/second").symlink_to("../inputs/grid/..")
+    transfer.copy_files(make_operand(f"{transfer.source}/run"), make_operand(transfer.destination),
+                        recursive=True)
+    assert transfer.read_destinations() == {"file": "run/file", "first/grid/file": "inputs/grid/file",
+                                            "second/grid/file": "inputs/grid/file"}
+
+
+def test_recursive_copy_refuses_a_cycle_of_links(transfer, local_source):
+    transfer.write_sources(["child/file"])
+    (local_source / "child/parent").symlink_to("..")
+    with pytest.raises((OSError, ridgefs.ReadError), match="child/parent.* leads to a directory that"):
+        transfer.copy_files(transfer.source, transfer.destination, recursive=True)
+    assert transfer.read_destinations() == {}
+
+
+def test_put_reports_an_unreadable_directory(fs, store_directory, tmp_path, monkeypatch):
+    (tmp_path / "private").mkdir()
+    scandir = os.scandir
+
+    def scan_readable_directory(path):
+        if os.path.basename(path) == "private":
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
+        return scandir(path)
+
+    # No mode makes a directory unreadable for root.
+    monkeypatch.setattr(os, "scandir", scan_readable_directory)
+    with pytest.raises(PermissionError, match="private"):
+        fs.put(tmp_path, f"{store_directory}/copy", recursive=True)
 
 
 def test_source_that_ends_in_two_dots_is_refused(transfer):
