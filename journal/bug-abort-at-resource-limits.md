@@ -11,6 +11,10 @@
 **Still open:** this was not enough for RLIMIT_AS. The same get now ends with `std::bad_alloc` on the event loop. No coroutine passes
 an exception on, and their state is not written to survive one, so catching it could give a wrong answer instead of a crash.
 
-**Test:** `test_resource_limits.py`. Its first test failed before, and the second is expected to fail.
+The `ridge` program now prints "out of memory" and exits with 1. A library may not end its program that way. Stopping only its event loop was
+considered and not built: helper threads and destructors allocate too, so the abort would remain.
+
+**Test:** `test_tree_is_copied_without_helper_threads` and `test_failed_allocation_is_an_error` failed before.
+`test_failed_allocation_in_the_library_is_an_error` is expected to fail.
 
 **Cost:** at the limit, a blocking job can delay the event loop.

@@ -287,6 +287,15 @@ Task<> FileBatch::visit_entry(StoreEntry entry, const EntryVisitor& visitor) {
   co_await run_job(get_file_name(entry), visitor(entry));
 }
 
+Task<Status> FileBatch::visit_listed_entry(const EntryVisitor& visitor, const StoreEntry& entry) {
+  const Status status = co_await visitor(entry);
+  if (!status.has_error_code(ErrorCode::kStaleHandle)) co_return status;
+  // The error may concern another inode, or the name may now have another file.
+  const Result<InodeReply> reply = co_await session_->get_namespace().lookup_entry(
+      session_->get_credentials(), entry.link.directory_id, entry.link.name);
+  co_return !reply && is_removal_error(reply.error()) ? Status() : status;
+}
+
 Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor,
                              bool should_skip_root) {
   const FileType type = root.attributes.type;
@@ -311,6 +320,8 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
     if (path.starts_with('/')) path.remove_prefix(1);
     return path.empty() ? root.text : join_path(root.text, path);
   };
+  const EntryVisitor listed_entry_visitor =
+      std::bind_front(&FileBatch::visit_listed_entry, this, std::cref(visitor));
   const auto visit = [&](const TreeEntry& found) {
     const DirectoryEntry& entry = found.entry;
     const Attributes attributes =
@@ -321,7 +332,7 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
       return skip_entry();
     }
     return visit_entry({found.path, get_text(found.path), {found.directory_id, entry.name}, attributes},
-                       visitor);
+                       listed_entry_visitor);
   };
   TreeVisitor tree_visitor{
       .visit_entry =

@@ -117,6 +117,8 @@ class FileBatch {
   Task<ExitCode> finish();
   Task<> visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor);
   Task<> visit_entry(StoreEntry entry, const EntryVisitor& visitor);
+  // Like a listing, a walk omits an entry that is removed during it.
+  Task<Status> visit_listed_entry(const EntryVisitor& visitor, const StoreEntry& entry);
   // Sets Operand::error unless Operand::unconfirmed_directory still has that path in the store.
   Task<Operand> confirm_directory(Operand operand);
   Task<> walk_directory(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor);

@@ -74,10 +74,7 @@ class FileWait {
     for (bool is_first_pass = true;; is_first_pass = false) {
       RIDGE_CO_TRY(co_await files.visit_entries(
           {.is_recursive = true}, std::bind_front(&FileWait::wait_for_mounted_file, this, is_first_pass)));
-      for (const Operand& root : files.get_visited_operands()) {
-        if (!batch_.get_report().has_failures())
-          co_await batch_.run_job(get_file_name(root), wait_for_moved_mounted_files(files, root));
-      }
+      co_await files.visit_roots(std::bind_front(&FileWait::wait_for_moved_mounted_files, this));
       if (batch_.is_stopping() || batch_.get_report().has_failures()) co_return {};
       RIDGE_CO_ASSIGN(const bool should_repeat, co_await files.have_servers_changed());
       if (!should_repeat) co_return {};

@@ -10,6 +10,7 @@
 
 #include <bit>
 #include <csignal>
+#include <exception>
 #include <span>
 
 #include "cli/allocator.h"
@@ -50,6 +51,21 @@ void map_code_with_huge_pages() {
   ::dl_iterate_phdr(collapse_program, nullptr);
 }
 
+// The default handler aborts, and names only the exception's type. This one allocates nothing.
+void report_failed_allocations() {
+  static const std::terminate_handler default_handler = std::set_terminate([] {
+    try {
+      if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+    } catch (const std::bad_alloc&) {
+      std::fputs("ridge: out of memory; check the limit of 'ulimit -v'\n", stderr);
+      std::_Exit(static_cast<int>(ExitCode::kFailure));
+    } catch (...) {
+      default_handler();
+    }
+    default_handler();
+  });
+}
+
 // SPDLOG_LEVEL overrides the level.
 void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ridge"));
@@ -64,6 +80,7 @@ void configure_logging() {
 int main(int argument_count, char** arguments) {
   using namespace ridge;
   configure_allocator();
+  report_failed_allocations();
   map_code_with_huge_pages();
   reserve_standard_descriptors();
   raise_descriptor_limit();

@@ -1,6 +1,7 @@
 #include "cli/mounted_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "client/namespace/tree_walk.h"
 
@@ -30,10 +31,17 @@ Result<std::vector<NamedType>> read_directory_page(
   return entries;
 }
 
-Result<UniqueDescriptor> open_directory(const std::string& path) {
-  const int descriptor = ::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return make_system_error(errno, "cannot open the directory");
-  return UniqueDescriptor(descriptor);
+struct OpenDirectory {
+  UniqueDescriptor descriptor;
+  std::pair<uint64_t, uint64_t> identity;
+};
+
+Result<OpenDirectory> open_directory(const std::string& path) {
+  UniqueDescriptor descriptor(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  struct stat status{};
+  if (!descriptor.is_valid() || ::fstat(descriptor.get(), &status) != 0)
+    return make_system_error(errno, "cannot open the directory");
+  return OpenDirectory{std::move(descriptor), {status.st_dev, status.st_ino}};
 }
 
 // Like a listing, a walk omits an entry that is removed or renamed during it.
@@ -71,21 +79,50 @@ Task<Status> MountedFiles::visit_operand(Operand& operand) {
     return error ? make_system_error(error.value(), "cannot resolve the path") : Result<file_type>(type);
   };
   RIDGE_CO_ASSIGN(const file_type type, co_await threads_.run(get_type));
-  const bool is_directory = type == file_type::directory;
+  const bool is_directory = type == file_type::directory || operand.directory_identity.has_value();
   if (type != selected_type_ && !(is_directory && selection_.is_recursive))
     co_return make_type_error(selection_, is_directory);
-  if (is_directory && selection_.is_recursive && operand.descriptor_path.empty()) {
-    RIDGE_CO_ASSIGN(UniqueDescriptor descriptor,
-                    co_await threads_.run(std::bind_front(open_directory, operand.text)));
-    operand.descriptor_path =
-        fmt::format("/proc/self/fd/{}/", descriptors_.emplace_back(std::move(descriptor)).get());
+  if (!is_directory || !selection_.is_recursive) co_return co_await visit_root(type, operand);
+  co_return co_await call_with_directory(operand, std::bind_front(&MountedFiles::visit_root, this, type));
+}
+
+Task<Status> MountedFiles::call_with_directory(Operand& operand,
+                                               std::function<Task<Status>(const Operand&)> action) {
+  if (!operand.descriptor_path.empty()) co_return co_await action(operand);
+  RIDGE_CO_ASSIGN(OpenDirectory directory,
+                  co_await threads_.run(std::bind_front(open_directory, operand.text)));
+  if (operand.directory_identity.value_or(directory.identity) != directory.identity)
+    co_return make_error(ErrorCode::kConflict, "the path now names another directory; run the command again");
+  operand.directory_identity = directory.identity;
+  Operand opened = operand;
+  opened.descriptor_path = fmt::format("/proc/self/fd/{}/", directory.descriptor.get());
+  // A mount's probe uses its first operand until the command ends.
+  if (std::cmp_less(descriptors_.size(), ::sysconf(_SC_OPEN_MAX) / 2) ||
+      !probes_.contains(operand.mount_config_path)) {
+    descriptors_.push_back(std::move(directory.descriptor));
+    operand = opened;
   }
-  if (!probes_.contains(operand.mount_config_path)) {
-    RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(operand, kProbeQuery));
-    probes_[operand.mount_config_path] = {operand, change_count};
+  const Status status = co_await action(opened);
+  if (operand.descriptor_path.empty()) co_await visits_.join();
+  co_return status;
+}
+
+Task<Status> MountedFiles::visit_root(file_type type, const Operand& root) {
+  if (!probes_.contains(root.mount_config_path)) {
+    RIDGE_CO_ASSIGN(const uint64_t change_count, co_await query<uint64_t>(root, kProbeQuery));
+    probes_[root.mount_config_path] = {root, change_count};
   }
-  co_await visit_tree(remove_trailing_slash(operand), type);
+  co_await visit_tree(remove_trailing_slash(root), type);
   co_return {};
+}
+
+Task<> MountedFiles::visit_roots(Visitor visitor) {
+  const auto action = std::bind_front(std::move(visitor), std::ref(*this));
+  for (Operand& root : operands_) {
+    if (batch_.get_report().has_failures()) co_return;
+    co_await batch_.run_job(get_file_name(root),
+                            root.directory_identity ? call_with_directory(root, action) : action(root));
+  }
 }
 
 Task<> MountedFiles::visit_tree(Operand root, file_type type) {

@@ -23,7 +23,8 @@ class MountedFiles {
   // Like FileBatch::visit_entries(), for regular files or for directories. A second call visits the same
   // operands.
   Task<Status> visit_entries(Selection selection, Visitor visitor);
-  const std::deque<Operand>& get_visited_operands() const { return operands_; }
+  // Visits the operands of visit_entries() themselves, until one fails.
+  Task<> visit_roots(Visitor visitor);
   // Probes the servers again. Returns true if a blob may have become unreadable since the last probe.
   Task<Result<bool>> have_servers_changed();
 
@@ -40,6 +41,9 @@ class MountedFiles {
   };
 
   Task<Status> visit_operand(Operand& operand);
+  // Passes `operand` with Operand::descriptor_path to `action`.
+  Task<Status> call_with_directory(Operand& operand, std::function<Task<Status>(const Operand&)> action);
+  Task<Status> visit_root(std::filesystem::file_type type, const Operand& root);
   Task<> visit_tree(Operand root, std::filesystem::file_type type);
   Task<> visit_entry(Operand entry);
   Task<Status> call_visitor(const Operand& entry);
@@ -47,7 +51,7 @@ class MountedFiles {
 
   FileBatch& batch_;
   std::deque<Operand> operands_;
-  std::vector<UniqueDescriptor> descriptors_;  // Of the walked directories among `operands_`.
+  std::vector<UniqueDescriptor> descriptors_;  // Of the first walked directories among `operands_`.
   Selection selection_;
   std::filesystem::file_type selected_type_{};
   Visitor visitor_;

@@ -43,6 +43,8 @@ struct Operand {
   // Set for a directory that MountedFiles walks, with a final slash, and for the entries below it. It starts
   // at a descriptor of that directory, so that its rename does not affect it.
   std::string descriptor_path;
+  // st_dev and st_ino of a directory that MountedFiles has walked.
+  std::optional<std::pair<uint64_t, uint64_t>> directory_identity;
 
   const std::string& get_local_path() const { return descriptor_path.empty() ? text : descriptor_path; }
   bool has_store_prefix() const { return text.starts_with(kStorePrefix); }

@@ -2,7 +2,9 @@ import os
 import pty
 import signal
 import subprocess
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -297,3 +299,27 @@ def test_concurrent_policy_changes_keep_each_others_settings(shared_cluster, sto
         policies = shared_cluster.run_json("policy", "get", *paths)
         settings = {(policy["mirror_count"], policy["sync"]) for policy in policies}
         assert settings == {(mirror_count, sync_mode)}
+
+
+@pytest.mark.parametrize("arguments", [("policy", "set", "-N", "2"), ("mirror", "verify"),
+                                       ("mirror", "resync"), ("layout",), ("quota", "get")], ids="-".join)
+def test_recursive_command_skips_removed_entries(shared_cluster, shared_mounts, store_directory, arguments):
+    stop_event = threading.Event()
+
+    def create_and_remove_entries(directory):
+        while not stop_event.is_set():
+            directory.mkdir()
+            directory.with_suffix(".nc").touch()
+            directory.rmdir()
+            directory.with_suffix(".nc").unlink()
+
+    with ThreadPoolExecutor(8) as executor:
+        changes = [executor.submit(create_and_remove_entries, shared_mounts[0] / store_directory[1:] / name)
+                   for name in "abcdefgh"]
+        try:
+            for _ in range(30):
+                shared_cluster.run(*arguments, "-r", f"ridge:{store_directory}")
+        finally:
+            stop_event.set()
+        for change in changes:
+            change.result()

@@ -2,10 +2,11 @@
 
 import resource
 import subprocess
+import sys
 
 import pytest
 from file_trees import CHUNK_SIZE, make_bytes, read_files, write_files
-from harness import IS_SANITIZED, make_command, make_environment
+from harness import BUILD_DIRECTORY, IS_SANITIZED, make_command, make_environment
 from known_issues import check_outcome, mark_known_issue
 
 
@@ -26,25 +27,68 @@ def test_tree_is_copied_without_helper_threads(shared_cluster, store_directory, 
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
-@mark_known_issue("an exception in a coroutine ends the process")
 def test_failed_allocation_is_an_error(shared_cluster, store_directory):
     shared_cluster.write_file(f"{store_directory}/small", b"\n")
     shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
     process = shared_cluster.spawn("cat", "--files-from", "-", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                   bufsize=0)
+                                   stderr=subprocess.PIPE, bufsize=0)
     process.stdin.write(f"ridge:{store_directory}/small\n".encode())
     assert process.stdout.readline() == b"\n"
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_AS):
         resource.prlimit(process.pid, limit, (0, 0))
-    process.communicate(f"ridge:{store_directory}/large\n".encode())
-    check_outcome(process.returncode, 1)
+    _, errors = process.communicate(f"ridge:{store_directory}/large\n".encode())
+    assert process.returncode == 1 and b"out of memory" in errors
 
 
-@mark_known_issue("a walk without a key keeps a descriptor for each directory operand")
+READ_WITHOUT_MEMORY = """
+import os, resource, sys
+import ridgefs
+fs = ridgefs.RidgeFileSystem()
+fs.cat_file(sys.argv[1], 0, 1)
+print(flush=True)
+for limit in (resource.RLIMIT_CORE, resource.RLIMIT_DATA):
+    resource.setrlimit(limit, (1, 1))
+try:
+    fs.cat_file(sys.argv[1])
+except (MemoryError, OSError):
+    os._exit(0)
+os._exit(1)
+"""
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+@mark_known_issue("an exception on the library's thread ends the process")
+def test_failed_allocation_in_the_library_is_an_error(shared_cluster, store_directory):
+    shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
+    environment = {**make_environment(shared_cluster.config_path), "PYTHONPATH": BUILD_DIRECTORY / "python"}
+    result = subprocess.run([sys.executable, "-c", READ_WITHOUT_MEMORY, f"{store_directory}/large"],
+                            env=environment, stdout=subprocess.PIPE)
+    assert result.stdout == b"\n"
+    check_outcome(result.returncode, 0)
+
+
 def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mounts, store_directory, tmp_path):
     paths = [shared_mounts[0] / store_directory[1:] / str(index) for index in range(100)]
     for path in paths:
         path.mkdir()
+        (path / "file").touch()
     result = subprocess.run(["prlimit", "--nofile=64", *make_command("resync", "wait", *paths)],
                             env=make_environment(tmp_path / "absent.toml"))
-    check_outcome(result.returncode, 0)
+    assert result.returncode == 0
+
+
+def test_wait_without_a_key_notices_that_a_closed_directory_was_replaced(shared_mounts, store_directory,
+                                                                         tmp_path):
+    paths = [shared_mounts[0] / store_directory[1:] / str(index) for index in range(100)]
+    for path in paths:
+        path.mkdir()
+    (paths[-1] / "file").touch()
+    command = ["prlimit", "--nofile=64", *make_command("resync", "wait", "--json", "--files-from", "-")]
+    with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml"), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write("".join(f"{path}\n" for path in paths).encode())
+        assert b"/99/file" in process.stdout.readline()
+        paths[-1].rename(paths[-1].with_name("previous"))
+        paths[-1].mkdir()
+        assert b"another directory" in process.communicate()[0]
+    assert process.returncode == 3
