@@ -177,6 +177,7 @@ class ClusterConnection::Implementation {
                                            kRootShard, GetMapRequest::kMethod, encode_message(request),
                                            max_wait + timeout, call_options)));
     root_wall_time_s_ = reply.wall_time_s;
+    root_reply_time_ = get_time();
     // The changes since an older epoch also apply to a map that another fetch has advanced meanwhile.
     if (reply.changes.epoch <= map_->epoch && map_->epoch > 0) co_return {};
     RIDGE_CO_ASSIGN(ClusterMap map, apply_map_changes(*map_, std::move(reply.changes)));
@@ -217,6 +218,7 @@ class ClusterConnection::Implementation {
   ClusterSettings settings_;
   std::vector<uint64_t> revoked_key_ids_;
   uint64_t root_wall_time_s_ = 0;
+  TimePoint root_reply_time_ = get_time();  // When `root_wall_time_s_` arrived.
   Condition map_changed_;
   std::vector<std::unique_ptr<LeaderLocator>> locators_;
 
@@ -257,7 +259,10 @@ const std::vector<uint64_t>& ClusterConnection::get_revoked_key_ids() const {
 bool ClusterConnection::has_root_leader() const {
   return implementation_->get_locator(kRootShard).get_leader().has_value();
 }
-uint64_t ClusterConnection::get_root_wall_time_s() const { return implementation_->root_wall_time_s_; }
+uint64_t ClusterConnection::get_root_wall_time_s() const {
+  return implementation_->root_wall_time_s_ +
+         static_cast<uint64_t>((get_time() - implementation_->root_reply_time_) / 1s);
+}
 RpcClient& ClusterConnection::get_rpc_client() { return implementation_->client_; }
 Task<Status> ClusterConnection::refresh_map() { return implementation_->refresh_map(); }
 

@@ -42,7 +42,7 @@ class ClusterConnection {
   const std::vector<uint64_t>& get_revoked_key_ids() const;
   // False from a failed call to the root group until its leader answers again.
   bool has_root_leader() const;
-  // Returns the Unix time of the root group's leader when it last sent the map.
+  // Returns the Unix time of the root group's leader when it last sent the map, plus the time since.
   uint64_t get_root_wall_time_s() const;
   // Returns once the map is at least at `minimum_epoch`. Concurrent calls share one request.
   Task<Status> require_map_epoch(uint64_t minimum_epoch);

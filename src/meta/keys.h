@@ -10,6 +10,7 @@ enum class KeyPrefix : uint8_t {
   kActiveSession = 'a',
   kCommitDecision = 'c',
   kEntry = 'e',
+  kOpen = 'g',
   kShardHeader = 'h',
   kInode = 'i',
   kReplyJournal = 'j',

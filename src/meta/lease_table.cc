@@ -144,6 +144,12 @@ void LeaseTable::end_lease(LeaseKey key, const Lease& lease, bool may_be_open) {
                       std::max(get_time(), lease.holder->valid_until));
 }
 
+bool LeaseTable::has_lease(SessionId session_id, LeaseKey key) const {
+  const auto state = keys_.find(key);
+  const auto is_of_session = [&](const Lease& lease) { return lease.holder->session_id == session_id; };
+  return state != keys_.end() && std::ranges::any_of(state->second.leases, is_of_session);
+}
+
 void LeaseTable::record_read(InodeId inode_id) {
   const auto barrier = inode_barriers_.find(inode_id);
   if (barrier != inode_barriers_.end()) required_barrier_ = std::max(required_barrier_, barrier->second);

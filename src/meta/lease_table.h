@@ -50,6 +50,7 @@ class LeaseTable {
   bool can_grant(LeaseKey key) const;
   // Returns nullopt unless can_grant(). No intent lock may cover the key.
   std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key);
+  bool has_lease(SessionId session_id, LeaseKey key) const;
   // Returns the id of the session's leased name set of the directory, or zero.
   uint64_t find_name_set_id(const RequestContext& context, InodeId directory_id) const;
   bool has_holder(uint64_t holder_id) const { return holders_by_id_.contains(holder_id); }

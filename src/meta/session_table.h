@@ -40,6 +40,8 @@ class SessionTable {
     uint64_t result_bytes = 0;  // An upper bound of the encoded size of `results`.
     InodeId next_inode_id{};    // A multiple of kInodeRunLength if the session needs a new run.
     bool is_changed = false;    // It differs from its record.
+    // The highest OpenOptions::close_report_count of this term.
+    std::optional<uint64_t> close_report_count;
   };
 
   // Reads the active sessions in a transaction of its own.

@@ -76,8 +76,7 @@ class ShardService final : public LeaderService {
 
   Task<Result<EmptyReply>> handle_report_close(const Identity& identity, ReportCloseRequest request) {
     const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
-    if (session != nullptr && session->key_id == identity.key_id)
-      get_lifetime().record_close(session->id, request.inode_id);
+    if (session != nullptr && session->key_id == identity.key_id) get_lifetime().record_close(request);
     co_return EmptyReply{};
   }
 

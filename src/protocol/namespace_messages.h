@@ -35,6 +35,8 @@ struct OpenOptions {
   // In a lookup, keeps an absent name absent until the session creates it without `reserved_id`, or for
   // kNameReservationTime. Other requests that would add or reserve it wait. It survives one failover.
   bool should_reserve_name = false;
+  // With `should_keep_open`, the number of ReportCloseRequests that the session has sent before.
+  uint64_t close_report_count = 0;
 };
 
 struct InodeReply {

@@ -179,6 +179,7 @@ struct ReportCloseRequest {
 
   RequestHeader header;
   InodeId inode_id{};
+  uint64_t close_report_count = 0;  // Of the session, including this one.
 };
 
 struct GetIncarnationReply {

@@ -156,7 +156,9 @@ Task<Status> ShardCaller::report_close(InodeId inode_id) {
   const ShardSession& session = get_shard_session(get_shard_id(inode_id));
   const bool has_pending_open = session.new_opens.use_count() > 1 || !session.earlier_opens.expired();
   if (is_open(inode_id) || has_pending_open) co_return {};
-  RIDGE_CO_TRY(co_await call_read(get_shard_id(inode_id), ReportCloseRequest{.inode_id = inode_id}));
+  RIDGE_CO_TRY(co_await call_read(
+      get_shard_id(inode_id),
+      ReportCloseRequest{.inode_id = inode_id, .close_report_count = ++close_report_count_}));
   co_return {};
 }
 

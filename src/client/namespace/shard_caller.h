@@ -61,6 +61,7 @@ class ShardCaller {
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request request) {
     request.header.session_id = session_id_;
+    if constexpr (requires { request.open; }) request.open.close_report_count = close_report_count_;
     if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
     return connection_.call_shard(shard_id, request);
   }
@@ -158,6 +159,7 @@ class ShardCaller {
     session.mutation_started.notify_all();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
+    if constexpr (requires { request.open; }) request.open.close_report_count = close_report_count_;
     request.header.required_incarnation = process_incarnation;
     if constexpr (requires { request.inode_id; }) {
       const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
@@ -199,6 +201,7 @@ class ShardCaller {
   absl::btree_map<InodeId, uint32_t> open_reference_counts_;
   absl::btree_map<InodeId, FileCapabilities> open_capabilities_;
   std::set<InodeId> open_orphan_ids_;
+  uint64_t close_report_count_ = 0;
   // The sums over all shards.
   uint64_t closed_orphan_count_ = 0;
   uint64_t released_orphan_count_ = 0;

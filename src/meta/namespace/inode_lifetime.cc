@@ -79,6 +79,9 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
   for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
     unreported_session_ids_.insert(session_id);
   }
+  for (const auto& [session_id, inode_id] : stored_opens_.get_opens()) {
+    if (unreported_session_ids_.contains(session_id)) record_open(session_id, inode_id, TimePoint::min());
+  }
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
       [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
@@ -109,8 +112,31 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoin
   reported_closes_.erase_open(inode_id, session_id);
 }
 
-void InodeLifetime::record_close(SessionId session_id, InodeId inode_id) {
-  if (shard_.get_opens().has_open(inode_id, session_id)) reported_closes_.insert_open(inode_id, session_id);
+void InodeLifetime::record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open) {
+  record_open(context.session_id, inode_id, get_time());
+  stored_opens_.store_open(context.transaction, context.session_id, inode_id);
+  std::optional<uint64_t>& count = shard_.get_sessions().find_active(context.session_id)->close_report_count;
+  count = std::max(count.value_or(0), open.close_report_count);
+}
+
+void InodeLifetime::record_lease(RequestContext& context, InodeId inode_id) {
+  stored_opens_.store_open(context.transaction, context.session_id, inode_id);
+}
+
+void InodeLifetime::record_close(const ReportCloseRequest& request) {
+  const SessionId session_id = request.header.session_id;
+  // A later open may have overtaken the report, also at an earlier leader.
+  const std::optional<uint64_t> count = shard_.get_sessions().find_active(session_id)->close_report_count;
+  if (count && request.close_report_count > *count &&
+      shard_.get_opens().has_open(request.inode_id, session_id))
+    reported_closes_.insert_open(request.inode_id, session_id);
+}
+
+bool InodeLifetime::needs_stored_open(SessionId session_id, InodeId inode_id) const {
+  const bool is_open =
+      shard_.get_opens().has_open(inode_id, session_id) && !reported_closes_.has_open(inode_id, session_id);
+  return shard_.is_session_alive(session_id) &&
+         (is_open || shard_.get_leases().has_lease(session_id, {inode_id}));
 }
 
 LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId session_id,
@@ -134,7 +160,6 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
   const bool is_of_this_term = complete_until.term == now.term;
   const TimePoint end_time =
       is_of_this_term ? TimePoint(std::min(complete_until.time, now.time)) : TimePoint::min();
-  std::vector<InodeId> long_open_ids;
   for (size_t index = 0; index < report.open_inode_ids.size(); ++index) {
     const InodeId inode_id = report.open_inode_ids[index];
     if (caller.is_user_key && !shard_.get_opens().has_open(inode_id, session_id) &&
@@ -142,8 +167,10 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
       continue;
     // Opens under leases are not refused, so a correct client can be somewhat above the limit.
     if (open_times_[session_id].size() >= 2 * kMaxOpenFileCount) continue;
+    // The end of a retention or a restore has dropped the open.
+    if (!shard_.get_opens().has_open(inode_id, session_id) && open_times_[session_id].size() < kMaxStoredOpenCount)
+      stored_opens_.store_open(*BackgroundTransaction(leadership), session_id, inode_id);
     record_open(session_id, inode_id, end_time);
-    if (open_times_[session_id][inode_id] == end_time) long_open_ids.push_back(inode_id);
     if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {
       orphan_holders_.insert_open(inode_id, session_id);
       store_orphan(*BackgroundTransaction(leadership), inode_id);
@@ -155,7 +182,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
     release_opens_before(session_id, end_time);
   if (!is_of_this_term) return now;
   release_opens_before(session_id, end_time);
-  update_open_files(session_id, std::move(long_open_ids));
+  update_open_files(session_id);
   return now;
 }
 
@@ -185,16 +212,11 @@ void InodeLifetime::store_orphan(Transaction& transaction, InodeId inode_id) {
   transaction.put(make_orphan_key(inode_id), encode(record));
 }
 
-void InodeLifetime::update_open_files(SessionId session_id, std::vector<InodeId> inode_ids) {
+void InodeLifetime::update_open_files(SessionId session_id) {
   const auto stored = stored_open_ids_.find(session_id);
-  if (stored != stored_open_ids_.end()) {
-    std::ranges::copy_if(stored->second, std::back_inserter(inode_ids),
-                         [&](InodeId inode_id) { return shard_.get_opens().has_open(inode_id, session_id); });
-  }
-  std::ranges::sort(inode_ids);
-  inode_ids.erase(std::ranges::unique(inode_ids).begin(), inode_ids.end());
-  inode_ids.resize(std::min(inode_ids.size(), kMaxStoredOpenCount));
-  if (stored == stored_open_ids_.end() ? !inode_ids.empty() : stored->second != inode_ids)
+  if (stored == stored_open_ids_.end()) return;
+  std::vector<InodeId> inode_ids = stored->second;
+  if (std::erase_if(inode_ids, [&](InodeId id) { return !shard_.get_opens().has_open(id, session_id); }) > 0)
     store_open_files(*BackgroundTransaction(shard_.get_leadership()), session_id, std::move(inode_ids));
 }
 

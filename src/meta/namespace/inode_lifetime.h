@@ -4,7 +4,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "meta/namespace/stored_opens.h"
 #include "meta/shard.h"
+#include "protocol/namespace_messages.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -14,24 +16,23 @@ class FileStore;
 
 // Deletes an inode once it has no name and no session has it open. Until then it is an orphan.
 //
-// Opens are in the leader's memory, so open and close wait for no log write. An open counts until a
-// SessionReport that is complete until a later time omits the file, so no delay can end it early. A new
-// leader deletes no regular file until each session that ever opened one has sent a report that is complete
-// until a time of the new term, or has ended. A client opens a leased file without a request, so the end of a
-// lease counts as an open.
+// An open counts until a SessionReport that is complete until a later time omits the file, so no delay can
+// end it early. A new leader deletes no regular file until each session that ever opened one has sent a
+// report that is complete until a time of the new term, or has ended. A client opens a leased file without a
+// request, so the end of a lease counts as an open.
 //
 // A session that expires may only be paused, so it keeps its opens for ShardOptions::orphan_retention. For a
-// later leader, they are stored at the expiry, and before it once they have outlasted a keep-alive interval.
+// later leader, they are stored as a list at the expiry, and before it in StoredOpens.
 class InodeLifetime {
  public:
   InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
 
   // Call it before record_open(), in the same transaction.
   Status register_session(RequestContext& context);
-  // `open_time` is the latest time at which the open may take place.
-  void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
-  // For a ReportCloseRequest.
-  void record_close(SessionId session_id, InodeId inode_id);
+  void record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open);
+  // The session can now open the file without a request.
+  void record_lease(RequestContext& context, InodeId inode_id);
+  void record_close(const ReportCloseRequest& request);
   // Call it outside any transaction.
   LeaderTimestamp handle_report(const Caller& caller, SessionId session_id, const SessionReport& report);
   // Call it before the session is closed.
@@ -45,10 +46,13 @@ class InodeLifetime {
   bool may_be_open(InodeId inode_id) const;
 
  private:
+  // `open_time` is the latest time at which the open may take place.
+  void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
+  bool needs_stored_open(SessionId session_id, InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
   void store_orphan(Transaction& transaction, InodeId inode_id);
-  // Adds `inode_ids` to the stored list, and removes the files that are no longer open.
-  void update_open_files(SessionId session_id, std::vector<InodeId> inode_ids);
+  // Removes the files that are no longer open from the list of a session that has resumed.
+  void update_open_files(SessionId session_id);
   // `inode_ids` are sorted.
   void store_open_files(Transaction& transaction, SessionId session_id, std::vector<InodeId> inode_ids);
   void retain_orphans(Transaction& transaction, SessionId session_id);
@@ -75,6 +79,8 @@ class InodeLifetime {
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;
+  StoredOpens stored_opens_{shard_.get_leadership(),
+                            std::bind_front(&InodeLifetime::needs_stored_open, this)};
   TaskGroup tasks_;
 };
 

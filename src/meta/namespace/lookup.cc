@@ -30,6 +30,7 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   if (lease) lease->covers_inode = true;
   if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {
     RIDGE_TRY(services.lifetime.register_session(context));
+    services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
     open.chunk_limit = std::max(open.chunk_limit, 1U);
   }
@@ -62,7 +63,7 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
-  if (open.should_keep_open) services.lifetime.record_open(context.session_id, inode.id, get_time());
+  if (open.should_keep_open) services.lifetime.record_open(context, inode.id, open);
   if (context.caller.is_user_key) {
     const Identity holder = make_capability_holder(context.caller);
     const CapabilityAuthority& capabilities = services.shard.get_capabilities();

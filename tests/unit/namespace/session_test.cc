@@ -96,7 +96,7 @@ SIMULATION_TEST_F(Sessions, ClientThatStartsWithItsClockBehindThePurgeGetsNoErro
   EXPECT_OK(co_await new_client->names.create({.directory_id = kRootInode, .name = "file"}));
 }
 
-SIMULATION_TEST_F(Sessions, DISABLED_ClientWhoseClockIsSetBackGetsNoError) {
+SIMULATION_TEST_F(Sessions, ClientWhoseClockIsSetBackGetsNoError) {
   CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
   CO_ASSERT_OK(co_await send_request(make_request(1)));
   co_await sleep_for(60s);
@@ -229,7 +229,7 @@ SIMULATION_TEST_F(Sessions, RetentionIgnoresTheWallClock) {
   }
 }
 
-SIMULATION_TEST_F(Sessions, DISABLED_NewOpenOfASilentClientSurvivesAFailover) {
+SIMULATION_TEST_F(Sessions, NewOpenOfASilentClientSurvivesAFailover) {
   CO_ASSERT_OK(co_await start());
   const InodeId inode_id = co_await create_file(kRootInode, "file");
   std::unique_ptr<TestClient> silent_client = co_await connect_client();
@@ -239,6 +239,54 @@ SIMULATION_TEST_F(Sessions, DISABLED_NewOpenOfASilentClientSurvivesAFailover) {
   CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
   co_await sleep_for(2 * kSessionTimeout);
   EXPECT_TRUE(co_await has_inode(inode_id)) << "an open file was deleted";
+}
+
+SIMULATION_TEST_F(Sessions, LateCloseReportDoesNotEndALaterOpen) {
+  CO_ASSERT_OK(co_await start());
+  for (const bool should_fail_over : {false, true}) {
+    const InodeId inode_id = co_await create_file(kRootInode, "file");
+    std::unique_ptr<TestClient> silent_client = co_await connect_client();
+    CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+    silent_client->names.release_file(inode_id);
+    CO_ASSERT_OK(co_await silent_client->caller.report_close(inode_id));
+    CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+    // An earlier attempt of that report, which a broken connection has delayed.
+    const ReportCloseRequest late_report{{.session_id = silent_client->caller.get_session_id()}, inode_id, 1};
+    silent_client.reset();
+    if (should_fail_over) co_await fail_over(kShard);
+    CO_ASSERT_OK(co_await client->connection->call_shard(kShard, late_report));
+    CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+    co_await sleep_for(2 * kSessionTimeout);
+    EXPECT_TRUE(co_await has_inode(inode_id)) << should_fail_over;
+  }
+}
+
+SIMULATION_TEST_F(Sessions, LeasedFileOfASilentClientSurvivesAFailover) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  const GetInodeRequest request{.inode_id = inode_id, .open = {.should_lease = true}};
+  CO_ASSERT_ASSIGN(const InodeReply reply, co_await silent_client->caller.call_read(kShard, request));
+  EXPECT_TRUE(reply.lease.has_value());
+  silent_client.reset();
+  co_await fail_over(kShard);
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_TRUE(co_await has_inode(inode_id));
+}
+
+SIMULATION_TEST_F(Sessions, ClosedFileIsNotRetainedAfterAFailover) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  silent_client->names.release_file(inode_id);
+  co_await sleep_for(5 * kKeepAliveInterval);
+  silent_client.reset();
+  co_await fail_over(kShard);
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  co_await sleep_for(2 * kSessionTimeout);
+  EXPECT_FALSE(co_await has_inode(inode_id));
 }
 
 SIMULATION_TEST_F(Sessions, NameReservationSurvivesAFailover) {
