@@ -6,10 +6,11 @@ It was a documented limit.
 
 **Cause.** A shard refuses requests that are as old as a purged session, and the client dated them by its own clock.
 
-**Fix.** Each reply with the cluster map has the time of the root group's leader, and no request is dated earlier. Sending the refused request again
+**Fix.** Each reply with the cluster map has the time of the root group's leader, which the client advances with its monotonic clock. No request is dated earlier. Sending the refused request again
 with a new date was rejected: a client whose machine was frozen for a day looks the same, and its request may have run. The error remains if that
-leader's clock is a day behind too, or if the client's clock is set back after it has connected (`known_issue_clock_set_back`).
+leader's clock is a day behind too.
 
-**Test.** `Sessions.ClientThatStartsWithItsClockBehindThePurgeGetsNoError`.
+**Test.** `Sessions.ClientThatStartsWithItsClockBehindThePurgeGetsNoError` and `ClientWhoseClockIsSetBackGetsNoError`.
+`ClientWhoseClockIsBehindThePurgeRecovers` expected the error in the second case, and now gets it from server clocks that were ahead.
 
 **Cost.** None known.

@@ -168,7 +168,8 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
     // Opens under leases are not refused, so a correct client can be somewhat above the limit.
     if (open_times_[session_id].size() >= 2 * kMaxOpenFileCount) continue;
     // The end of a retention or a restore has dropped the open.
-    if (!shard_.get_opens().has_open(inode_id, session_id) && open_times_[session_id].size() < kMaxStoredOpenCount)
+    if (!shard_.get_opens().has_open(inode_id, session_id) &&
+        open_times_[session_id].size() < kMaxStoredOpenCount)
       stored_opens_.store_open(*BackgroundTransaction(leadership), session_id, inode_id);
     record_open(session_id, inode_id, end_time);
     if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {

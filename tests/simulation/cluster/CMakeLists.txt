@@ -67,6 +67,7 @@ ridge_add_planted_bug_test(no-parity-identity-check "no convergence|wrong mirror
 ridge_add_planted_bug_test(no-reconciliation "hidden loss|wrong mirror" --fault old-storage-disk)
 ridge_add_planted_bug_test(no-takeover-from-writer "no convergence")
 ridge_add_planted_bug_test(nosync-counts-as-copy "last copy")
+ridge_add_planted_bug_test(open-not-stored "open file erased")
 ridge_add_planted_bug_test(pages-kept-after-expiry "stale page" --fault isolate)
 ridge_add_planted_bug_test(participant-aborts-alone "wrong names|stale read|fsck" --fault one-way-partition)
 ridge_add_planted_bug_test(patch-keeps-zeroed-bytes "stale read|two versions|wrong mirror|corrupt read")

@@ -56,7 +56,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
                              make_lease_workload(scenario),
                              make_unsynced_workload(scenario),
                              make_page_cache_workload(scenario),
-                             make_open_file_workload(),
+                             make_open_file_workload(scenario),
                              make_create_workload(),
                              make_deferred_create_workload(scenario),
                              make_quota_workload(scenario),

@@ -37,7 +37,7 @@ std::unique_ptr<Workload> make_unsynced_workload(const Scenario& scenario);
 // Changes files whose generation the other clients cache, as a mount's kernel caches pages.
 std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario);
 // Unlinks files that the clients keep open.
-std::unique_ptr<Workload> make_open_file_workload();
+std::unique_ptr<Workload> make_open_file_workload(const Scenario& scenario);
 // Creates files exclusively, with reserved inode ids.
 std::unique_ptr<Workload> make_create_workload();
 // Creates files under exclusive leases, while other clients access their names.

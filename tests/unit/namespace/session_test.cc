@@ -79,12 +79,18 @@ SIMULATION_TEST_F(Sessions, RetryIsRefusedOnceTheRecordIsPurged) {
 
 SIMULATION_TEST_F(Sessions, ClientWhoseClockIsBehindThePurgeRecovers) {
   CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
+  const auto jump_server_clocks = [&](Duration jump) {
+    for (const std::string& name : cluster->get_meta_names())
+      cluster->get_host(name).get_clock().jump_wall_time(jump);
+  };
+  jump_server_clocks(1h);
   CO_ASSERT_OK(co_await send_request(make_request(1)));
   co_await sleep_for(60s);
-  simulator.get_host("test").get_clock().jump_wall_time(-1h);
+  jump_server_clocks(-1h);
+  const std::unique_ptr<TestClient> new_client = co_await connect_client();
   const CreateRequest request{.directory_id = kRootInode, .name = "file"};
-  EXPECT_ERROR(co_await names->create(request), ErrorCode::kSessionExpired);
-  EXPECT_OK(co_await names->create(request));
+  EXPECT_ERROR(co_await new_client->names.create(request), ErrorCode::kSessionExpired);
+  EXPECT_OK(co_await new_client->names.create(request));
 }
 
 SIMULATION_TEST_F(Sessions, ClientThatStartsWithItsClockBehindThePurgeGetsNoError) {
