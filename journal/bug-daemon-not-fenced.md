@@ -6,7 +6,7 @@ Found by a model that did not write the code.
 
 **Cause.** A fence was found through the caller's ancestors, and the exit had given the child another parent.
 
-**Fix.** An exit closes the locked descriptor before the children get their new parent. That close copies the fence to them. A write-back also
+**First fixes, since removed.** An exit closes the locked descriptor before the children get their new parent. That close copies the fence to them. A write-back also
 takes the fences of the last thread that read a page, because the thread that opened the file may have ended.
 
 In a parent with several threads only the last to exit closes the descriptors, and the kernel may have reparented the children by then. Reading the
@@ -18,9 +18,14 @@ The case `threads` still failed in 1 of 9 runs, and 6 of 700 such daemons were n
 - A listing of `/proc/PID/task` can skip a thread while others end, and with it that thread's children. The search now repeats until two passes agree, at most 16 times.
 - A reparented child can fork and exit before its parent's close has fenced it. A close now also passes on the fences of holders that are exiting or have ended.
 
-**Test.** `test_daemon_that_lost_an_inherited_lock_is_fenced`, and `test_every_daemon_of_a_threaded_parent_is_fenced`, which failed in 1 of 2 runs without the last two fixes.
+**The remaining race.** 1 of 200 daemons still got no EIO. The search ran on another thread while the mount served requests, and a reparented child does not wait for its parent's close.
+If the mount was paused before that search had ended, the child's write overtook it. `test_daemon_is_fenced_if_its_parent_exits_during_the_pause` forces that order, and fails with those fixes.
 
-**Cost.** A close of a descriptor with a `flock` or OFD lock reads /proc, and at an exit one file for each child of an ancestor. Not measured.
+**Fix.** Nothing is tracked at a close. Each request carries the fences of the locked files that its process or an ancestor has open. The caller is
+waiting for the reply, and an inherited descriptor precedes its first request, so no exit can hide it. If its descriptors cannot be read, a change carries all fences of the mount.
 
-**Still open.** With that fix, 1 of 200 daemons of a threaded parent did not report EIO in a run of the whole slow suite. The cause is not diagnosed.
-Both tests of that case keep their checks, and are marked as expected to fail in some runs.
+Giving all fences to every change needs no /proc at all. It was rejected again: one idle daemon with a lock would stop every writer after a pause.
+
+**Test.** That test, `test_daemon_that_lost_an_inherited_lock_is_fenced` and `test_every_daemon_of_a_threaded_parent_is_fenced`.
+
+**Cost.** A process that only has the locked file open is fenced too. While another process has a lock, the mount reads the descriptors of each caller and its ancestors once a second.

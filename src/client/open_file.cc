@@ -106,6 +106,15 @@ Attributes OpenFile::get_cached_attributes() const {
 }
 
 Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
+  RIDGE_CO_ASSIGN(ByteChain data, co_await read_unfenced(offset, size));
+  // After the loss of a lock, `data` can be newer than what the holder has read before.
+  if (const SessionFence fence = handle_->context.names.get_lock_fence(get_inode_id());
+      fence.incarnation != 0)
+    RIDGE_CO_TRY(co_await handle_->context.caller.check_fences({fence}));
+  co_return data;
+}
+
+Task<Result<ByteChain>> OpenFile::read_unfenced(uint64_t offset, uint64_t size) {
   Handle& handle = *handle_;
   RIDGE_CO_TRY(handle.require_access(kReadAccess));
   if (size > kMaxReadSize) {
@@ -175,21 +184,28 @@ Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget
 }
 
 void OpenFile::set_writer_credentials(Credentials credentials) {
+  credentials.lock_fences = std::move(handle_->caller.credentials.lock_fences);
   handle_->caller.credentials = std::move(credentials);
 }
 
-void OpenFile::set_lock_fences(std::vector<SessionFence> fences) {
-  handle_->caller.credentials.lock_fences = std::move(fences);
+std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionFence>& fences) {
+  std::vector<SessionFence>& handle_fences = handle_->caller.credentials.lock_fences;
+  std::shared_ptr<const void> scope = handle_->fence_scope.lock();
+  if (scope == nullptr) {
+    handle_->fence_scope = scope = std::make_shared<char>();
+    handle_fences.clear();
+  }
+  for (const SessionFence& fence : fences) {
+    if (std::ranges::count(handle_fences, fence) == 0) handle_fences.push_back(fence);
+  }
+  return scope;
 }
 
-bool OpenFile::has_lock_fence(SessionFence fence) const {
-  return std::ranges::count(handle_->caller.credentials.lock_fences, fence) > 0;
-}
+bool OpenFile::has_lock_fence(SessionFence fence) const { return handle_->writer->has_lock_fence(fence); }
 
 Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
-  ShardCaller& caller = handle_->context.caller;
-  if (caller.get_lock_fences().get_incarnation(get_inode_id()) != 0) co_return {};
-  co_return co_await caller.check_fences(std::move(fences));
+  std::erase(fences, handle_->context.names.get_lock_fence(get_inode_id()));
+  return handle_->context.caller.check_fences(std::move(fences));
 }
 
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {

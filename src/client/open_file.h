@@ -54,10 +54,12 @@ class OpenFile {
 
   // Later writes are committed with `credentials`, which decide whether the file keeps its set-id bits.
   void set_writer_credentials(Credentials credentials);
-  // Sets the Credentials::lock_fences of later changes.
-  void set_lock_fences(std::vector<SessionFence> fences);
+  // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
+  // that a concurrent change by another process removes no fence.
+  std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
+  // True if an unsaved write to the file, through any handle, has the fence.
   bool has_lock_fence(SessionFence fence) const;
-  // Returns kIo if one of the locks is lost, unless this file has a fence of its own, which refuses the save.
+  // Returns kIo if one of the locks is lost. It skips the file's own fence, which reads and saves check.
   Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
@@ -101,6 +103,8 @@ class OpenFile {
                                    bool should_keep_open_file = false);
 
  private:
+  Task<Result<ByteChain>> read_unfenced(uint64_t offset, uint64_t size);
+
   std::unique_ptr<Handle> handle_;
 };
 

@@ -32,6 +32,7 @@ class OpenFile::Handle {
   const AccessMask access;
   const std::shared_ptr<FileWriter> writer;
   FileWriter::Caller caller;
+  std::weak_ptr<const void> fence_scope;  // The result of add_lock_fences().
   FileReader reader;
   std::string path;  // Empty unless the file was opened by its path.
   bool is_truncating = false;

@@ -33,6 +33,10 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   MountContext& context = request.get_context();
+  if (info.lock_owner != 0 && context.locks.has_fences()) {
+    auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
+    RIDGE_CO_TRY(co_await handle->file.check_lock_fences(std::move(fences)));
+  }
   if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
   if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
       info.lock_owner != 0 && !mapped_ids.empty() && request.ignore_interrupts()) {
@@ -51,9 +55,10 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
 }
 
 Task<Status> prepare_change(Request& request, OpenFile& file) {
-  const std::vector<SessionFence> fences = request.list_lock_fences(request.get_thread_id());
+  const std::vector<SessionFence> fences =
+      request.get_context().fence_finder.list_fences(request.get_thread_id(), /*is_change=*/true);
   if (!fences.empty()) RIDGE_CO_TRY(co_await request.run_until_abandoned(file.check_lock_fences(fences)));
-  file.set_lock_fences(fences);
+  request.attach_lock_fences(file, fences);
   co_return co_await clear_set_id_bits(request, file);
 }
 
@@ -104,10 +109,8 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   const size_t size = data.size();
   request.count_written_bytes(size);
   record_writer(request.get_context(), kUnknownOwnerId, handle_id, handle);
-  std::vector<SessionFence> fences = request.list_lock_fences(handle->opening_thread_id);
-  // A mapping can outlive the thread that opened its file.
-  if (fences.empty()) fences = request.list_lock_fences(handle->faulting_thread_id);
-  handle->file.set_lock_fences(std::move(fences));
+  request.attach_lock_fences(handle->file,
+                             list_write_back_fences(request.get_context(), handle->leased_inode_id));
   RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
   request.reply(fuse_reply_write, size);
   co_return {};
@@ -293,7 +296,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
   assign_copies_to_owner(request, owner_id);
-  co_await extend_lock_fences(request, *handle, handle_id, owner_id);
+  forget_closed_descriptor(request, handle->file.get_inode_id());
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();

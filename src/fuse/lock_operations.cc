@@ -68,6 +68,9 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   MountContext& context = request.get_context();
   const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
   co_await wait_for_lock_releases(context, inode_id);
+  // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
+  while (context.abandoned_node_ids.contains(request.get_node_id()) && !request.is_abandoned())
+    co_await context.unlock_finished.wait();
   if (lock.mode != LockMode::kShared || context.locks.get_held_mode(inode_id, lock) != LockMode::kExclusive)
     co_return {};
   // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
@@ -79,8 +82,10 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
 std::vector<pid_t> list_fenced_processes(const Request& request, const FileHandle& handle,
                                          const FileLock& lock) {
   std::vector<pid_t> process_ids = read_lineage(request.get_thread_id(), 1);
+  if (handle.opening_thread_id == request.get_thread_id()) return process_ids;
   // `flock 9` locks the descriptor for the shell that opened it.
-  if (lock.kind == LockKind::kFlock && handle.opening_thread_id != request.get_thread_id())
+  request.get_context().fence_finder.forget_descriptors(read_lineage(request.get_thread_id(), 2));
+  if (lock.kind == LockKind::kFlock)
     std::ranges::copy(read_lineage(handle.opening_thread_id, 1), std::back_inserter(process_ids));
   return process_ids;
 }
@@ -141,17 +146,24 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-Task<> extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
-                          uint64_t owner_id) {
-  LockTable& locks = request.get_context().locks;
-  const InodeId inode_id = handle.file.get_inode_id();
-  if (!locks.has_fences() || !locks.has_other_holder(inode_id, handle_id, owner_id)) co_return;
-  const pid_t thread_id = request.get_thread_id();
-  std::vector<pid_t> child_ids = read_child_ids(thread_id);
-  const std::vector<pid_t> reparented_ids =
-      co_await find_reparented_children(thread_id, inode_id, request.get_context().notification_threads);
-  child_ids.insert(child_ids.end(), reparented_ids.begin(), reparented_ids.end());
-  if (!child_ids.empty()) locks.extend_fences(inode_id, handle_id, read_lineage(thread_id), child_ids);
+void forget_closed_descriptor(const Request& request, InodeId inode_id) {
+  if (request.get_namespace().get_lock_fence(inode_id).incarnation != 0)
+    request.get_context().fence_finder.forget_descriptors(read_lineage(request.get_thread_id(), 1));
+}
+
+std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId inode_id) {
+  std::vector<SessionFence> fences;
+  if (!context.locks.has_fences()) return fences;
+  FenceFinder& finder = context.fence_finder;
+  for (auto entry = context.read_write_handle_ids.lower_bound({inode_id, 0});
+       entry != context.read_write_handle_ids.end() && entry->first == inode_id; ++entry) {
+    const std::shared_ptr<FileHandle> handle = context.files.get(entry->second);
+    std::ranges::copy(finder.list_mapping_fences(handle->opening_thread_id), std::back_inserter(fences));
+    if (handle->faulting_thread_id == 0) continue;
+    std::ranges::copy(finder.list_fences(handle->faulting_thread_id, /*is_change=*/true),
+                      std::back_inserter(fences));
+  }
+  return fences;
 }
 
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {

@@ -1,8 +1,6 @@
 #include "fuse/lock_table.h"
 
-#include <unistd.h>
-
-#include "fuse/system_call.h"
+#include <ranges>
 
 namespace ridge {
 namespace {
@@ -146,38 +144,44 @@ bool LockTable::has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t 
 }
 
 void LockTable::add_fence(Owner& owner, const ProcessFence& fence) {
-  if (owner.fences.insert(fence).second) ++fence_counts_[fence];
+  if (!owner.fences.insert(fence).second) return;
+  ++fence_counts_[fence];
+  ++total_fence_counts_[fence.second];
 }
 
 void LockTable::remove_fence(Owner& owner, ProcessFence fence) {
   owner.fences.erase(fence);
   if (--fence_counts_[fence] == 0) fence_counts_.erase(fence);
+  if (--total_fence_counts_[fence.second] == 0) total_fence_counts_.erase(fence.second);
 }
 
-void LockTable::extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
-                              std::span<const pid_t> child_ids) {
-  for (const OwnerKey& key : list_owners(inode_id, handle_id)) {
-    Owner& owner = owners_.at(key);
-    for (const auto fences = owner.fences; const auto& [process_id, fence] : fences) {
-      // An exiting process can leave `ancestor_ids` before its own close has passed the fence on.
-      const bool may_be_ancestor = std::ranges::count(ancestor_ids, process_id) > 0 || is_exiting(process_id);
-      const bool has_ended = ::getpgid(process_id) < 0;
-      if (may_be_ancestor || has_ended) {
-        for (const pid_t child_id : child_ids) add_fence(owner, {child_id, fence});
-      }
-      if (has_ended) remove_fence(owner, {process_id, fence});
-    }
-  }
+std::vector<SessionFence> LockTable::list_all_fences() const {
+  const auto fences = std::views::keys(total_fence_counts_);
+  return {fences.begin(), fences.end()};
 }
 
-std::vector<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids) const {
+absl::btree_set<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids) const {
   absl::btree_set<SessionFence> fences;
   for (const pid_t process_id : process_ids) {
     for (auto entry = fence_counts_.lower_bound({process_id, {}});
          entry != fence_counts_.end() && entry->first.first == process_id; ++entry)
       fences.insert(entry->first.second);
   }
-  return {fences.begin(), fences.end()};
+  return fences;
+}
+
+void LockTable::collect_file_fences(InodeId inode_id, absl::btree_set<SessionFence>& fences) const {
+  for (auto entry = owners_.lower_bound({inode_id, {}});
+       entry != owners_.end() && entry->first.inode_id == inode_id; ++entry) {
+    for (const auto& [process_id, fence] : entry->second.fences) fences.insert(fence);
+  }
+}
+
+std::vector<pid_t> LockTable::list_holder_process_ids() const {
+  std::vector<pid_t> process_ids;
+  process_ids.reserve(fence_counts_.size());
+  for (const auto& [fence, count] : fence_counts_) process_ids.push_back(fence.first);
+  return process_ids;
 }
 
 std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64_t handle_id) const {

@@ -39,13 +39,13 @@ class LockTable {
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
 
-  // Copies to `child_ids` the fences that the locks of the handle have for `ancestor_ids` and for processes
-  // that are exiting or have ended. Those of ended processes are dropped, because their ids can be reused.
-  void extend_fences(InodeId inode_id, uint64_t handle_id, std::span<const pid_t> ancestor_ids,
-                     std::span<const pid_t> child_ids);
   bool has_fences() const { return !fence_counts_.empty(); }
-  // Returns the distinct fences of the locks of the processes.
-  std::vector<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
+  std::vector<SessionFence> list_all_fences() const;
+  // Returns the fences of the locks that were taken for one of `process_ids`.
+  absl::btree_set<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
+  // Adds the fences of the locks on the file to `fences`.
+  void collect_file_fences(InodeId inode_id, absl::btree_set<SessionFence>& fences) const;
+  std::vector<pid_t> list_holder_process_ids() const;
 
  private:
   using ProcessFence = std::pair<pid_t, SessionFence>;
@@ -83,7 +83,8 @@ class LockTable {
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;
-  absl::btree_map<ProcessFence, uint64_t> fence_counts_;  // The number of owners with each fence.
+  absl::btree_map<ProcessFence, uint64_t> fence_counts_;        // The number of owners with each fence.
+  absl::btree_map<SessionFence, uint64_t> total_fence_counts_;  // The sums over all processes.
   std::map<OwnerKey, Owner> owners_;
   TaskGroup retry_tasks_;
 };

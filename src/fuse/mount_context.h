@@ -13,6 +13,7 @@
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/directory_placer.h"
+#include "fuse/fence_finder.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/load_recorder.h"
 #include "fuse/lock_table.h"
@@ -93,11 +94,6 @@ struct RecentLookups {
   Lookup last;
 };
 
-struct ThreadLineage {
-  std::vector<pid_t> process_ids;
-  TimePoint expiry_time;
-};
-
 // The state of a mount.
 struct MountContext {
   Client& client;
@@ -124,6 +120,7 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace()};
+  FenceFinder fence_finder{locks, notification_threads};
   // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
   // kUnknownOwnerId stay until their release has saved them.
   absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;
@@ -132,6 +129,8 @@ struct MountContext {
   absl::btree_set<std::pair<pid_t, uint64_t>> copy_destinations;
   // One for each change that is still running although its caller was killed. It is set when the change ends.
   std::vector<std::shared_ptr<Event>> abandoned_changes;
+  // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.
+  absl::btree_multiset<NodeId> abandoned_node_ids;
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   Condition unlock_finished;
@@ -145,7 +144,6 @@ struct MountContext {
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
-  BoundedCache<pid_t, ThreadLineage> thread_lineages;
   // The replaced directory node whose open last gave each thread ESTALE.
   BoundedCache<pid_t, NodeId> refused_node_ids;
   // When each thread last got ESTALE, after which the kernel repeats its path lookup once.

@@ -38,10 +38,11 @@ Task<> search_mappings(MountContext& context, InodeId inode_id);
 // The same before the kernel gets pages through `handle`, which counts as mapped unless they are spliced.
 Task<> record_page_read(const Request& request, FileHandle& handle);
 
-// For a close of a descriptor of the handle. Its locks stay with the children of the thread's process, which
-// have another parent once that process has exited.
-Task<> extend_lock_fences(const Request& request, const FileHandle& handle, uint64_t handle_id,
-                          uint64_t owner_id);
+// After its close of a locked file, a process must not be fenced for having that file open.
+void forget_closed_descriptor(const Request& request, InodeId inode_id);
+// The kernel writes pages back through any writable handle, so these are the fences of all that may be
+// mapped.
+std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId inode_id);
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients

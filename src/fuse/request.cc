@@ -88,6 +88,10 @@ Request::Request(fuse_req_t request)
 Request::~Request() {
   reply_with_error(EIO);
   finish_abandoned_change();
+  if (is_in_abandoned_nodes_) {
+    context_.abandoned_node_ids.erase(context_.abandoned_node_ids.find(node_id_));
+    context_.unlock_finished.notify_all();
+  }
   // A release has no caller, and would count as a request of root.
   if (load_caller_ != nullptr && (caller_.pid != 0 || caller_.uid != 0 || read_bytes_ + written_bytes_ > 0))
     context_.load_recorder.record_load(*load_caller_,
@@ -113,16 +117,9 @@ Credentials Request::get_credentials() const {
     credentials.linux_capabilities = read_linux_capabilities(caller_.pid);
     credentials.has_prechecked_groups = caller_.pid == 0;
   }
-  if (kind_ == Kind::kChange) credentials.lock_fences = list_lock_fences(caller_.pid);
+  if (kind_ == Kind::kChange)
+    credentials.lock_fences = context_.fence_finder.list_fences(caller_.pid, /*is_change=*/true);
   return credentials;
-}
-
-std::vector<SessionFence> Request::list_lock_fences(pid_t thread_id) const {
-  if (!context_.locks.has_fences()) return {};
-  const ThreadLineage* cached = context_.thread_lineages.find(thread_id);
-  if (cached == nullptr || get_time() >= cached->expiry_time)
-    context_.thread_lineages.insert(thread_id, {read_lineage(thread_id), get_time() + kGroupCacheTime});
-  return context_.locks.list_fences(context_.thread_lineages.find(thread_id)->process_ids);
 }
 
 Credentials Request::get_user_credentials() const {
@@ -258,6 +255,11 @@ Task<> Request::abandon_after_interrupt() {
   mark_as_abandoned();
   if (kind_ == Kind::kChange)
     change_finished_ = context_.abandoned_changes.emplace_back(std::make_shared<Event>());
+  if (kind_ != Kind::kRepeatable) {
+    is_in_abandoned_nodes_ = true;
+    context_.abandoned_node_ids.insert(node_id_);
+    context_.unlock_finished.notify_all();
+  }
   reply_with_error(EINTR);
 }
 

@@ -34,8 +34,10 @@ class Request {
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
-  // Returns the fences of the locks that the thread's process and its ancestors hold on this mount.
-  std::vector<SessionFence> list_lock_fences(pid_t thread_id) const;
+  // The changes through `file` carry `fences` until this request ends.
+  void attach_lock_fences(OpenFile& file, const std::vector<SessionFence>& fences) {
+    fence_scope_ = file.add_lock_fences(fences);
+  }
   // Null once the reply is sent.
   fuse_req_t get_native_handle() const { return request_; }
 
@@ -97,6 +99,8 @@ class Request {
   bool is_direct_read_ = false;
   bool is_interrupted_ = false;
   bool is_abandoned_ = false;
+  bool is_in_abandoned_nodes_ = false;
+  std::shared_ptr<const void> fence_scope_;
   Condition state_changed_;
   std::shared_ptr<Event> change_finished_;  // The entry in MountContext::abandoned_changes, or null.
   TaskGroup interrupt_monitor_;

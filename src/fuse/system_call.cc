@@ -11,8 +11,6 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
-#include <map>
-#include <set>
 #include <sstream>
 
 #include "runtime/real/unique_descriptor.h"
@@ -36,22 +34,10 @@ constexpr int kMaxPollCount = 20'000;
 constexpr std::array<int64_t, 3> kExplicitCloseCalls = {SYS_close, SYS_io_uring_enter, 6};
 constexpr Duration kBlockedPollInterval = 100ms;
 constexpr int kBlockedPollCount = 10;
-constexpr int kMaxChildPassCount = 16;
 constexpr Duration kDescriptorSearchTimeout = 5s;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
-
-// `field_number` is that of proc_pid_stat(5), and above 3. Returns zero if the thread has ended.
-uint64_t read_stat_field(pid_t thread_id, int field_number) {
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  for (int number = 3; number < field_number; ++number) fields >> text;
-  uint64_t value = 0;
-  fields >> value;
-  return value;
-}
 
 // The format is that of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
 std::string read_status(pid_t thread_id) {
@@ -228,48 +214,6 @@ bool is_exiting(pid_t thread_id) {
 pid_t read_process_id(pid_t thread_id) {
   const std::vector<pid_t> process_ids = read_lineage(thread_id, 1);
   return process_ids.empty() ? 0 : process_ids.front();
-}
-
-// The format is that of proc_tid_children(5). The kernel's lists of threads and of children can skip an entry
-// if one that they have returned ends. The next pass then lacks that one, so two equal passes are complete.
-std::vector<pid_t> read_child_ids(pid_t thread_id) {
-  std::set<pid_t> child_ids;
-  std::map<std::filesystem::path, std::vector<pid_t>> previous_children;
-  for (int pass_count = 0; pass_count < kMaxChildPassCount; ++pass_count) {
-    decltype(previous_children) children_by_thread;
-    for (const std::filesystem::path& path : list_proc_directory(fmt::format("/proc/{}/task", thread_id))) {
-      std::vector<pid_t>& children = children_by_thread[path];
-      std::ifstream file(path / "children");
-      for (pid_t child_id = 0; file >> child_id;) children.push_back(child_id);
-      child_ids.insert(children.begin(), children.end());
-    }
-    if (children_by_thread == previous_children) break;
-    previous_children = std::move(children_by_thread);
-  }
-  return {child_ids.begin(), child_ids.end()};
-}
-
-Task<std::vector<pid_t>> find_reparented_children(pid_t thread_id, InodeId inode_id, ThreadPool& threads) {
-  if (!is_exiting(thread_id)) co_return std::vector<pid_t>();
-  const auto search_processes = [thread_id, inode_id] {
-    constexpr int kStartTimeField = 22;
-    const auto is_for_inode = [inode_id](const std::filesystem::path& info_path) {
-      return read_descriptor_info(info_path.string()).inode_id == inode_id;
-    };
-    const uint64_t start_time = read_stat_field(read_process_id(thread_id), kStartTimeField);
-    const std::vector<pid_t> lineage = read_lineage(thread_id);
-    std::vector<pid_t> process_ids;
-    for (size_t index = 1; index < lineage.size(); ++index) {
-      for (const pid_t child_id : read_child_ids(lineage[index])) {
-        if (child_id != lineage[index - 1] && read_stat_field(child_id, kStartTimeField) >= start_time &&
-            std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fdinfo", child_id)), is_for_inode))
-          process_ids.push_back(child_id);
-      }
-    }
-    return process_ids;
-  };
-  co_return (co_await with_timeout(kDescriptorSearchTimeout, threads.run(search_processes)))
-      .value_or(std::vector<pid_t>());
 }
 
 // The format is that of proc_pid_maps(5).

@@ -53,12 +53,6 @@ std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count = 64);
 pid_t read_process_id(pid_t thread_id);
 // True also for a zombie.
 bool is_exiting(pid_t thread_id);
-// Returns the child processes of all threads of the thread's process.
-std::vector<pid_t> read_child_ids(pid_t thread_id);
-// The children of an exiting process with several threads can pass to an ancestor before its descriptors are
-// closed. If the thread is exiting, returns the children of its ancestors that are not older than its process
-// and have the file open.
-Task<std::vector<pid_t>> find_reparented_children(pid_t thread_id, InodeId inode_id, ThreadPool& threads);
 
 // False also if the mount may not inspect the thread. It blocks while the process changes its mappings.
 bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id);

@@ -301,3 +301,61 @@ def test_end_of_an_exclusive_lock_saves_another_file(directories, set_lock, meth
             os.write(writer, contents)
         set_lock(holder, operation)
         assert (directories[1] / "data").read_bytes() == contents
+
+
+@pytest.mark.parametrize("kind", ["flock", "posix"])
+def test_unlock_saves_a_write_through_a_shared_description(directories, kind):
+    source = SCRIPT_PREFIX + """
+import fcntl
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+take_lock(descriptor, sys.argv[2])
+print(os.pwrite(int(sys.argv[3]), b"new", 0))
+input()
+(fcntl.flock if sys.argv[2] == "flock" else fcntl.lockf)(descriptor, fcntl.LOCK_UN)
+print(open(sys.argv[4]).read(3))
+"""
+    with (open_descriptor(directories[0] / "data", OPEN_FLAGS) as writer,
+          subprocess.Popen([PYTHON, "-u", "-c", source, directories[0] / "lock", kind, str(writer),
+                            directories[1] / "data"], pass_fds=[writer], text=True,
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder):
+        assert holder.stdout.readline() == "3\n"
+        os.pwrite(writer, b"x", 3)
+        assert holder.communicate("\n")[0] == "new\n"
+
+
+# On one CPU, each child gets the address of the previous child's descriptor table as its lock owner id.
+REPLACEMENT_SCRIPT = SCRIPT_PREFIX + """
+os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+print("opened")
+input()
+if os.fork() == 0:
+    take_lock(descriptor, "posix")
+    os.write(descriptor, b"dead")
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+if os.fork() == 0:
+    print("forked")
+    take_lock(descriptor, "posix")
+    os.fsync(descriptor)
+    os.fchmod(descriptor, 0o600)  # The shard runs it after the unlock that waited for the same save.
+    print("locked")
+    input()
+else:
+    os.wait()
+"""
+
+
+def test_killed_holder_does_not_unlock_its_replacement(start_cluster):
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    for name in map(str, range(3)):
+        with start_python(REPLACEMENT_SCRIPT, first / name) as process:
+            assert process.stdout.readline() == "opened\n"
+            with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+                continue_script(process)
+                assert process.stdout.readline() == "forked\n"
+                time.sleep(0.3)  # The mount receives the lock request.
+            assert process.stdout.readline() == "locked\n"
+            assert is_locked(second / name, "posix")
+            process.communicate("\n")

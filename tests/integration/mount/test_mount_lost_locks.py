@@ -9,12 +9,9 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from known_issues import check_outcome, mark_known_issue
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (mount_in_foreground, mount_in_pid_namespace, open_descriptor, pause_processes,
                            requires_root, start_python)
-
-may_miss_daemon = mark_known_issue("the mount can miss a threaded parent's daemon", is_deterministic=False)
 
 # Arguments: the database, its journal mode and the kind of transaction.
 SQLITE_SCRIPT = """
@@ -169,8 +166,7 @@ def test_process_that_lost_a_lock_changes_no_file(start_cluster: Callable[..., C
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("kind", "variant"), [
-    ("flock", "write"), ("ofd", "write"), ("flock", "mapping"), ("flock", "sibling"),
-    pytest.param("flock", "threads", marks=may_miss_daemon)])
+    ("flock", "write"), ("ofd", "write"), ("flock", "mapping"), ("flock", "threads"), ("flock", "sibling")])
 def test_daemon_that_lost_an_inherited_lock_is_fenced(start_cluster: Callable[..., Cluster], kind: str,
                                                       variant: str, mount_point: Path) -> None:
     cluster = start_cluster(storage_count=2)
@@ -182,12 +178,11 @@ def test_daemon_that_lost_an_inherited_lock_is_fenced(start_cluster: Callable[..
         with pause_processes(mount_process.pid), open(directory / "data.lock", "w") as lock_file:
             take_lock(lock_file.fileno(), kind)
             (directory / "data").write_bytes(b"next")
-        check_outcome(daemon.communicate("\n")[0], "EIO\n")
+        assert daemon.communicate("\n")[0] == "EIO\n"
     assert (directory / "data").read_bytes() == b"next"
 
 
 @pytest.mark.slow
-@may_miss_daemon
 def test_every_daemon_of_a_threaded_parent_is_fenced(start_cluster, mount_point):
     """The exit of the parent's threads races with the mount's search for its children."""
     cluster = start_cluster(storage_count=2)
@@ -201,7 +196,7 @@ def test_every_daemon_of_a_threaded_parent_is_fenced(start_cluster, mount_point)
             for index in range(daemon_count):
                 with open_descriptor(directory / f"{index}.lock", os.O_RDWR) as descriptor:
                     take_lock(descriptor, "flock")
-        check_outcome(daemons.communicate("")[0].count("EIO\n"), daemon_count)
+        assert daemons.communicate("")[0].count("EIO\n") == daemon_count
 
 
 @pytest.mark.slow
@@ -216,6 +211,8 @@ def test_unlinked_file_outlasts_the_session(start_cluster: Callable[..., Cluster
         with pause_processes(mount_process.pid):
             take_lock(other_lock_file.fileno(), "flock")
             (directory / "later-change").touch()
+        with pytest.raises(OSError):
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
         assert os.pread(descriptor, 10, 0) == b"saved"
 
 
@@ -257,4 +254,6 @@ def test_open_file_survives_an_unlink_after_the_session_expired(start_cluster, m
             # It returns when the session of the paused mount has expired.
             fcntl.flock(other_lock_file, fcntl.LOCK_EX)
             (directory / "file").unlink()
+        with pytest.raises(OSError):
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
         assert os.pread(reader, 10, 0) == b"saved"

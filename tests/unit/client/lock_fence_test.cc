@@ -67,7 +67,7 @@ SIMULATION_TEST_F(LockFencing, IdleClientKeepsItsLockThroughARelay) {
 SIMULATION_TEST_F(LockFencing, RefusesTheBufferedWritesOfTheHolderToAnotherFile) {
   CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
   CO_ASSERT_ASSIGN(OpenFile journal, co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
-  journal.set_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
+  journal.add_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
   CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
   CO_ASSERT_OK(co_await end_session(file));
   CO_ASSERT_OK(co_await other_client->put_file(root_user, in_root("b"), to_chain("next")));
@@ -76,12 +76,23 @@ SIMULATION_TEST_F(LockFencing, RefusesTheBufferedWritesOfTheHolderToAnotherFile)
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("b")), "next"));
 }
 
+SIMULATION_TEST_F(LockFencing, ConcurrentChangeRemovesNoFence) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(OpenFile journal, co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
+  const auto scope = journal.add_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
+  journal.add_lock_fences({});
+  journal.set_writer_credentials(root_user);
+  CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
+  CO_ASSERT_OK(co_await end_session(file));
+  EXPECT_ERROR(co_await journal.close(), ErrorCode::kIo);
+}
+
 SIMULATION_TEST_F(LockFencing, DISABLED_SavesTheWritesOfAHandleWithoutTheLock) {
   CO_ASSERT_ASSIGN(const OpenFile locked_file, co_await open_locked_file());
   CO_ASSERT_ASSIGN(OpenFile fenced_file,
                    co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
   CO_ASSERT_ASSIGN(OpenFile unfenced_file, co_await client->open_file(root_user, in_root("b"), O_RDWR));
-  fenced_file.set_lock_fences({client->get_namespace().get_lock_fence(locked_file.get_inode_id())});
+  fenced_file.add_lock_fences({client->get_namespace().get_lock_fence(locked_file.get_inode_id())});
   CO_ASSERT_OK(co_await unfenced_file.write(0, to_chain("kept")));
   CO_ASSERT_OK(co_await fenced_file.write(4, to_chain("late")));
   CO_ASSERT_OK(co_await end_session(locked_file));

@@ -1,0 +1,116 @@
+#include "fuse/fence_finder.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <future>
+
+#include "fuse/system_call.h"
+
+namespace ridge {
+namespace {
+
+// Far below the session timeout.
+constexpr Duration kCacheTime = 1s;
+// These bound the time for which one process blocks the event loop.
+constexpr size_t kMaxDescriptorCount = 4096;
+constexpr Duration kPollInterval = 100ms;
+constexpr int kMaxPollCount = 10;
+
+}  // namespace
+
+FenceFinder::Lineage FenceFinder::get_lineage(pid_t thread_id) {
+  if (const Lineage* cached = lineages_.find(thread_id);
+      cached != nullptr && get_time() < cached->expiry_time)
+    return *cached;
+  const std::vector<pid_t> process_ids = read_lineage(thread_id);
+  Lineage lineage{.process_ids = process_ids, .expiry_time = get_time() + kCacheTime};
+  if (thread_id != 0) lineage.group_id = ::getpgid(thread_id);
+  for (size_t index = 0; index + 1 < process_ids.size() && lineage.orphan_id == 0; ++index) {
+    const pid_t session_id = ::getsid(process_ids[index]);
+    if (session_id == process_ids[index] || session_id == ::getsid(process_ids[index + 1])) continue;
+    lineage.orphan_id = process_ids[index];
+    lineage.orphan_group_id = ::getpgid(lineage.orphan_id);
+  }
+  lineages_.insert(thread_id, lineage);
+  return lineage;
+}
+
+FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id) {
+  OpenFiles files;
+  std::error_code error;
+  size_t descriptor_count = 0;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (++descriptor_count > kMaxDescriptorCount) return {.is_incomplete = true};
+    const InodeId inode_id = read_descriptor_info(entry->path().string()).inode_id;
+    if (get_shard_id(inode_id) != kRootShard) files.inode_ids.push_back(inode_id);
+  }
+  files.is_denied = error == std::errc::permission_denied;
+  return files;
+}
+
+const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_t thread_id) {
+  if (const OpenFiles* cached = open_files_.find(process_id);
+      cached != nullptr && get_time() < cached->expiry_time)
+    return *cached;
+  // The read can wait for a call of that process, which waits for the event loop.
+  std::packaged_task<OpenFiles()> read([thread_id] { return read_open_files(thread_id); });
+  std::future<OpenFiles> result = read.get_future();
+  threads_.run_detached(std::move(read));
+  // Unlike one timeout, the polls outlast a pause of the mount.
+  int poll_count = 0;
+  while (poll_count < kMaxPollCount && result.wait_for(kPollInterval) != std::future_status::ready)
+    ++poll_count;
+  OpenFiles files = poll_count < kMaxPollCount ? result.get() : OpenFiles{.is_incomplete = true};
+  files.expiry_time = get_time() + (1 + poll_count) * kCacheTime;
+  open_files_.insert(process_id, std::move(files));
+  return *open_files_.find(process_id);
+}
+
+void FenceFinder::forget_descriptors(std::span<const pid_t> process_ids) {
+  for (const pid_t process_id : process_ids) open_files_.erase(process_id);
+}
+
+std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_change) {
+  if (!locks_.has_fences()) return {};
+  std::vector<SessionFence> all_fences = locks_.list_all_fences();
+  const Lineage lineage = get_lineage(thread_id);
+  std::vector<pid_t> holder_ids = lineage.process_ids;
+  // Only its process group still links an orphan to its former ancestors.
+  if (lineage.orphan_group_id > 0) {
+    std::ranges::copy_if(locks_.list_holder_process_ids(), std::back_inserter(holder_ids),
+                         [&](pid_t holder_id) {
+                           const Lineage holder = get_lineage(holder_id);
+                           return holder.group_id == lineage.orphan_group_id &&
+                                  std::ranges::count(holder.process_ids, lineage.orphan_id) == 0;
+                         });
+  }
+  absl::btree_set<SessionFence> fences = locks_.list_fences(holder_ids);
+  for (const pid_t process_id : lineage.process_ids) {
+    if (process_id == 0 || fences.size() == all_fences.size()) break;
+    const bool is_caller = process_id == lineage.process_ids.front();
+    // The main thread of the caller's process may have ended.
+    const OpenFiles& files = get_open_files(process_id, is_caller ? thread_id : process_id);
+    // A user's mount can never read the descriptors of init.
+    if (is_change && (files.is_incomplete || (files.is_denied && is_caller))) return all_fences;
+    for (const InodeId inode_id : files.inode_ids) locks_.collect_file_fences(inode_id, fences);
+  }
+  return {fences.begin(), fences.end()};
+}
+
+std::vector<SessionFence> FenceFinder::list_mapping_fences(pid_t opening_thread_id) {
+  if (!locks_.has_fences()) return {};
+  const Lineage lineage = get_lineage(opening_thread_id);
+  // Any process may have inherited the mapping of a thread that has ended.
+  if (lineage.process_ids.empty() || is_exiting(opening_thread_id)) return locks_.list_all_fences();
+  std::vector<pid_t> holder_ids = locks_.list_holder_process_ids();
+  std::erase_if(holder_ids, [&](pid_t holder_id) {
+    return std::ranges::count(get_lineage(holder_id).process_ids, lineage.process_ids.front()) == 0;
+  });
+  std::vector<SessionFence> fences = list_fences(opening_thread_id, /*is_change=*/true);
+  std::ranges::copy(locks_.list_fences(holder_ids), std::back_inserter(fences));
+  return fences;
+}
+
+}  // namespace ridge

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "fuse/bounded_cache.h"
+#include "fuse/lock_table.h"
+#include "runtime/real/thread_pool.h"
+
+namespace ridge {
+
+// Decides on which locks of this mount a thread's request may depend.
+//
+// FUSE reports neither fork(2) nor the passing of a descriptor, so holders are not tracked. A process counts
+// as a holder if it made the lock call or has the locked file open at its own request. So do its descendants.
+class FenceFinder {
+ public:
+  FenceFinder(const LockTable& locks, ThreadPool& threads) : locks_(locks), threads_(threads) {}
+
+  // With `is_change`, a thread whose descriptors cannot be read gets the fences of all locks.
+  std::vector<SessionFence> list_fences(pid_t thread_id, bool is_change);
+  // Returns the fences of every process that may store into a mapping that the thread has opened.
+  std::vector<SessionFence> list_mapping_fences(pid_t opening_thread_id);
+  // Call it when the cached descriptors of the processes are outdated.
+  void forget_descriptors(std::span<const pid_t> process_ids);
+
+ private:
+  struct Lineage {
+    std::vector<pid_t> process_ids;
+    pid_t group_id = 0;
+    // The first of `process_ids` that was reparented out of its session, and its process group.
+    pid_t orphan_id = 0;
+    pid_t orphan_group_id = 0;
+    TimePoint expiry_time;
+  };
+  struct OpenFiles {
+    std::vector<InodeId> inode_ids;
+    bool is_denied = false;
+    bool is_incomplete = false;
+    TimePoint expiry_time;
+  };
+
+  Lineage get_lineage(pid_t thread_id);
+  const OpenFiles& get_open_files(pid_t process_id, pid_t thread_id);
+  static OpenFiles read_open_files(pid_t thread_id);
+
+  const LockTable& locks_;
+  ThreadPool& threads_;
+  BoundedCache<pid_t, Lineage> lineages_;
+  BoundedCache<pid_t, OpenFiles> open_files_;
+};
+
+}  // namespace ridge

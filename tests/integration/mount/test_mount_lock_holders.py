@@ -1,0 +1,151 @@
+"""Each process that depends on a lock is fenced, however it came to hold it."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from lock_support import SCRIPT_PREFIX, take_lock
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+
+# Arguments: the directory, the kind of lock, the statements that take it, and those that follow its loss.
+HOLDER_SCRIPT = SCRIPT_PREFIX + """
+import errno, fcntl, mmap, socket, time
+from concurrent.futures import ThreadPoolExecutor
+os.chdir(sys.argv[1])
+os.setsid()
+def open_lock_file():
+    return os.open("lock", os.O_RDWR)
+def lock_file(descriptor):
+    take_lock(descriptor, sys.argv[2])
+    return descriptor
+def run_child(function):
+    if os.fork() == 0:
+        function()
+        os._exit(0)
+    assert os.wait()[1] == 0
+def run_thread(function):
+    with ThreadPoolExecutor() as executor:
+        return executor.submit(function).result()
+def exit_parent():
+    parent_id = os.getpid()
+    if os.fork() != 0:
+        os._exit(0)
+    while os.getppid() == parent_id:
+        time.sleep(0.01)
+def continue_in_child():
+    reader, writer = os.pipe()
+    if os.fork() != 0:
+        os.close(writer)
+        os.read(reader, 1)
+        os._exit(0)
+exec(sys.argv[3])
+print("ready")
+input()
+try:
+    exec(sys.argv[4])
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+LOCK = "descriptor = lock_file(open_lock_file())"
+LOCK_IN_CHILD = "run_child(lambda: lock_file(descriptor))"
+MAP = "mapping = mmap.mmap(os.open('data', os.O_RDWR), 4)"
+STORE = "mapping[:] = b'late'; mapping.flush()"
+WRITE = "os.write(os.open('data', os.O_WRONLY | os.O_SYNC), b'late')"
+DESCRIPTION_HOLDERS = {
+    "child-locks": f"descriptor = open_lock_file(); {LOCK_IN_CHILD}",
+    "thread-opens": f"descriptor = run_thread(open_lock_file); {LOCK_IN_CHILD}",
+    "opener-exits": f"descriptor = open_lock_file(); exit_parent(); {LOCK_IN_CHILD}",
+    "orphan": f"{LOCK}; continue_in_child(); exit_parent()",
+    "orphan-without-descriptor": f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()",
+    "passed": "sender, receiver = socket.socketpair();"
+              "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]));"
+              "socket.recv_fds(receiver, 1, 1)",
+}
+
+
+def check_holders_are_fenced(cluster, mount_point, cases, has_second_mapping=False):
+    """Each of `cases` has the last three arguments of HOLDER_SCRIPT."""
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        holders = {}
+        for name, arguments in cases.items():
+            (directory / name).mkdir()
+            for file_name in ("lock", "data"):
+                (directory / name / file_name).write_bytes(b"init")
+            holders[name] = stack.enter_context(start_python(HOLDER_SCRIPT, mount_point / name, *arguments))
+            assert holders[name].stdout.readline() == "ready\n"
+        for name in cases if has_second_mapping else ():
+            descriptor = stack.enter_context(open_descriptor(mount_point / name / "data", os.O_RDWR))
+            assert stack.enter_context(mmap.mmap(descriptor, 4))[:] == b"init"
+        with pause_processes(mount_process.pid):
+            for name, arguments in cases.items():
+                with open_descriptor(directory / name / "lock", os.O_RDWR) as descriptor:
+                    take_lock(descriptor, arguments[0])
+                    os.write(descriptor, b"next")
+                    (directory / name / "data").write_bytes(b"next")
+        outputs = {name: holder.communicate("\n")[0] for name, holder in holders.items()}
+        with contextlib.suppress(OSError):  # The second mapping shares the failed save.
+            stack.close()
+    assert outputs == dict.fromkeys(cases, "EIO\n")
+    assert all((directory / name / "data").read_bytes() == b"next" for name in cases)
+
+
+@pytest.mark.slow
+def test_every_holder_of_a_lost_lock_is_fenced(start_cluster, mount_point):
+    cases = {f"{kind}-{name}": (kind, source, WRITE)
+             for kind in ("flock", "ofd") for name, source in DESCRIPTION_HOLDERS.items()}
+    shared_lock = "descriptor = open_lock_file(); fcntl.lockf(descriptor, fcntl.LOCK_SH)"
+    cases["read"] = ("posix", shared_lock, "os.read(descriptor, 4)")
+    cases["read-of-another-file"] = ("posix", shared_lock, "open('data').read()")
+    check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases)
+
+
+@pytest.mark.slow
+def test_second_mapping_removes_no_fence(start_cluster, mount_point):
+    cases = {"own": ("flock", f"{LOCK}; {MAP}", STORE),
+             "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", STORE),
+             "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", STORE)}
+    check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases, has_second_mapping=True)
+
+
+# The child is reparented before its parent's close, as after the exit of a parent with several threads.
+LATE_CLOSE_SCRIPT = SCRIPT_PREFIX + """
+import ctypes, errno
+take_lock(os.open(sys.argv[1] + "/lock", os.O_RDWR | os.O_CREAT), "flock")
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+SYS_CLONE3, CLONE_PARENT = 435, 0x8000
+if ctypes.PyDLL(None).syscall(SYS_CLONE3, (ctypes.c_uint64 * 8)(CLONE_PARENT), 64) != 0:
+    signal.sigwait([signal.SIGUSR1])
+    os._exit(0)
+descriptor = os.open(sys.argv[1] + "/data", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+print(os.getpid())
+signal.sigwait([signal.SIGUSR1])
+try:
+    os.write(descriptor, b"late")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+
+
+@pytest.mark.slow
+def test_daemon_is_fenced_if_its_parent_exits_during_the_pause(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with start_python(LATE_CLOSE_SCRIPT, mount_point) as parent:
+        daemon_id = int(parent.stdout.readline())
+        with pause_processes(mount_process.pid), open(directory / "lock") as lock_file:
+            for process_id in (daemon_id, parent.pid):
+                os.kill(process_id, signal.SIGUSR1)
+                wait_channel = Path(f"/proc/{process_id}/wchan")
+                wait_until(lambda: wait_channel.read_text().startswith(("request_wait", "fuse_")),
+                           "the process waits for the mount")
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            (directory / "data").write_bytes(b"next")
+        output = parent.communicate()[0]
+        os.waitpid(daemon_id, 0)
+    assert (output, (directory / "data").read_bytes()) == ("EIO\n", b"next")
