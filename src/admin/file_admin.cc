@@ -216,9 +216,9 @@ Task<Result<WaitOutcome>> FileAdmin::wait_for_resync(InodeId inode_id, TimePoint
   co_return (co_await with_timeout(timeout, std::move(wait))).value_or(WaitOutcome::kPending);
 }
 
-Task<Status> FileAdmin::restore_file(InodeId inode_id) {
+Task<Status> FileAdmin::restore_file(InodeId inode_id, bool is_dry_run) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
-  RestoreFileRequest request{fetcher.make_header(), inode_id};
+  RestoreFileRequest request{.header = fetcher.make_header(), .inode_id = inode_id, .is_dry_run = is_dry_run};
   RIDGE_CO_ASSIGN(request.map_epoch, co_await implementation_->get_fresh_epoch());
   RIDGE_CO_TRY(co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request)));
   co_return {};

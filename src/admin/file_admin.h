@@ -84,7 +84,7 @@ class FileAdmin {
   // waiting while those that are down leave the file unprotected. Returns kPending at `deadline`.
   Task<Result<WaitOutcome>> wait_for_resync(InodeId inode_id, TimePoint deadline = TimePoint::max());
   // `ridge lost restore`.
-  Task<Status> restore_file(InodeId inode_id);
+  Task<Status> restore_file(InodeId inode_id, bool is_dry_run = false);
 
  private:
   class Implementation;

@@ -67,12 +67,7 @@ Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
   const std::optional<RetainedSnapshot>& snapshot = report.layout.retained_snapshot;
   if (is_damaged && snapshot)
     print_error(fmt::format("{}: {}", get_file_name(entry).text, describe_rollback(report.layout)));
-  if (!batch.get_arguments().is_dry_run) {
-    RIDGE_CO_TRY(co_await admin.restore_file(entry.attributes.inode_id));
-  } else if (!is_damaged || !snapshot) {
-    co_return make_error(ErrorCode::kRefused, "{}",
-                         is_damaged ? "it has no earlier protected contents" : "no bytes are lost");
-  }
+  RIDGE_CO_TRY(co_await admin.restore_file(entry.attributes.inode_id, batch.get_arguments().is_dry_run));
   Json fields = Json::object();
   if (snapshot) {
     const std::optional<Duration> age = get_snapshot_age(*snapshot);

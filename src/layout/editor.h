@@ -108,7 +108,7 @@ class LayoutEditor {
   void set_truncating_session(SessionId session_id);
   // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.
   // It reads every chunk, unless the caller has applied check_retained_chunk() to them.
-  Status restore_retained_snapshot(bool are_chunks_checked = false);
+  Status restore_retained_snapshot(bool are_chunks_checked = false, bool is_dry_run = false);
 
   // Background work.
 

@@ -88,7 +88,7 @@ void LayoutEditor::set_truncating_session(SessionId session_id) {
   if (std::exchange(layout_.truncating_session_id, session_id) != session_id) finish_edit();
 }
 
-Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked) {
+Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_dry_run) {
   RIDGE_ASSIGN(const std::vector<MirrorId> mirror_ids, list_restored_mirrors(layout_));
   const RetainedSnapshot snapshot = *layout_.retained_snapshot;
   // Only the primary is current in every stored chunk, and a file always needs such a mirror.
@@ -110,6 +110,7 @@ Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked) {
             std::max(generation, restore_chunk(std::move(chunk), mirror_ids, first_generation).generation);
     }
   }
+  if (is_dry_run) return {};
 
   layout_.data_generation = generation;
   layout_.size = snapshot.size;

@@ -58,6 +58,7 @@ std::optional<AuditedOperation> describe_request(const ChangeMirrorsRequest& req
 }
 
 std::optional<AuditedOperation> describe_request(const RestoreFileRequest& request) {
+  if (request.is_dry_run) return std::nullopt;
   return AuditedOperation{"lost restore", "", request.inode_id};
 }
 

@@ -91,6 +91,7 @@ struct RestoreFileRequest {
   RequestHeader header;
   InodeId inode_id{};
   uint64_t map_epoch = 0;
+  bool is_dry_run = false;
 };
 
 enum class WaitOutcome : uint8_t {

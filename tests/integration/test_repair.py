@@ -113,11 +113,24 @@ def test_lost_file_is_listed_and_restored_on_request(start_cluster: Callable[...
     [preview] = cluster.run_json("lost", "restore", "--dry-run", "ridge:/file")
     assert preview["restored_generation"] == 1 and preview["age_s"] > 0
     assert preview["discarded_generation_count"] == layout["data_generation"] - 1
+    assert cluster.get_layout("/file")["lost"]
     assert b" old (generation 1 of" in cluster.run("lost", "restore", "ridge:/file").stderr
     assert cluster.read_file("/file") == old_contents
     assert cluster.get_layout("/file")["data_generation"] > layout["data_generation"]
     cluster.wait_for_resync()
     assert cluster.run_json("lost", "list") == []
+
+
+def test_dry_run_of_a_restore_checks_the_retained_contents(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=4)
+    cluster.write_file("/file", b"old")
+    cluster.wait_for_resync()
+    server_names = {name for mirror in cluster.get_layout("/file")["mirrors"] for name in mirror["servers"]}
+    cluster.run("resync", "pause")
+    cluster.write_file("/file", b"new")
+    destroy_servers(cluster, *server_names.union(cluster.get_layout("/file")["mirrors"][0]["servers"]))
+    [preview] = cluster.run_json("lost", "restore", "--dry-run", "ridge:/file", exit_code=3)
+    assert preview["result"] == "refused" and "retained generation" in preview["reason"]
 
 
 def test_lost_files_can_be_overwritten_and_removed(start_cluster: Callable[..., Cluster]) -> None:

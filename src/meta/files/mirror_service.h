@@ -46,7 +46,8 @@ class MirrorService {
   Status split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
                     std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode);
   Task<RestoreCheck> check_restore(Caller caller, InodeId inode_id);
-  Result<EmptyReply> restore_snapshot(RequestContext& context, InodeId inode_id, RestoreCheck check);
+  Result<EmptyReply> restore_snapshot(RequestContext& context, const RestoreFileRequest& request,
+                                      RestoreCheck check);
 
   Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
   Task<Result<EmptyReply>> restore_file(const Identity& identity, RestoreFileRequest request);

@@ -115,9 +115,9 @@ Task<MirrorService::RestoreCheck> MirrorService::check_restore(Caller caller, In
   co_return check;
 }
 
-Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, InodeId inode_id,
+Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, const RestoreFileRequest& request,
                                                    RestoreCheck check) {
-  RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, inode_id));
+  RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
   FileEdit edit(state_, context.transaction, inode);
   const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();
   const ChunkTable::Page page =
@@ -130,7 +130,8 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, Inod
                       "the file or its servers changed while its chunks were being checked");
   RIDGE_TRY(check.status);
   RIDGE_TRY(check_restore_is_needed(state_, context.transaction, inode, *map, check.chunk_indexes));
-  RIDGE_TRY(edit.get_editor().restore_retained_snapshot(is_large));
+  RIDGE_TRY(edit.get_editor().restore_retained_snapshot(is_large, request.is_dry_run));
+  if (request.is_dry_run) return EmptyReply();
   ++restore_count_;
   record_content_change(context.caller, context.now, inode);
   edit.finish_and_store();
@@ -143,11 +144,10 @@ Task<Result<EmptyReply>> MirrorService::restore_file(const Identity& identity, R
   RestoreCheck check;
   if (!state_.shard.has_stored_result(request.header))
     check = co_await check_restore(make_caller(identity, request.header.credentials), request.inode_id);
-  const auto restore = [&](RequestContext& context) {
-    return restore_snapshot(context, request.inode_id, check);
-  };
+  const auto restore = [&](RequestContext& context) { return restore_snapshot(context, request, check); };
   RIDGE_CO_TRY(
       co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id, restore));
+  if (request.is_dry_run) co_return EmptyReply();
   // The file counts as lost until the sweep has stored its lost chunks.
   co_await with_timeout(kSweepWaitTime, pass_runner_.finish_sweeps(request.inode_id));
   co_return EmptyReply();
