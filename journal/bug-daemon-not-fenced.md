@@ -27,5 +27,6 @@ waiting for the reply, and an inherited descriptor precedes its first request, s
 Giving all fences to every change needs no /proc at all. It was rejected again: one idle daemon with a lock would stop every writer after a pause.
 
 **Test.** That test, `test_daemon_that_lost_an_inherited_lock_is_fenced` and `test_every_daemon_of_a_threaded_parent_is_fenced`.
+All 4,000 daemons of 20 runs of the last were fenced, with five runs and four busy loops at a time on two CPUs.
 
 **Cost.** A process that only has the locked file open is fenced too. While another process has a lock, the mount reads the descriptors of each caller and its ancestors once a second.

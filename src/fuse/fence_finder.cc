@@ -16,8 +16,24 @@ constexpr Duration kCacheTime = 1s;
 constexpr size_t kMaxDescriptorCount = 4096;
 constexpr Duration kPollInterval = 100ms;
 constexpr int kMaxPollCount = 10;
+constexpr Duration kLostLockSearchInterval = 10s;
+// No session has this incarnation.
+constexpr SessionFence kLostFence{get_shard_id(kRootInode), 1};
 
 }  // namespace
+
+Task<> FenceFinder::load_lost_locks(LockRecords records) {
+  if (!records.has_earlier_records()) co_return;
+  lost_locks_ = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+  tasks_.spawn(update_lost_locks(std::move(records)));
+}
+
+Task<> FenceFinder::update_lost_locks(LockRecords records) {
+  while (!lost_locks_.empty()) {
+    co_await sleep_for(kLostLockSearchInterval);
+    lost_locks_ = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+  }
+}
 
 FenceFinder::Lineage FenceFinder::get_lineage(pid_t thread_id) {
   if (const Lineage* cached = lineages_.find(thread_id);
@@ -36,7 +52,8 @@ FenceFinder::Lineage FenceFinder::get_lineage(pid_t thread_id) {
   return lineage;
 }
 
-FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id) {
+FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
+                                                    const std::set<MountedFile>& lost_locks) {
   OpenFiles files;
   std::error_code error;
   size_t descriptor_count = 0;
@@ -45,6 +62,11 @@ FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id) {
     if (++descriptor_count > kMaxDescriptorCount) return {.is_incomplete = true};
     const InodeId inode_id = read_descriptor_info(entry->path().string()).inode_id;
     if (get_shard_id(inode_id) != kRootShard) files.inode_ids.push_back(inode_id);
+    if (const auto lock = lost_locks.lower_bound({inode_id, 0});
+        lock != lost_locks.end() && lock->first == inode_id) {
+      const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, entry->path().filename().string());
+      files.has_lost_lock |= lost_locks.contains({inode_id, read_device_id(path)});
+    }
   }
   files.is_denied = error == std::errc::permission_denied;
   return files;
@@ -55,7 +77,7 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
       cached != nullptr && get_time() < cached->expiry_time)
     return *cached;
   // The read can wait for a call of that process, which waits for the event loop.
-  std::packaged_task<OpenFiles()> read([thread_id] { return read_open_files(thread_id); });
+  std::packaged_task<OpenFiles()> read(std::bind_front(read_open_files, thread_id, lost_locks_));
   std::future<OpenFiles> result = read.get_future();
   threads_.run_detached(std::move(read));
   // Unlike one timeout, the polls outlast a pause of the mount.
@@ -63,7 +85,8 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
   while (poll_count < kMaxPollCount && result.wait_for(kPollInterval) != std::future_status::ready)
     ++poll_count;
   OpenFiles files = poll_count < kMaxPollCount ? result.get() : OpenFiles{.is_incomplete = true};
-  files.expiry_time = get_time() + (1 + poll_count) * kCacheTime;
+  // This mount does not see the close of a descriptor of an ended mount.
+  files.expiry_time = files.has_lost_lock ? TimePoint::min() : get_time() + (1 + poll_count) * kCacheTime;
   open_files_.insert(process_id, std::move(files));
   return *open_files_.find(process_id);
 }
@@ -73,7 +96,7 @@ void FenceFinder::forget_descriptors(std::span<const pid_t> process_ids) {
 }
 
 std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_change) {
-  if (!locks_.has_fences()) return {};
+  if (!has_fences()) return {};
   std::vector<SessionFence> all_fences = locks_.list_all_fences();
   const Lineage lineage = get_lineage(thread_id);
   std::vector<pid_t> holder_ids = lineage.process_ids;
@@ -88,10 +111,11 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
   }
   absl::btree_set<SessionFence> fences = locks_.list_fences(holder_ids);
   for (const pid_t process_id : lineage.process_ids) {
-    if (process_id == 0 || fences.size() == all_fences.size()) break;
+    if (process_id == 0 || (fences.size() == all_fences.size() && lost_locks_.empty())) break;
     const bool is_caller = process_id == lineage.process_ids.front();
     // The main thread of the caller's process may have ended.
     const OpenFiles& files = get_open_files(process_id, is_caller ? thread_id : process_id);
+    if (files.has_lost_lock) return {kLostFence};
     // A user's mount can never read the descriptors of init.
     if (is_change && (files.is_incomplete || (files.is_denied && is_caller))) return all_fences;
     for (const InodeId inode_id : files.inode_ids) locks_.collect_file_fences(inode_id, fences);
@@ -100,7 +124,7 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
 }
 
 std::vector<SessionFence> FenceFinder::list_mapping_fences(pid_t opening_thread_id) {
-  if (!locks_.has_fences()) return {};
+  if (!has_fences()) return {};
   const Lineage lineage = get_lineage(opening_thread_id);
   // Any process may have inherited the mapping of a thread that has ended.
   if (lineage.process_ids.empty() || is_exiting(opening_thread_id)) return locks_.list_all_fences();

@@ -14,6 +14,9 @@ class FenceFinder {
  public:
   FenceFinder(const LockTable& locks, ThreadPool& threads) : locks_(locks), threads_(threads) {}
 
+  // Also fences the processes that have a file open on an ended mount on which that file was locked.
+  Task<> load_lost_locks(LockRecords records);
+  bool has_fences() const { return locks_.has_fences() || !lost_locks_.empty(); }
   // With `is_change`, a thread whose descriptors cannot be read gets the fences of all locks.
   std::vector<SessionFence> list_fences(pid_t thread_id, bool is_change);
   // Returns the fences of every process that may store into a mapping that the thread has opened.
@@ -32,6 +35,7 @@ class FenceFinder {
   };
   struct OpenFiles {
     std::vector<InodeId> inode_ids;
+    bool has_lost_lock = false;  // One of the files is in `lost_locks_`.
     bool is_denied = false;
     bool is_incomplete = false;
     TimePoint expiry_time;
@@ -39,12 +43,15 @@ class FenceFinder {
 
   Lineage get_lineage(pid_t thread_id);
   const OpenFiles& get_open_files(pid_t process_id, pid_t thread_id);
-  static OpenFiles read_open_files(pid_t thread_id);
+  static OpenFiles read_open_files(pid_t thread_id, const std::set<MountedFile>& lost_locks);
+  Task<> update_lost_locks(LockRecords records);
 
   const LockTable& locks_;
   ThreadPool& threads_;
   BoundedCache<pid_t, Lineage> lineages_;
   BoundedCache<pid_t, OpenFiles> open_files_;
+  std::set<MountedFile> lost_locks_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ridge

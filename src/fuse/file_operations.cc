@@ -33,7 +33,7 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
                                          handle->file, {offset, offset + size}, request.get_thread_id());
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   MountContext& context = request.get_context();
-  if (info.lock_owner != 0 && context.locks.has_fences()) {
+  if (info.lock_owner != 0 && context.fence_finder.has_fences()) {
     auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
     RIDGE_CO_TRY(co_await handle->file.check_lock_fences(std::move(fences)));
   }

@@ -153,7 +153,7 @@ void forget_closed_descriptor(const Request& request, InodeId inode_id) {
 
 std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId inode_id) {
   std::vector<SessionFence> fences;
-  if (!context.locks.has_fences()) return fences;
+  if (!context.fence_finder.has_fences()) return fences;
   FenceFinder& finder = context.fence_finder;
   for (auto entry = context.read_write_handle_ids.lower_bound({inode_id, 0});
        entry != context.read_write_handle_ids.end() && entry->first == inode_id; ++entry) {

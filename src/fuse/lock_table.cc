@@ -1,5 +1,7 @@
 #include "fuse/lock_table.h"
 
+#include <unistd.h>
+
 #include <ranges>
 
 namespace ridge {
@@ -34,6 +36,7 @@ class LockTable::OwnerReference {
     Owner& owner = entry_->second;
     if (std::ranges::all_of(owner.ranges_by_handle, [](const auto& entry) { return entry.second.empty(); })) {
       while (!owner.fences.empty()) table_.remove_fence(owner, *owner.fences.begin());
+      if (!owner.record_path.empty()) ::unlink(std::exchange(owner.record_path, {}).c_str());
     }
     if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
   }
@@ -76,6 +79,7 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
     if (lock.mode == LockMode::kExclusive)
       owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
+    if (owner->record_path.empty()) owner->record_path = records_.create_record(inode_id);
     for (const pid_t process_id : process_ids)
       add_fence(*owner, {process_id, names_.get_lock_fence(inode_id)});
     co_return {};

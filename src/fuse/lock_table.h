@@ -7,6 +7,7 @@
 #include <map>
 
 #include "client/namespace/namespace_client.h"
+#include "fuse/lock_records.h"
 
 namespace ridge {
 
@@ -18,7 +19,7 @@ namespace ridge {
 // time. An unlock that fails in an outage is repeated until the shard has it.
 class LockTable {
  public:
-  explicit LockTable(NamespaceClient& names) : names_(names) {}
+  LockTable(NamespaceClient& names, LockRecords& records) : names_(names), records_(records) {}
 
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
@@ -68,6 +69,7 @@ class LockTable {
     RangeList exclusive_ranges;
     absl::btree_set<ProcessFence> fences;   // Cleared with the last locked range.
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
+    std::string record_path;                // Of LockRecords. It exists while `fences` is not empty.
     bool is_retrying = false;
     uint32_t reference_count = 0;
     Semaphore mutex{1};
@@ -83,6 +85,7 @@ class LockTable {
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;
+  LockRecords& records_;
   absl::btree_map<ProcessFence, uint64_t> fence_counts_;        // The number of owners with each fence.
   absl::btree_map<SessionFence, uint64_t> total_fence_counts_;  // The sums over all processes.
   std::map<OwnerKey, Owner> owners_;

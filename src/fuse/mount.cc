@@ -86,7 +86,9 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
                        .session = session,
                        .refresher = refresher,
                        .notification_threads = notification_threads,
-                       .page_watchdog = watchdog};
+                       .page_watchdog = watchdog,
+                       .lock_records = LockRecords(options.mount_point)};
+  co_await context.fence_finder.load_lost_locks(context.lock_records);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
   if (context.has_default_permissions) context.directory_nodes.make_all_nodes_movable();

@@ -101,6 +101,7 @@ struct MountContext {
   InodeRefresher& refresher;
   ThreadPool& notification_threads;
   PageWatchdog& page_watchdog;
+  LockRecords lock_records;
 
   PageCache page_cache{client, session, refresher, notification_threads, page_watchdog};
   DirectoryNodes directory_nodes;
@@ -119,7 +120,7 @@ struct MountContext {
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
-  LockTable locks{client.get_namespace()};
+  LockTable locks{client.get_namespace(), lock_records};
   FenceFinder fence_finder{locks, notification_threads};
   // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
   // kUnknownOwnerId stay until their release has saved them.

@@ -7,12 +7,12 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <array>
 #include <cstring>
 
 #include "fuse/mount_context.h"
+#include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -44,13 +44,6 @@ uint64_t parse_offered_flags(std::string_view request) {
   } init{};
   std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
   return uint64_t{init.arguments.flags2} << 32 | init.arguments.flags;
-}
-
-// Sends no request. Returns zero if `path` does not exist.
-dev_t read_device_id(const std::string& path) {
-  struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 }  // namespace

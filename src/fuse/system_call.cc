@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -74,16 +75,6 @@ bool is_writable_descriptor(const std::filesystem::path& info_path, InodeId inod
   return info.inode_id == inode_id && (info.flags & O_ACCMODE) != O_RDONLY;
 }
 
-// The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
-std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path) {
-  std::vector<std::filesystem::path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error))
-    paths.push_back(entry->path());
-  return paths;
-}
-
 // Returns nullopt if the thread has ended. The format is that of the kernel's sched-stats.rst.
 std::optional<uint64_t> find_cpu_time(pid_t thread_id) {
   uint64_t cpu_time_ns = 0;
@@ -103,6 +94,21 @@ AccessMask get_open_access(uint64_t flags) {
 }
 
 }  // namespace
+
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error))
+    paths.push_back(entry->path());
+  return paths;
+}
+
+dev_t read_device_id(const std::string& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
 
 // The format is that of proc_pid_syscall(5).
 Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
@@ -138,6 +144,7 @@ DescriptorInfo read_descriptor_info(const std::string& info_path) {
   DescriptorInfo info;
   for (std::string word; file >> word;) {
     if (word == "pos:") file >> info.position;
+    if (word == "mnt_id:") file >> info.mount_id;
     if (word == "flags:") file >> std::oct >> info.flags >> std::dec;
     if (uint64_t number = 0; word == "ino:" && file >> number) {
       info.inode_id = InodeId{number};

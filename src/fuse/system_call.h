@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,11 @@
 #include "runtime/task.h"
 
 namespace ridge {
+
+// The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path);
+// Returns zero on failure. It sends no request to the file system.
+dev_t read_device_id(const std::string& path);
 
 inline constexpr int64_t kNoSystemCall = -1;
 
@@ -29,6 +35,7 @@ Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time = Durat
 struct DescriptorInfo {
   uint64_t position = 0;
   int flags = 0;
+  uint64_t mount_id = 0;
   InodeId inode_id{};
 };
 DescriptorInfo read_descriptor_info(const std::string& info_path);

@@ -9,8 +9,10 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 from lock_support import SCRIPT_PREFIX, take_lock
-from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+from mount_support import (kill_mount, mount_in_foreground, mount_in_pid_namespace, open_descriptor,
+                           pause_processes, requires_root, run_program, start_python)
 
 # Arguments: the directory, the kind of lock, the statements that take it, and those that follow its loss.
 HOLDER_SCRIPT = SCRIPT_PREFIX + """
@@ -149,3 +151,49 @@ def test_daemon_is_fenced_if_its_parent_exits_during_the_pause(start_cluster, mo
         output = parent.communicate()[0]
         os.waitpid(daemon_id, 0)
     assert (output, (directory / "data").read_bytes()) == ("EIO\n", b"next")
+
+
+# Argument: the mount point.
+RESTART_SCRIPT = SCRIPT_PREFIX + """
+import subprocess
+descriptor = os.open(sys.argv[1] + "/lock", os.O_RDWR | os.O_CREAT)
+take_lock(descriptor, "flock")
+print("ready")
+input()
+print(subprocess.run(["mkdir", sys.argv[1] + "/late"]).returncode)
+os.closerange(descriptor, descriptor + 1)
+os.mkdir(sys.argv[1] + "/recovered")
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_holder_is_fenced_after_restarts_of_its_mount(start_cluster, mount_point, is_killed):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    with start_python(RESTART_SCRIPT, mount_point) as holder:
+        assert holder.stdout.readline() == "ready\n"
+        for _ in range(2):
+            if is_killed:
+                kill_mount(mount_process)
+                run_program("fusermount3", "-u", "-z", mount_point)
+            else:
+                mount_process.terminate()
+                mount_process.wait()
+            mount_process = mount_in_foreground(cluster, mount_point)
+        with open_descriptor(mount_point / "lock", os.O_RDWR):
+            (mount_point / "other-process").mkdir()
+            assert holder.communicate("\n")[0] == "1\n"
+    assert sorted(os.listdir(mount_point)) == ["lock", "other-process", "recovered"]
+
+
+@mark_known_issue("a restarted mount cannot see the descriptors of a process outside its PID namespace")
+@requires_root
+def test_restart_fences_a_holder_outside_the_pid_namespace(start_cluster, tmp_path):
+    cluster, mount_point = start_cluster(storage_count=1), tmp_path / "mount"
+    with contextlib.ExitStack() as stack:
+        with mount_in_pid_namespace(cluster, mount_point):
+            holder = stack.enter_context(start_python(RESTART_SCRIPT, mount_point))
+            assert holder.stdout.readline() == "ready\n"
+        mount_point.rmdir()
+        with mount_in_pid_namespace(cluster, mount_point):
+            check_outcome(holder.communicate("\n")[0], "1\n")

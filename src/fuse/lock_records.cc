@@ -1,0 +1,77 @@
+#include "fuse/lock_records.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "fuse/system_call.h"
+#include "runtime/runtime.h"
+
+namespace ridge {
+namespace {
+
+constexpr std::string_view kRecordDirectory = "/dev/shm";
+
+template <typename Value>
+bool has_inode(const std::set<std::pair<InodeId, Value>>& entries, InodeId inode_id) {
+  const auto entry = entries.lower_bound({inode_id, {}});
+  return entry != entries.end() && entry->first == inode_id;
+}
+
+// The format is that of proc_pid_mountinfo(5).
+bool has_mount(const std::filesystem::path& process_path, uint64_t mount_id) {
+  std::ifstream file(process_path / "mountinfo");
+  for (std::string line; std::getline(file, line);) {
+    if (std::strtoull(line.c_str(), nullptr, 10) == mount_id) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+LockRecords::LockRecords(const std::string& mount_point)
+    : path_prefix_(
+          fmt::format("{}/ridge-lock-{:x}-", kRecordDirectory, std::hash<std::string>()(mount_point))) {
+  for (const std::filesystem::path& path : list_proc_directory(kRecordDirectory)) {
+    struct stat status{};
+    if (!path.native().starts_with(path_prefix_) || ::lstat(path.c_str(), &status) != 0 ||
+        status.st_uid != ::geteuid())
+      continue;
+    earlier_records_.emplace(InodeId{std::strtoull(path.c_str() + path_prefix_.size(), nullptr, 10)}, path);
+  }
+}
+
+std::string LockRecords::create_record(InodeId inode_id) {
+  // Another user must not be able to take the name first.
+  uint64_t suffix = 0;
+  get_runtime().fill_secure_random({reinterpret_cast<char*>(&suffix), sizeof(suffix)});
+  std::string path = fmt::format("{}{}-{:x}", path_prefix_, to_integer(inode_id), suffix);
+  if (::mknod(path.c_str(), S_IFREG | S_IRUSR, 0) != 0 && !std::exchange(has_warned_, true)) {
+    spdlog::warn("cannot create {}: {}; a restart of this mount will not fence its lock holders", path,
+                 std::generic_category().message(errno));
+  }
+  return path;
+}
+
+std::set<MountedFile> LockRecords::find_lost_locks() const {
+  auto records = earlier_records_;
+  // After a lazy unmount, the earlier mount still runs and can release its locks.
+  std::erase_if(records, [](const auto& record) { return ::access(record.second.c_str(), F_OK) != 0; });
+  std::set<MountedFile> files;
+  for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
+    for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
+      const DescriptorInfo info = read_descriptor_info(info_path.string());
+      if (has_inode(records, info.inode_id) && !has_mount(process_path, info.mount_id))
+        files.emplace(info.inode_id, read_device_id(process_path / "fd" / info_path.filename()));
+    }
+  }
+  for (const auto& [inode_id, path] : records) {
+    if (!has_inode(files, inode_id)) ::unlink(path.c_str());
+  }
+  return files;
+}
+
+}  // namespace ridge

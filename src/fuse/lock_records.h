@@ -1,0 +1,35 @@
+#pragma once
+
+// A process outlives the mount on which it held a lock, and its paths then lead to the next mount. An empty
+// file in /dev/shm for each lock tells that mount which files were locked, also after SIGKILL.
+
+#include <sys/types.h>
+
+#include <set>
+#include <string>
+
+#include "base/ids.h"
+
+namespace ridge {
+
+// A file of one mount. Its device id is not reused while a descriptor is open.
+using MountedFile = std::pair<InodeId, dev_t>;
+
+class LockRecords {
+ public:
+  explicit LockRecords(const std::string& mount_point);
+
+  // Returns the record's path. The caller removes it when the lock is released.
+  std::string create_record(InodeId inode_id);
+  // Returns the files that were locked on an earlier mount, and that a process still has open on a detached
+  // mount. It removes the other records of earlier mounts. It blocks.
+  std::set<MountedFile> find_lost_locks() const;
+  bool has_earlier_records() const { return !earlier_records_.empty(); }
+
+ private:
+  std::string path_prefix_;
+  std::set<std::pair<InodeId, std::string>> earlier_records_;
+  bool has_warned_ = false;
+};
+
+}  // namespace ridge
