@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 131072;
 constexpr size_t kMaxUserKeyHolderCount = kMaxLeaseCount / 8;
+// Each key gets this many holders, however many the other keys have.
+constexpr size_t kMinKeyHolderCount = 64;
 constexpr size_t kMaxClosedKeyCount = 4096;
 // A recalled key is not granted again for this many validity periods, so a busy file costs few recalls.
 constexpr int kGrantBackoffPeriodCount = 5;
@@ -63,10 +65,23 @@ std::shared_ptr<LeaseTable::Holder> LeaseTable::get_or_add_holder(HolderKey key,
     // Changes must still wait for the content leases of the removed holder.
     if (entry->second->is_stored) return nullptr;
   }
-  if (closed_keys_.contains(key) || holders_.size() >= kMaxLeaseCount) return nullptr;
-  if (is_user_key && holder_counts_[key.second] >= kMaxUserKeyHolderCount) return nullptr;
-  holder_counts_[key.second] += size_t{!holders_.contains(key)};
+  if (closed_keys_.contains(key)) return nullptr;
+  const size_t key_holder_count = holder_counts_[key.second];
+  const size_t role_holder_count = is_user_key ? user_holder_count_ : holders_.size() - user_holder_count_;
+  const bool is_at_limit =
+      role_holder_count >= kMaxLeaseCount || (is_user_key && key_holder_count >= kMaxUserKeyHolderCount);
+  if (is_at_limit && key_holder_count >= kMinKeyHolderCount) return nullptr;
+  return add_holder(key, is_user_key);
+}
+
+std::shared_ptr<LeaseTable::Holder> LeaseTable::add_holder(HolderKey key, bool is_user_key) {
+  if (const auto removed = holders_.find(key); removed != holders_.end())
+    user_holder_count_ -= size_t{removed->second->is_user_key};
+  else
+    ++holder_counts_[key.second];
+  user_holder_count_ += size_t{is_user_key};
   const auto holder = std::make_shared<Holder>(generate_secret_id(), key.first);
+  holder->is_user_key = is_user_key;
   return holders_[key] = holders_by_id_[holder->id] = holder;
 }
 
@@ -346,9 +361,11 @@ void LeaseTable::expire_leases() {
     // An earlier removal would look like a failover to the client, which would then renew its leases.
     if (now - kLeaseLifetimePeriodCount * get_wait_period() >= std::max(holder.valid_until, stored_until))
       remove_holder(holder);
+    if (holder.id != 0) return false;
     const uint64_t key_id = entry.first.second;
-    if (holder.id == 0 && --holder_counts_[key_id] == 0) holder_counts_.erase(key_id);
-    return holder.id == 0;
+    if (--holder_counts_[key_id] == 0) holder_counts_.erase(key_id);
+    user_holder_count_ -= size_t{holder.is_user_key};
+    return true;
   });
 }
 

@@ -105,6 +105,7 @@ class LeaseTable {
     uint64_t acknowledged_sequence = 0;
     std::deque<LeaseKey> recalled_keys;  // Not acknowledged yet.
     Condition changed;
+    bool is_user_key = false;
 
     bool has_content_leases = false;
     bool is_stored = false;
@@ -146,7 +147,8 @@ class LeaseTable {
 
   Duration get_wait_period() const;
   // Returns null if the session is closed or the table is full.
-  std::shared_ptr<Holder> get_or_add_holder(HolderKey key, bool is_user_key = false);
+  std::shared_ptr<Holder> get_or_add_holder(HolderKey key, bool is_user_key);
+  std::shared_ptr<Holder> add_holder(HolderKey key, bool is_user_key);
   LeaseGrant make_grant(const Holder& holder) const;
   void extend_validity(Transaction& transaction, Holder& holder);
   void send_recall(Holder& holder, LeaseKey key);
@@ -174,6 +176,8 @@ class LeaseTable {
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
   absl::flat_hash_map<uint64_t, size_t> holder_counts_;  // Of `holders_`, by key id.
+  // Those of user keys. They have a limit of their own, so that they cannot displace the other roles.
+  size_t user_holder_count_ = 0;
   // A cancelled request may run after its session was closed, and nobody would answer the recall of its
   // lease.
   absl::flat_hash_set<HolderKey> closed_keys_;

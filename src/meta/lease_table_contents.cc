@@ -11,6 +11,7 @@ namespace {
 
 struct ContentHolderRecord {
   Duration wait_period{};
+  bool is_user_key = false;
 };
 
 std::string make_holder_key(std::pair<SessionId, uint64_t> key) {
@@ -45,9 +46,10 @@ void LeaseTable::load_content_holders(Transaction& transaction) {
     if (value.empty()) return obsolete_keys.push_back(make_key(prefix, suffix));
     const auto session_id = take_key_component<SessionId>(suffix);
     const HolderKey key{session_id, take_key_component<uint64_t>(suffix)};
-    const std::shared_ptr<Holder> holder = get_or_add_holder(key);
+    const auto record = decode_record<ContentHolderRecord>(value);
+    const std::shared_ptr<Holder> holder = add_holder(key, record.is_user_key);
     holder->has_content_leases = holder->is_stored = true;
-    holder->contents_valid_until = get_time() + decode_record<ContentHolderRecord>(value).wait_period;
+    holder->contents_valid_until = get_time() + record.wait_period;
     // A client that gets a new holder id acts as if kAllFiles had been recalled.
     holder->unfinished_recalls = {{kAllFiles}};
     if (!RIDGE_IS_BUG_PLANTED("content-leases-lost-in-failover"))
@@ -63,7 +65,7 @@ void LeaseTable::extend_content_validity(Transaction& transaction, HolderKey key
     // The reply then waits until the record is durable.
     transaction.get(make_holder_key(key));
   } else {
-    transaction.put(make_holder_key(key), encode(ContentHolderRecord{wait_period}));
+    transaction.put(make_holder_key(key), encode(ContentHolderRecord{wait_period, holder.is_user_key}));
     if (holders_.size() == 1) record_written_.notify_all();
   }
   holder.contents_valid_until = get_time() + wait_period;

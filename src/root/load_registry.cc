@@ -22,13 +22,17 @@ void LoadRegistry::advance_period() {
   period_start_time_ += period_count * kPeriod;
   previous_period_start_time_ = period_start_time_ - kPeriod;
   created_row_counts_.clear();
-  for (auto& table : tables_) {
+  user_row_counts_ = {};
+  for (size_t index = 0; index < tables_.size(); ++index) {
+    auto& table = tables_[index];
     absl::erase_if(table,
                    [](const auto& entry) { return get_time() > entry.second.report_time + kRowLifetime; });
     for (auto& [name, row] : table) {
       row.previous_period = period_count == 1 ? row.current_period : Load();
       row.current_period = {};
-      if (row.creator_id) ++created_row_counts_[*row.creator_id];
+      if (!row.creator_id) continue;
+      ++created_row_counts_[*row.creator_id];
+      ++user_row_counts_[index];
     }
   }
 }
@@ -37,12 +41,18 @@ void LoadRegistry::add_load(const Identity& caller, LoadDimension dimension, std
                             const Load& load) {
   auto& table = tables_[to_integer(dimension)];
   std::string key(name.substr(0, kMaxLoadNameLength));
-  if (table.size() >= kMaxRowCount - 1 && !table.contains(key)) key.clear();
-  if (caller.role == Role::kUser && !table.contains(key)) {
-    if (created_row_counts_[caller.user_id]++ < kMaxUserRowCount)
+  size_t& user_row_count = user_row_counts_[to_integer(dimension)];
+  if (caller.role != Role::kUser) {
+    if (table.size() - user_row_count >= kMaxRowCount - 1 && !table.contains(key)) key.clear();
+  } else if (!table.contains(key)) {
+    size_t& created_count = created_row_counts_[caller.user_id];
+    if (created_count < (user_row_count < kMaxRowCount ? kMaxUserRowCount : kMinUserRowCount)) {
       table[key].creator_id = caller.user_id;
-    else
+      ++created_count;
+      ++user_row_count;
+    } else {
       key.clear();
+    }
   }
   Row& row = table[key];
   row.total += load;

@@ -42,5 +42,22 @@ SIMULATION_TEST(LoadRegistry, AUserKeyLeavesRowsForOthers) {
       std::ranges::count(reply.tables.at(to_integer(LoadDimension::kJob)).rows, "other", &LoadRow::name), 1);
 }
 
+SIMULATION_TEST(LoadRegistry, ManyUserKeysLeaveRowsForOthers) {
+  LoadRegistry registry;
+  const auto report_job = [&](const Identity& caller, const std::string& job_id) {
+    return registry.add_report(caller, {"host", {{{0, job_id}, {.request_count = 1}}}});
+  };
+  for (uint32_t index = 0; index < 3 * LoadRegistry::kMaxRowCount; ++index)
+    CO_ASSERT_OK(co_await report_job({.role = Role::kUser, .user_id = index % 20}, std::to_string(index)));
+  CO_ASSERT_OK(co_await report_job({.role = Role::kUser, .user_id = 99}, "user"));
+  CO_ASSERT_OK(co_await report_job({.role = Role::kMount}, "mount"));
+  CO_ASSERT_ASSIGN(const GetLoadRequest::Reply reply,
+                   co_await registry.get_load({.role = Role::kAdmin}, {UINT32_MAX}));
+  const std::vector<LoadRow>& rows = reply.tables.at(to_integer(LoadDimension::kJob)).rows;
+  EXPECT_EQ(std::ranges::count(rows, "user", &LoadRow::name), 1);
+  EXPECT_EQ(std::ranges::count(rows, "mount", &LoadRow::name), 1);
+  EXPECT_LE(rows.size(), LoadRegistry::kMaxRowCount + 3);
+}
+
 }  // namespace
 }  // namespace ridge

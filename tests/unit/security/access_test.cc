@@ -109,7 +109,7 @@ SIMULATION_TEST_F(UserKey, CannotFillTheTableOfLeaseHolders) {
       co_await owner->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
 }
 
-SIMULATION_TEST_F(UserKey, DISABLED_SeveralKeysCannotFillTheTableOfLeaseHolders) {
+SIMULATION_TEST_F(UserKey, SeveralKeysCannotFillTheTableOfLeaseHolders) {
   CO_ASSERT_OK(co_await start());
   uint64_t session_count = 0;
   for (uint32_t user_id = 2000; user_id < 2008; ++user_id) {
@@ -126,6 +126,10 @@ SIMULATION_TEST_F(UserKey, DISABLED_SeveralKeysCannotFillTheTableOfLeaseHolders)
       kShard, RenewLeasesRequest{SessionId{++session_count}});
   EXPECT_FALSE(grant.has_error_code(ErrorCode::kRefused)) << "a key without leases was refused";
   EXPECT_OK(grant);
+  // Many hosts can share a mount key.
+  for (int index = 0; index < 100; ++index)
+    CO_ASSERT_OK(
+        co_await admin->get_connection().call_shard(kShard, RenewLeasesRequest{SessionId{++session_count}}));
 }
 
 SIMULATION_TEST_F(UserKey, StoresBlobsOnlyUnderItsOwnGrants) {
