@@ -6,8 +6,8 @@
 
 **Cause:** Byte counts wrapped at 2^64. A split was charged with the file's size, not the mirror's. The mark of a failed save extended a file without a check. A removed directory was in no tree.
 
-**Fix:** Counters have 128 bits, and comparisons saturate. A split is charged with its mirror. A mark whose extension cannot be reserved within 5 s adds one lost byte instead. Unlinked files keep the counter of their directory, which follows its innermost remaining tree. A counter that had wrapped before the upgrade stays too low until those files are removed (`test_overflowed_usage_is_recomputed`).
+**Fix:** Counters have 128 bits, and comparisons saturate. A split is charged with its mirror. A mark whose extension cannot be reserved within 5 s adds one lost byte instead. Unlinked files keep the counter of their directory, which follows its innermost remaining tree. A counter that had wrapped before the upgrade is counted anew (`test_overflowed_usage_is_recomputed`): each shard sums its sizes once, and only one with 2^63 bytes or more erases its counters. Recounting every shard would have made all writes under a quota wait.
 
 **Tests:** `tests/integration/mount/test_mount_quota_limits.py`.
 
-**Cost:** Two stored fields in each counter. Speed was not measured.
+**Cost:** Two stored fields in each counter. After the upgrade, `quota get` and moves into a tree wait for one scan of the inodes. Speed was not measured.

@@ -1,4 +1,4 @@
-# Many directory moves into a quota tree time out (open)
+# Many directory moves into a quota tree timed out
 
 **Found by:** A model that did not write the code.
 
@@ -6,9 +6,12 @@
 
 **Cause:** Each move scans every directory twice under the directory move lock: to measure the moved tree, and to resolve all trees again.
 
-**State:** With the queue at that lock, an unrelated move waited 0.4 s in one run, instead of 27 to 59 s. The scans remain, and no fix was tried.
+**Fix:** The move lists its own directories under the lock, and sends the list to all shards. They measure and resolve only those, and the directories that have got a counter since
+before the listing. A shard that missed a step, as in a failover, scans as before.
 
-**Rejected by reasoning:** walking only the moved tree. A directory that is moved within the same quota during the walk would be missed, and
-so would removed directories with open files. Both would keep their old trees, which turns a stall into wrong usage.
+**Why a plain walk is wrong:** It misses a directory that is created after it, one that is renamed between two partitions during it, and a removed one with open files below a moved quota.
+The shards record the first. The other two cases scan, and so do large trees ([limits](../docs/quotas.md#speed-and-availability)).
 
-**Tests:** `test_many_directories_move_into_a_tree_of_a_large_store`, expected to fail.
+**Tests:** `test_many_directories_move_into_a_tree_of_a_large_store`, `test_tree_that_changes_during_its_moves_keeps_its_usage`, and the planted bug `move-omits-subdirectories`.
+
+**Cost:** Two requests to each shard, also for a move out of a tree. While a shard has no leader, such a move holds the lock for 2 s.

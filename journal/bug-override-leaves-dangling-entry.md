@@ -11,5 +11,7 @@ Found by a model that did not write the code.
 - **Test.** `TwoShardIncarnations.EntryOfADiscardedDirectoryIsRemovable`.
 - **Mounts.** The kernel removes only a name that it can look up. Its repeated lookup now gets placeholder attributes, so `rmdir` and `unlink` work, and `stat` still fails
   (`test_name_of_a_discarded_directory_is_removable`).
-- **Limit.** Files that were renamed into a discarded directory keep their space;
-  `ridge fsck` reports them (`known_issue_file_in_discarded_directory`).
+- **The reverse case.** What had been renamed into a discarded directory had no path, and kept its space. A directory among these also stalled every change of a quota,
+  because its missing parent was taken for a concurrent move. `ridge fsck` now moves such inodes to `/lost+found`, in a transaction that locks the old name
+  (`TwoShardIncarnations.FsckRelinksWhatWasMovedIntoADiscardedDirectory`).
+- **Rejected.** Deleting them automatically, as the earlier test expected. One discarded rename would then destroy a whole tree of intact files.

@@ -99,12 +99,44 @@ Task<> check_target(ClusterConnection& connection, TargetId target_id, CheckRepo
                                              leaked_count.error().message)});
 }
 
+// Returns the new path. Only root may search its directory, because the permissions of the old path are lost.
+Task<Result<std::string>> move_to_lost_and_found(NamespaceClient& client, const LostLink& lost) {
+  const std::string directory_name = "lost+found";
+  const Result<InodeReply> creation = co_await client.make_directory({}, kRootInode, directory_name, 0700);
+  if (!creation.has_error_code(ErrorCode::kAlreadyExists)) RIDGE_CO_TRY(creation);
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.lookup({}, kRootInode, directory_name));
+  const Attributes& directory = reply.attributes;
+  if (directory.type != FileType::kDirectory || directory.user_id != 0 || (directory.mode & 077) != 0)
+    co_return make_error(ErrorCode::kRefused, "/{} is not a directory of root with mode 0700",
+                         directory_name);
+  // An inode can have several lost links.
+  for (uint32_t index = 0;; ++index) {
+    const std::string name =
+        index == 0 ? fmt::format("{}", lost.inode_id) : fmt::format("{}.{}", lost.inode_id, index);
+    const Result<EmptyReply> result = co_await client.relink_inode(lost, {directory.inode_id, name});
+    if (result) co_return fmt::format("/{}/{}", directory_name, name);
+    if (!result.has_error_code(ErrorCode::kAlreadyExists)) co_return result.error();
+  }
+}
+
+// Adds the outcome to the violation of each lost link.
+Task<> relink_inodes(NamespaceClient& client, CheckNamespaceReply& names) {
+  absl::btree_map<std::string, std::string> outcomes;
+  for (const LostLink& lost : names.lost_links) {
+    const Result<std::string> path = co_await move_to_lost_and_found(client, lost);
+    outcomes[lost.violation] =
+        path ? "; it is now " + *path : "; it cannot get a new name: " + path.error().message;
+  }
+  for (std::string& violation : names.violations) violation += outcomes[violation];
+}
+
 }  // namespace
 
 Task<Result<CheckReport>> check_cluster(NamespaceClient& client, ClusterConnection& connection,
                                         bool should_read_blobs) {
   CheckReport report;
   RIDGE_CO_ASSIGN(CheckNamespaceReply names, co_await client.check_namespace());
+  co_await relink_inodes(client, names);
   const size_t name_violation_count = names.violations.size();
   add_violations(report, name_violation_count, std::move(names.violations));
 

@@ -298,11 +298,31 @@ struct TestLockRequest {
   bool should_wait = false;
 };
 
+// A name that an inode records and its directory does not, as after an override of the directory's shard.
+struct LostLink {
+  InodeId inode_id{};
+  Link link;
+  std::string violation;  // Its line in CheckNamespaceReply::violations.
+};
+
+// To the inode's shard. Replaces the lost link with `new_link`.
+// Errors: kNotFound if the link is not lost; kAlreadyExists.
+struct RelinkInodeRequest {
+  static constexpr MethodId kMethod = 431;
+  static constexpr Role kMinimumRole = Role::kAdmin;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  LostLink lost_link;
+  Link new_link;
+};
+
 struct CheckNamespaceReply {
   uint64_t inode_count = 0;
   uint64_t entry_count = 0;
   std::vector<std::string> violations;
   std::string next_cursor;  // Empty after the last page.
+  std::vector<LostLink> lost_links;
 };
 
 // Checks one page of a shard's inodes and entries against each other and against the other shards. A

@@ -48,6 +48,7 @@ struct QuotaTable {
   // The version of the last change after which some directory was in other trees with a quota than before.
   uint64_t tree_version = 0;
   std::vector<Quota> quotas;  // Sorted by tree_id.
+  uint64_t move_id = 0;       // If `version` is that of an announced directory move.
 };
 
 // To kQuotaShard. It replies once every shard enforces the change. A limit that is not set stays as it is.
@@ -154,6 +155,45 @@ struct GetReservationRequest {
   uint64_t table_version = 0;
   InodeId tree_id{};
   bool should_release = false;  // The shard first gives up what it has reserved but not used.
+};
+
+// The next three requests announce a move of a directory between trees. A shard that has got all of them
+// resolves only the moved directories at the table with their `move_id`. Any other shard resolves all.
+
+// The shard starts to record the directories that get a counter, because the listing may miss those.
+struct BeginTreeMoveRequest {
+  static constexpr MethodId kMethod = 478;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    uint64_t token = 0;  // Identifies the recording, which a failover or a later request ends.
+  };
+};
+
+// Reads the shard's partition of a directory at one instant. Fails with kTooLarge if that would take long.
+struct ListSubdirectoriesRequest {
+  static constexpr MethodId kMethod = 479;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    std::vector<InodeId> directory_ids;
+    uint32_t partition_count = 0;
+    WallTime change_time;
+
+    bool operator==(const Reply&) const = default;
+  };
+
+  InodeId directory_id{};
+};
+
+// Returns the shard's part of the usage of the moved directories.
+struct MeasureTreeMoveRequest {
+  static constexpr MethodId kMethod = 480;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = Usage;
+
+  uint64_t table_version = 0;
+  uint64_t move_id = 0;          // Random, and not zero.
+  std::vector<uint64_t> tokens;  // Of all shards.
+  std::vector<InodeId> directory_ids;
 };
 
 }  // namespace ridge

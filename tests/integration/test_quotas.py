@@ -143,3 +143,30 @@ def test_find_selects_files_to_purge(shared_cluster: Cluster, shared_mounts: tup
     paths = shared_cluster.run("find", directory, "--older-than", "30d", "-0").stdout
     shared_cluster.run("rm", "-0", "--files-from", "-", stdin=paths)
     assert os.listdir(directory) == ["new.nc"]
+
+
+def test_tree_that_changes_during_its_moves_keeps_its_usage(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=2)
+    mover, writer = cluster.mount(), cluster.mount()
+    for name in ("left", "right"):
+        (mover / name).mkdir()
+        cluster.run("quota", "set", f"ridge:/{name}")
+    (mover / "left/moved/inner").mkdir(parents=True)
+    descriptor = os.open(writer / "left/moved/inner", os.O_DIRECTORY)
+
+    def add_directory(index: int) -> None:
+        os.mkdir(f"new-{index}", dir_fd=descriptor)
+        os.symlink("target", f"new-{index}/link", dir_fd=descriptor)
+        os.rename(f"new-{index}", str(index), src_dir_fd=descriptor, dst_dir_fd=descriptor)
+
+    source, destination = "left", "right"
+    with ThreadPoolExecutor(2) as pool:
+        for count in range(8, 328, 8):
+            results = pool.map(add_directory, range(count - 8, count))
+            (mover / source / "moved").rename(mover / destination / "moved")
+            list(results)
+            assert get_usage(cluster, f"/{source}")[1] == 0
+            assert get_usage(cluster, f"/{destination}")[1] == 2 + 2 * count
+            source, destination = destination, source
+    os.close(descriptor)
+    cluster.run("fsck")

@@ -386,9 +386,15 @@ Task<Status> NamespaceClient::check_shard(ShardId shard_id, CheckNamespaceReply&
     totals.inode_count += page.inode_count;
     totals.entry_count += page.entry_count;
     totals.violations.insert(totals.violations.end(), page.violations.begin(), page.violations.end());
+    totals.lost_links.insert(totals.lost_links.end(), page.lost_links.begin(), page.lost_links.end());
     request.cursor = std::move(page.next_cursor);
   } while (!request.cursor.empty());
   co_return {};
+}
+
+Task<Result<EmptyReply>> NamespaceClient::relink_inode(const LostLink& lost_link, Link new_link) {
+  return caller_.call_mutation(get_shard_id(lost_link.inode_id),
+                               RelinkInodeRequest{{}, lost_link, std::move(new_link)});
 }
 
 Task<Result<CheckNamespaceReply>> NamespaceClient::check_namespace() {

@@ -97,6 +97,7 @@ class NamespaceClient {
 
   // Returns the totals and violations of all shards. Needs Role::kAdmin.
   Task<Result<CheckNamespaceReply>> check_namespace();
+  Task<Result<EmptyReply>> relink_inode(const LostLink& lost_link, Link new_link);
 
  private:
   struct ReservedIds {

@@ -192,7 +192,8 @@ Status check_changes(Namespace& services, RequestContext& context, const ShardCh
 
 void apply_changes(Namespace& services, RequestContext& context, const ShardChanges& changes) {
   visit_changes(changes, [&](const auto& change) { apply_change(services, context, change); });
-  if (changes.changes_quota_trees) services.quotas.record_directory_move(context.transaction);
+  if (changes.changes_quota_trees)
+    services.quotas.record_directory_move(context.transaction, changes.quota_move_id);
 }
 
 void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked) {

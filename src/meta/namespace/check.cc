@@ -173,6 +173,8 @@ class PageChecker {
     add_violation("the name {} in directory inode {} is recorded only by {} {}", quote_name(pair.link.name),
                   pair.link.directory_id, *first_has_entry ? "the directory, not by inode" : "inode",
                   pair.entry.inode_id);
+    if (!*first_has_entry && get_shard_id(pair.entry.inode_id) == services_.shard.get_id())
+      reply_.lost_links.push_back({pair.entry.inode_id, pair.link, reply_.violations.back()});
     co_return {};
   }
 

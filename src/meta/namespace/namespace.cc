@@ -73,6 +73,7 @@ void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_list_xattrs);
   add_operation(service, *this, handle_set_xattr);
   add_operation(service, *this, handle_check_namespace);
+  add_operation(service, *this, handle_relink_inode);
   add_operation(service, *this, handle_inspect_entry);
   quotas.add_handlers(service);
   service.add_handler(&file_locks, &FileLocks::handle_set_lock);

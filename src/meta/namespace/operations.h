@@ -32,9 +32,14 @@ Task<Result<EmptyReply>> handle_set_xattr(Namespace& services, const Identity& i
                                           SetXattrRequest request);
 Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& services, const Identity& identity,
                                                          CheckNamespaceRequest request);
+Task<Result<EmptyReply>> handle_relink_inode(Namespace& services, const Identity& identity,
+                                             RelinkInodeRequest request);
 
 // Loads an inode of this shard once no cross-shard transaction is about to change it.
 Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeId inode_id);
+
+// The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
+Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id);
 
 // The checks of opening an existing inode. It may activate the session, and changes nothing else.
 Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open);

@@ -81,6 +81,7 @@ struct ShardChanges {
   std::vector<DirectoryUpdate> directory_updates;
   bool locks_directory_moves = false;  // The cluster-wide lock, on the root directory's shard.
   bool changes_quota_trees = false;    // On kQuotaShard: a directory enters or leaves a tree with a quota.
+  uint64_t quota_move_id = 0;          // For QuotaTable::move_id.
 };
 
 struct TransactionId {

@@ -9,26 +9,6 @@ namespace {
 
 constexpr Duration kQuotaPublicationTimeout = 5s;
 
-// The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
-Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id) {
-  absl::flat_hash_set<InodeId> visited_ids;
-  for (InodeId ancestor_id = new_parent_id; ancestor_id != kRootInode;) {
-    if (ancestor_id == moved_id) {
-      co_return make_error(ErrorCode::kInvalidArgument, "a directory cannot be moved into itself");
-    }
-    if (!visited_ids.insert(ancestor_id).second) {
-      co_return make_error(ErrorCode::kCorrupt, "directory inode {} is its own ancestor; run 'ridge fsck'",
-                           ancestor_id);
-    }
-    const Result<Attributes> ancestor = co_await inspect_inode(services, plan, ancestor_id);
-    if (ancestor.has_error_code(ErrorCode::kStaleHandle))
-      co_return Error{ErrorCode::kConflict, ancestor.error().message};
-    RIDGE_CO_TRY(ancestor);
-    ancestor_id = ancestor->parent_id;
-  }
-  co_return {};
-}
-
 Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& request,
                          bool& changes_quota_trees) {
   const Link source_link{request.directory_id, request.name};
@@ -53,10 +33,12 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
                                           : make_is_directory_error(destination_link.name);
   }
   if (moves_directory) {
-    RIDGE_CO_ASSIGN(changes_quota_trees,
+    RIDGE_CO_ASSIGN(const uint64_t move_id,
                     co_await services.quotas.check_directory_move(source.entry.inode_id, request.directory_id,
                                                                   request.new_directory_id));
-    if (changes_quota_trees) plan.changes[kQuotaShard].changes_quota_trees = true;
+    changes_quota_trees = move_id != 0;
+    if (changes_quota_trees)
+      plan.changes[kQuotaShard] = {.changes_quota_trees = true, .quota_move_id = move_id};
   }
   plan_entry_change(services, plan, source_link, source, {});
   plan_entry_change(services, plan, destination_link, destination, source.entry);
@@ -66,6 +48,25 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
 }
 
 }  // namespace
+
+Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id) {
+  absl::flat_hash_set<InodeId> visited_ids;
+  for (InodeId ancestor_id = new_parent_id; ancestor_id != kRootInode;) {
+    if (ancestor_id == moved_id) {
+      co_return make_error(ErrorCode::kInvalidArgument, "a directory cannot be moved into itself");
+    }
+    if (!visited_ids.insert(ancestor_id).second) {
+      co_return make_error(ErrorCode::kCorrupt, "directory inode {} is its own ancestor; run 'ridge fsck'",
+                           ancestor_id);
+    }
+    const Result<Attributes> ancestor = co_await inspect_inode(services, plan, ancestor_id);
+    if (ancestor.has_error_code(ErrorCode::kStaleHandle))
+      co_return Error{ErrorCode::kConflict, ancestor.error().message};
+    RIDGE_CO_TRY(ancestor);
+    ancestor_id = ancestor->parent_id;
+  }
+  co_return {};
+}
 
 Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request) {
   bool changes_quota_trees = false;

@@ -108,13 +108,16 @@ Task<> QuotaEnforcer::reserve_for_check(absl::FunctionRef<Status(Transaction&)> 
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
                                                                           GetReservationRequest request) {
   RIDGE_CO_TRY(co_await tracker_.refresh_table(request.table_version));
+  UsageLedger& ledger = shard_.get_inodes().get_ledger();
+  const bool is_counting =
+      ledger.get_header(*BackgroundTransaction(shard_.get_leadership())).counted_end_id != kEndInodeId;
+  if (is_counting) RIDGE_CO_TRY(co_await tracker_.wait_until_exact());
   if (request.should_release)
     co_await with_timeout(kMaxPreparedChangeWait, tracker_.wait_for_prepared_changes());
   Transaction& transaction = shard_.get_leadership().begin_transaction();
   // A scan, unlike the cache, makes the reply wait for the commit of the counter.
   const uint64_t id = to_integer(request.tree_id);
-  const Usage usage =
-      shard_.get_inodes().get_ledger().scan_counters(transaction, {CounterKind::kTree, id}, 1)[id].usage;
+  const Usage usage = ledger.scan_counters(transaction, {CounterKind::kTree, id}, 1)[id].usage;
   Reservation& reservation = reservations_[request.tree_id];
   if (request.should_release)
     reservation.granted =

@@ -6,6 +6,12 @@
 #include "meta/records.h"
 
 namespace ridge {
+namespace {
+
+// A move out of a tree needs no other shard, so it must not wait long for one that has no leader.
+constexpr Duration kMoveAnnouncementTimeout = 2s;
+
+}  // namespace
 
 QuotaService::QuotaService(Shard& shard) : shard_(shard) {
   if (shard_.get_id() == kQuotaShard) tasks_.spawn(publish_changes());
@@ -20,9 +26,12 @@ void QuotaService::add_handlers(RpcService& service) {
   service.add_handler(this, &QuotaService::get_tree_usage);
   service.add_handler(&shard_.get_quotas(), &QuotaEnforcer::get_reservation);
   service.add_handler(&checker_, &UsageChecker::handle_check);
+  move_announcer_.add_handlers(service);
 }
 
-void QuotaService::commit_table(Transaction& transaction, QuotaTable table, bool changes_trees) {
+void QuotaService::commit_table(Transaction& transaction, QuotaTable table, bool changes_trees,
+                                uint64_t move_id) {
+  table.move_id = move_id;
   ++table.version;
   if (changes_trees) table.tree_version = table.version;
   tracker_.put_table(transaction, std::move(table));
@@ -171,26 +180,34 @@ Task<Result<GetTreeUsageRequest::Reply>> QuotaService::get_tree_usage(const Iden
   co_return reply;
 }
 
-Task<Result<bool>> QuotaService::check_directory_move(InodeId directory_id, InodeId old_parent_id,
-                                                      InodeId new_parent_id) {
+Task<Result<uint64_t>> QuotaService::check_directory_move(InodeId directory_id, InodeId old_parent_id,
+                                                          InodeId new_parent_id) {
   RIDGE_CO_TRY(co_await tracker_.refresh_table());
-  if (tracker_.get_table().quotas.empty() || RIDGE_IS_BUG_PLANTED("move-keeps-quota-trees")) co_return false;
+  if (tracker_.get_table().quotas.empty() || RIDGE_IS_BUG_PLANTED("move-keeps-quota-trees")) co_return 0;
   RIDGE_CO_ASSIGN(const TreeList old_tree_ids, co_await tracker_.list_trees(old_parent_id));
   RIDGE_CO_ASSIGN(const TreeList new_tree_ids, co_await tracker_.list_trees(new_parent_id));
-  std::vector<InodeId> tree_ids{directory_id};
+  if (old_tree_ids == new_tree_ids) co_return 0;
+  const uint64_t move_id = get_runtime().get_random()() | 1;
+  std::optional<Result<Usage>> usage =
+      co_await with_timeout(kMoveAnnouncementTimeout, move_announcer_.announce_move(directory_id, move_id));
+  std::vector<InodeId> tree_ids;
   std::ranges::copy_if(new_tree_ids, std::back_inserter(tree_ids),
                        [&](InodeId tree_id) { return std::ranges::count(old_tree_ids, tree_id) == 0; });
-  if (tree_ids.size() == 1) co_return old_tree_ids != new_tree_ids;
+  if (tree_ids.empty()) co_return move_id;
+  if (!usage || !*usage) {
+    RIDGE_CO_ASSIGN(const std::vector<Usage> usages, co_await tracker_.collect_usage({directory_id}));
+    usage = usages.front();
+  }
   RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
-  for (const TreeReport& tree : std::span(reports).subspan(1))
+  for (const TreeReport& tree : reports)
     RIDGE_CO_TRY(check_limit(tree.limit.value_or(Usage()), tree.usage,
-                             reports.front().usage + Usage{.file_count = 1}));
-  co_return true;
+                             (*usage)->get_saturated_counts() + Usage{.file_count = 1}));
+  co_return move_id;
 }
 
-void QuotaService::record_directory_move(Transaction& transaction) {
+void QuotaService::record_directory_move(Transaction& transaction, uint64_t move_id) {
   RIDGE_RECORD_BRANCH("directory moved between quota trees");
-  commit_table(transaction, tracker_.get_table(), true);
+  commit_table(transaction, tracker_.get_table(), true, move_id);
 }
 
 }  // namespace ridge

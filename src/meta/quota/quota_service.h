@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/quota/move_announcer.h"
 #include "meta/quota/quota_enforcer.h"
 #include "meta/quota/usage_checker.h"
 #include "rpc/server.h"
@@ -13,11 +14,12 @@ class QuotaService {
 
   void add_handlers(RpcService& service);
 
-  // The caller holds the lock on directory moves. Returns true if the move changes the directory's trees, and
-  // kQuotaExceeded if it does not fit a new one.
-  Task<Result<bool>> check_directory_move(InodeId directory_id, InodeId old_parent_id, InodeId new_parent_id);
+  // The caller holds the lock on directory moves. Returns an id for the move if that changes the directory's
+  // trees, otherwise zero. Fails with kQuotaExceeded if the directory does not fit a new tree.
+  Task<Result<uint64_t>> check_directory_move(InodeId directory_id, InodeId old_parent_id,
+                                              InodeId new_parent_id);
   // On kQuotaShard, in the transaction that applies such a move.
-  void record_directory_move(Transaction& transaction);
+  void record_directory_move(Transaction& transaction, uint64_t move_id);
   // Returns once every shard follows the present table.
   Task<Status> publish_table();
 
@@ -36,12 +38,13 @@ class QuotaService {
   Result<EmptyReply> apply_quota(Transaction& transaction, const SetQuotaRequest& request,
                                  std::span<const InodeId> removed_tree_ids);
   Task<Result<std::vector<TreeReport>>> describe_trees(std::vector<InodeId> tree_ids);
-  void commit_table(Transaction& transaction, QuotaTable table, bool changes_trees);
+  void commit_table(Transaction& transaction, QuotaTable table, bool changes_trees, uint64_t move_id = 0);
   Task<> publish_changes();
 
   Shard& shard_;
   TreeTracker& tracker_ = shard_.get_quotas().get_tracker();
   UsageChecker checker_{shard_, tracker_};
+  MoveAnnouncer move_announcer_{shard_, tracker_};
   Condition table_changed_;
   TaskGroup tasks_;
 };

@@ -37,7 +37,12 @@ class TreeTracker::AncestorReader {
       const Result<InodeId> parent_id = co_await read_parent_id(directory_id);
       if (parent_id.has_error_code(ErrorCode::kStaleHandle)) {
         if (path.size() == 1) co_return co_await list_former_trees(directory_id);
-        co_return make_moved_error(path.front());
+        // Only an override can take a directory from a subdirectory that stays in it.
+        const Result<InodeId> later_id = co_await read_parent_id(path.end()[-2]);
+        if (!later_id || *later_id != directory_id) co_return make_moved_error(path.front());
+        path.pop_back();
+        directory_id = {};
+        break;
       }
       RIDGE_CO_ASSIGN(directory_id, parent_id);
     }
@@ -114,7 +119,19 @@ const Quota* TreeTracker::find_quota(InodeId tree_id) const {
 void TreeTracker::put_table(Transaction& transaction, QuotaTable table) {
   transaction.put(make_key(KeyPrefix::kQuotaTable), encode(table));
   std::swap(table_, table);
-  if (table_.tree_version != table.tree_version) reset_trees();
+  if (table_.tree_version == table.tree_version) return;
+  reset_trees();
+  std::optional<UsageLedger::AnnouncedMove>& move = ledger_.get_announced_move();
+  if (!move || table_.move_id == 0 || table_.move_id != move->move_id ||
+      table_.version != table.version + 1 ||
+      ledger_.get_header(transaction).resolved_tree_version != table.tree_version)
+    return;
+  RIDGE_RECORD_BRANCH("only the moved directories resolved");
+  for (const InodeId directory_id : move->directory_ids)
+    ledger_.set_unresolved(transaction, directory_id, true);
+  move.reset();
+  ledger_.flush(transaction);
+  ledger_.set_resolved_tree_version(transaction, table_.tree_version);
 }
 
 Task<Status> TreeTracker::refresh_table(uint64_t version) {
@@ -174,11 +191,35 @@ Task<Result<uint64_t>> TreeTracker::resolve_counters(CounterKind kind) {
   co_return moved_count;
 }
 
+// A counter can lack a multiple of 2^64 bytes only while the shard's files have that many.
+Task<> TreeTracker::check_for_overflow() {
+  Leadership& leadership = shard_.get_leadership();
+  UsageLedger::Header header = ledger_.get_header(*BackgroundTransaction(leadership));
+  if (header.is_overflow_excluded) co_return;
+  Usage total;
+  for (InodeId first_id{}; first_id < header.counted_end_id; co_await yield_now()) {
+    const InodeTable::Page page = shard_.get_inodes().scan(*BackgroundTransaction(leadership), first_id,
+                                                           header.counted_end_id, kPageSize);
+    for (const Inode& inode : page.inodes) total += get_charge(inode).usage;
+    first_id = page.end_id;
+  }
+  // The margin covers the sizes that change during the scan.
+  if (total.get_saturated_counts().byte_count > UINT64_MAX / 2) header.counted_end_id = {};
+  header.is_overflow_excluded = true;
+  ledger_.put_header(*BackgroundTransaction(leadership), header);
+}
+
 Task<> TreeTracker::count_old_inodes() {
+  Leadership& leadership = shard_.get_leadership();
+  while (ledger_.get_header(*BackgroundTransaction(leadership)).counted_end_id == InodeId{}) {
+    if (!ledger_.erase_counters(*BackgroundTransaction(leadership), kPageSize)) break;
+    co_await yield_now();
+    co_await leadership.wait_for_capacity();
+  }
   while (true) {
     co_await yield_now();
-    co_await shard_.get_leadership().wait_for_capacity();
-    const BackgroundTransaction transaction(shard_.get_leadership());
+    co_await leadership.wait_for_capacity();
+    const BackgroundTransaction transaction(leadership);
     UsageLedger::Header header = ledger_.get_header(*transaction);
     if (header.counted_end_id == kEndInodeId) co_return;
     const InodeTable::Page page =
@@ -191,6 +232,8 @@ Task<> TreeTracker::count_old_inodes() {
 }
 
 Task<> TreeTracker::update_counters() {
+  co_await yield_now();
+  co_await check_for_overflow();
   co_await count_old_inodes();
   Leadership& leadership = shard_.get_leadership();
   while (true) {
@@ -204,16 +247,17 @@ Task<> TreeTracker::update_counters() {
         ledger_.get_header(*BackgroundTransaction(leadership)).resolved_tree_version == tree_version;
     RIDGE_RECORD_BRANCH(is_current ? "quota trees resolved after a change"
                                    : "all quota trees resolved again");
-    if (co_await resolve_counters(is_current ? CounterKind::kUnresolved : CounterKind::kDirectory))
-      ledger_.put_header(*BackgroundTransaction(leadership), {kEndInodeId, tree_version});
-    else
+    if (!co_await resolve_counters(is_current ? CounterKind::kUnresolved : CounterKind::kDirectory))
       co_await sleep_for(20ms);
+    else if (!is_current)
+      ledger_.set_resolved_tree_version(*BackgroundTransaction(leadership), tree_version);
   }
 }
 
 bool TreeTracker::is_usage_exact(Transaction& transaction) {
   const UsageLedger::Header& header = ledger_.get_header(transaction);
-  return header.counted_end_id == kEndInodeId && header.resolved_tree_version == table_.tree_version &&
+  return header.is_overflow_excluded && header.counted_end_id == kEndInodeId &&
+         header.resolved_tree_version == table_.tree_version &&
          ledger_.scan_counters(transaction, {CounterKind::kUnresolved, 0}, 1).empty();
 }
 

@@ -9,6 +9,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxCachedCounterCount = 32768;
+constexpr size_t kMaxAnnouncedDirectoryCount = 8192;
 
 std::string make_counter_key(CounterKey key) { return make_key(KeyPrefix::kUsage, key.first, key.second); }
 
@@ -48,6 +49,25 @@ void UsageLedger::put_header(Transaction& transaction, const Header& header) {
   transaction.put(make_key(KeyPrefix::kUsage), encode(header));
 }
 
+void UsageLedger::set_resolved_tree_version(Transaction& transaction, uint64_t tree_version) {
+  Header header = get_header(transaction);
+  header.resolved_tree_version = tree_version;
+  put_header(transaction, header);
+}
+
+bool UsageLedger::erase_counters(Transaction& transaction, size_t limit) {
+  using enum CounterKind;
+  bool has_erased = false;
+  for (const CounterKind kind : {kDirectory, kOwner, kTree, kUnresolved}) {
+    for (const auto& [id, counter] : scan_counters(transaction, {kind, 0}, limit)) {
+      transaction.erase(make_counter_key({kind, id}));
+      counters_.erase({kind, id});
+      has_erased = true;
+    }
+  }
+  return has_erased;
+}
+
 UsageLedger::CachedCounter& UsageLedger::load_counter(Transaction& transaction, CounterKey key) {
   if (const auto cached = counters_.find(key); cached != counters_.end()) return cached->second;
   return counters_[key] = {
@@ -81,6 +101,10 @@ void UsageLedger::add_directory_usage(Transaction& transaction, InodeId director
     const TreeList* tree_ids = find_trees(transaction, directory_id);
     counter.tree_ids = tree_ids != nullptr ? *tree_ids : TreeList();
     if (tree_ids == nullptr) set_unresolved(transaction, directory_id, true);
+    if (announced_move_) {
+      announced_move_->directory_ids.insert(directory_id);
+      if (announced_move_->directory_ids.size() > kMaxAnnouncedDirectoryCount) announced_move_.reset();
+    }
   }
   add_usage(transaction, key, change);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "meta/inode.h"
@@ -45,6 +46,8 @@ class UsageLedger {
     // Inodes from this id on are not counted yet, because an earlier format version stored them.
     InodeId counted_end_id{};
     uint64_t resolved_tree_version = 0;  // The QuotaTable::tree_version that all directories follow.
+    // No counter has wrapped around at 2^64 bytes, as those of format version 3 could.
+    bool is_overflow_excluded = false;
   };
 
   // A comparison in progress. It follows the changes of the inodes and counters that it has passed.
@@ -57,8 +60,18 @@ class UsageLedger {
     void add_counter(CounterKey key, const UsageCounter& counter);
   };
 
+  // A directory move that is about to commit: see BeginTreeMoveRequest.
+  struct AnnouncedMove {
+    uint64_t token = 0;
+    uint64_t move_id = 0;                    // Zero until `directory_ids` has the moved directories.
+    absl::btree_set<InodeId> directory_ids;  // Also those that have got a counter since the move began.
+  };
+
   const Header& get_header(Transaction& transaction);
   void put_header(Transaction& transaction, const Header& header);
+  void set_resolved_tree_version(Transaction& transaction, uint64_t tree_version);
+  // Erases up to `limit` counters of each kind. Returns false if there were none.
+  bool erase_counters(Transaction& transaction, size_t limit);
 
   void replace_charge(Transaction& transaction, InodeId inode_id, Charge old_charge,
                       const Charge& new_charge);
@@ -74,11 +87,13 @@ class UsageLedger {
   const TreeList* find_trees(Transaction& transaction, InodeId directory_id);
   // Returns true if the directory has entries, and was taken to be in other trees.
   bool set_trees(Transaction& transaction, InodeId directory_id, const TreeList& tree_ids);
+  void set_unresolved(Transaction& transaction, InodeId directory_id, bool is_unresolved);
   // Forgets the trees of the directories without usage.
   void reset_trees(bool has_quotas);
 
   Condition& get_unresolved_condition() { return unresolved_added_; }
   std::optional<Audit>& get_audit() { return audit_; }
+  std::optional<AnnouncedMove>& get_announced_move() { return announced_move_; }
   void flush(Transaction& transaction);
 
  private:
@@ -90,7 +105,6 @@ class UsageLedger {
   CachedCounter& load_counter(Transaction& transaction, CounterKey key);
   void add_usage(Transaction& transaction, CounterKey key, Usage change);
   void add_directory_usage(Transaction& transaction, InodeId directory_id, Usage change);
-  void set_unresolved(Transaction& transaction, InodeId directory_id, bool is_unresolved);
 
   std::optional<Header> header_;
   absl::node_hash_map<CounterKey, CachedCounter> counters_;
@@ -99,6 +113,7 @@ class UsageLedger {
   absl::node_hash_map<InodeId, TreeList> known_trees_;
   Condition unresolved_added_;
   std::optional<Audit> audit_;
+  std::optional<AnnouncedMove> announced_move_;
 };
 
 }  // namespace ridge

@@ -138,7 +138,6 @@ def test_renaming_an_uncharged_link_needs_no_quota(tree: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="Known issue: each move into a quota tree scans all directories", strict=False)
 def test_many_directories_move_into_a_tree_of_a_large_store(start_cluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=2)
     for index in range(2000):
@@ -149,3 +148,4 @@ def test_many_directories_move_into_a_tree_of_a_large_store(start_cluster, tmp_p
     cluster.run("mkdir", "ridge:/tree")
     cluster.run("quota", "set", "ridge:/tree", "--files", 1000000)
     cluster.run("mv", *(f"ridge:/data-0/{index}" for index in range(2000)), "ridge:/tree")
+    assert cluster.run_json("quota", "get", "ridge:/tree")[0]["file_count"] == 4000

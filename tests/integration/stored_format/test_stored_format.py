@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, parse_json_lines, run_ridge, wait_until
-from known_issues import check_outcome, mark_known_issue
 from stored_files import describe_tree
 
 
@@ -138,9 +137,11 @@ def test_target_whose_version_cannot_be_raised_serves_reads(tmp_path: Path) -> N
         assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
 
 
-@mark_known_issue("an upgrade does not recompute a usage counter that has wrapped around")
 @pytest.mark.parametrize("cluster", ["0.3.0-overflowed-quota"], indirect=True)
 def test_overflowed_usage_is_recomputed(cluster: Cluster) -> None:
     [usage] = cluster.run_json("quota", "set", "ridge:/sparse")
     assert usage["file_count"] == 16
-    check_outcome(usage["used_bytes"], 2**64 - 1)
+    assert usage["used_bytes"] == 2**64 - 1
+    cluster.run("fsck")
+    cluster.run("rm", "-r", "ridge:/sparse")
+    assert all(row["used_bytes"] < 2**40 for row in cluster.run_json("quota", "list", "--owners"))

@@ -57,6 +57,7 @@ ridge_add_planted_bug_test(lease-used-after-expiry "stale read|wrong names" --fa
 ridge_add_planted_bug_test(lost-grant-never-polled "timeout without a fault")
 ridge_add_planted_bug_test(lost-store-counts-as-complete "stale read|wrong names|fsck|no convergence" --fault meta-bit-rot)
 ridge_add_planted_bug_test(move-keeps-quota-trees "wrong usage")
+ridge_add_planted_bug_test(move-omits-subdirectories "wrong usage")
 ridge_add_planted_bug_test(no-checksum-on-read "corrupt read" --fault storage-bit-rot)
 ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file references")
 ridge_add_planted_bug_test(lock-fence-ignores-other-shards "both extended the guarded file" --fault pause)

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "protocol/quota_messages.h"
 #include "unit/namespace/fixture.h"
 
 namespace ridge {
@@ -13,6 +14,12 @@ struct Partitioning : NamespaceFixture {
                        co_await writer.create({.directory_id = directory_id, .name = name}));
       expected_entries[name] = reply.attributes.inode_id;
     }
+  }
+
+  Task<Status> rename_after_delay(InodeId directory_id, std::string& name) {
+    co_await sleep_for(get_random_duration(0ms, 30ms));
+    const Link old_link{directory_id, std::exchange(name, name + 'a')};
+    co_return co_await names->rename(kRoot, old_link, {directory_id, name});
   }
 
   std::map<std::string, InodeId> expected_entries;
@@ -45,6 +52,33 @@ SIMULATION_TEST_F(Partitioning, UserKeyReachesADirectoryThatLeftAPrivateOne) {
   CO_ASSERT_OK(co_await names->rename(kRoot, {private_id, "run"}, {kRootInode, "published"}));
   for (const auto& [name, inode_id] : expected_entries)
     CO_ASSERT_OK(co_await user->names.lookup(kRoot, directory_id, name));
+}
+
+SIMULATION_TEST_F(Partitioning, MoveBetweenQuotaTreesFindsTheSubdirectoriesOfAllPartitions) {
+  CO_ASSERT_OK(co_await start({.partition_entry_count = 20}));
+  const InodeId tree_id = co_await create_directory(kRootInode, "tree");
+  const InodeId moved_id = co_await create_directory(kRootInode, "moved");
+  std::vector<std::string> child_names;
+  while (child_names.size() < 40) {
+    child_names.push_back(std::to_string(child_names.size()));
+    co_await create_file(co_await create_directory(moved_id, child_names.back()), "file");
+  }
+  CO_ASSERT_NE((co_await read_attributes(moved_id)).partition_count, 0);
+  CO_ASSERT_OK(co_await client->caller.call_mutation(kQuotaShard, SetQuotaRequest{.tree_id = tree_id}));
+  Link source{kRootInode, "moved"};
+  Link destination{tree_id, "moved"};
+  for (size_t rename_count = 0; rename_count < child_names.size(); ++rename_count) {
+    std::vector<Task<Status>> renames;
+    renames.push_back(names->rename(kRoot, source, destination));
+    for (std::string& name : std::span(child_names).first(rename_count))
+      renames.push_back(rename_after_delay(moved_id, name));
+    for (const Status& status : co_await when_all(std::move(renames))) CO_ASSERT_OK(status);
+    CO_ASSERT_ASSIGN(
+        const TreeReport report,
+        co_await client->connection->call_shard(get_shard_id(tree_id), GetQuotaRequest{.tree_id = tree_id}));
+    CO_ASSERT_EQ(report.usage.file_count, destination.directory_id == tree_id ? 81 : 0);
+    std::swap(source, destination);
+  }
 }
 
 SIMULATION_TEST_F(Partitioning, SharedDirectoryIsPartitionedUnderLoadAndOneWritersIsNot) {
