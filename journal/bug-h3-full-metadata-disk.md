@@ -11,4 +11,12 @@ Found by a model that did not write the code.
 - **Limit.** A table that was written while space was ample can still need a compaction that is too large, if another program fills the disk at once.
 - **Tests.** `test_full_metadata_disks.py`. All three cases fail on 6b000c6.
 - **Cost.** On a disk with a warning, compaction takes up to a tenth of one thread's time, and half on a full one. Not measured.
-- **Open.** RocksDB writes when it opens a store, so a node that restarts with 0 free bytes retries until space is freed (`test_node_serves_after_a_restart_on_a_full_disk`).
+
+## A restart with 0 free bytes
+
+- **Cause.** RocksDB writes when it opens a store, and the log copied all replayed entries into a new segment. The running node had already released its reserve.
+- **Fix.** Each thread keeps 2 MiB that only a start releases, half at a time. While space is short, the new segment omits the replayed entries.
+- **Failed attempt.** The reserve alone. RocksDB still got ENOSPC until its preallocation was turned off.
+- **Limit.** A replica must store its term to serve. So it still waits if another program takes the released space in several restarts in a row.
+- **Test.** `test_node_serves_after_a_restart_on_a_full_disk`.
+- **Cost.** 2 MiB for each thread. The speed without preallocation was not measured.

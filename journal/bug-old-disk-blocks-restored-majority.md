@@ -13,4 +13,14 @@ Found by a model that did not write the code.
 - **Rejected.** Preferring a restored majority to every other log. An old image of a restored disk and a node that was restored late would then undo acknowledged changes.
 - **Test.** `Incarnations.RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore`.
 - **Cost.** None.
-- **Still open.** A model that tested the fix found that a restore numbers the nodes from 1, and the restart rule then waits for an id that a replaced node's old disk does not have. No fix was tried.
+
+## After a node had been replaced
+
+Found by a model that tested the fix. A restore numbers the nodes from 1, so an old disk has other node ids.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The old disk's own id differed, so it counted as a lost log, and the root group refused it | It reports its position, and counts as an old disk if that is of another backup. It then replaces the node of its name | `Incarnations.RestoredMajorityAdmitsAnOldDiskWithAnotherNodeId` |
+| The restart proof took its voters from the old disk's report | Such a report has the receiver's voters | `Incarnations.RestoredMajorityIgnoresTheVotersOfAnOldDisk` |
+
+Accepting any lost log beside restored disks was rejected: one old image of a restored disk and one lost disk would then lose changes without an override.

@@ -56,7 +56,7 @@ Task<Result<ExitCode>> fetch_status(Json& status, ClusterContext context) {
   co_return ExitCode::kSuccess;
 }
 
-// Returns the configured addresses at which no metadata node answers.
+// Returns the configured addresses at which no metadata node answers, or one whose log disk hangs.
 Task<std::vector<std::string>> list_silent_meta_nodes(const ConnectionOptions& options) {
   RpcClient client(options.key, options.transport);
   std::vector<Task<Result<FindLeaderReply>>> calls;
@@ -66,7 +66,8 @@ Task<std::vector<std::string>> list_silent_meta_nodes(const ConnectionOptions& o
   const std::vector<Result<FindLeaderReply>> replies = co_await when_all(std::move(calls));
   std::vector<std::string> addresses;
   for (size_t index = 0; index < replies.size(); ++index) {
-    if (!replies[index]) addresses.push_back(format_address(options.meta_addresses[index]));
+    if (!replies[index] || replies[index]->is_log_stalled)
+      addresses.push_back(format_address(options.meta_addresses[index]));
   }
   co_return addresses;
 }

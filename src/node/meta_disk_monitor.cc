@@ -12,6 +12,8 @@ constexpr Duration kCheckInterval = 500ms;
 constexpr uint64_t kWorkingBytesPerThread = 256 * kMiB;
 constexpr uint64_t kMaxWarningBytes = 16 * kGiB;
 constexpr uint64_t kMaxReserveBytes = 64 * kMiB;
+constexpr uint64_t kStartReserveBytes = 2 * kMiB;
+constexpr char kStartReserveName[] = "/start-reserve";
 
 uint64_t get_full_threshold(const DiskSpace& space, uint32_t thread_count) {
   return std::min(space.total_bytes / 4, thread_count * kWorkingBytesPerThread);
@@ -25,7 +27,34 @@ MetaDiskState get_disk_state(const DiskSpace& space, uint32_t thread_count) {
                                              : MetaDiskState::kNormal;
 }
 
+Task<Status> write_start_reserve(std::string directory, uint32_t thread_count) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  RIDGE_CO_ASSIGN(const DiskSpace space, co_await file_system.query_space(directory));
+  if (get_disk_state(space, thread_count) == MetaDiskState::kFull)
+    co_return make_error(ErrorCode::kNoSpace, "the disk of {} is full", directory);
+  RIDGE_CO_ASSIGN(const auto file,
+                  co_await file_system.open(directory + kStartReserveName, {.should_create = true}));
+  RIDGE_CO_ASSIGN(const uint64_t size, file->get_size());
+  if (size >= kStartReserveBytes) co_return {};
+  // A copy of the directory could turn zeros into a hole.
+  co_return co_await file->write(size, Bytes::take_string(std::string(kStartReserveBytes - size, '\xff')));
+}
+
 }  // namespace
+
+Task<Status> release_start_reserve(std::string thread_directory) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  RIDGE_CO_ASSIGN(const DiskSpace space, co_await file_system.query_space(thread_directory));
+  if (space.available_bytes >= kStartReserveBytes) co_return {};
+  RIDGE_CO_ASSIGN(const auto file, co_await file_system.open(thread_directory + kStartReserveName, {}));
+  RIDGE_CO_ASSIGN(const uint64_t size, file->get_size());
+  RIDGE_CO_TRY(co_await file->truncate(size / 2));
+  co_return co_await file->sync();
+}
+
+Task<> refill_start_reserve(std::string thread_directory, uint32_t thread_count) {
+  while (!co_await write_start_reserve(thread_directory, thread_count)) co_await sleep_for(kCheckInterval);
+}
 
 Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t thread_count) {
   TimePoint end_time = get_time();

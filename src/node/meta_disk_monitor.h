@@ -28,4 +28,11 @@ class MetaDiskMonitor {
 // Whenever the disk of `directory` is short of space, frees that of the store's erased keys. Never returns.
 Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t thread_count);
 
+// Opening a store and a log needs free space. So each thread has a file in `thread_directory` that it shrinks
+// only for that, and that no other program can therefore take while the node runs.
+// Frees half of that file if the disk is exhausted.
+Task<Status> release_start_reserve(std::string thread_directory);
+// Returns once the file has its full size, which needs a disk that is not full.
+Task<> refill_start_reserve(std::string thread_directory, uint32_t thread_count);
+
 }  // namespace ridge

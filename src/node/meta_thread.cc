@@ -8,6 +8,7 @@
 #include "meta/shard_host.h"
 #include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
+#include "node/peer_revocations.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "raft/incarnation.h"
@@ -41,6 +42,7 @@ class MetaThread {
     replica_options.log_directory = get_log_directory(options_, thread_index_);
     replica_options.self = {identity_.node_id, address_};
     replica_options.is_store_replaced = is_store_replaced;
+    replica_options.authorize_export = std::bind_front(&MetaThread::confirm_key, this);
     // The log may need the space in order to open.
     TaskGroup reclaim_task;
     reclaim_task.spawn(reclaim_store_space(*store_, options_.data_directory, identity_.thread_count));
@@ -55,6 +57,7 @@ class MetaThread {
     TaskGroup tasks;
     tasks.spawn(store_result(serve_requests(), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
+    tasks.spawn(refill_start_reserve(get_thread_directory(options_, thread_index_), identity_.thread_count));
     if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));
     co_await finished.wait();
     while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
@@ -77,6 +80,7 @@ class MetaThread {
     connected_.set();
     TaskGroup tasks;
     tasks.spawn(follow_replica_lists());
+    tasks.spawn(peer_revocations_.save_addresses(*connection_));
     if (thread_index_ == 0) {
       RIDGE_CO_TRY(co_await register_node());
       tasks.spawn(repeat_registration());
@@ -174,7 +178,8 @@ class MetaThread {
   }
 
   Task<Result<FindLeaderReply>> find_leader(const Identity& /*caller*/, FindLeaderRequest request) {
-    FindLeaderReply reply{.is_leader = served_shards_.contains(request.shard_id)};
+    FindLeaderReply reply{.is_leader = served_shards_.contains(request.shard_id),
+                          .is_log_stalled = replica_host_->is_log_stalled()};
     if (reply.is_leader) co_return reply;
     if (const std::optional<GroupMember> leader = replica_host_->find_leader(request.shard_id))
       reply.candidates = {leader->address};
@@ -197,7 +202,17 @@ class MetaThread {
         .disk_state = disk_monitor_ ? disk_monitor_->get_state() : MetaDiskState::kNormal};
   }
 
+  // Succeeds once the root group has confirmed that the key of `caller` is not revoked.
+  Task<Status> confirm_key(const Identity& caller) {
+    if (!revocations_)
+      co_return make_error(ErrorCode::kUnreachable, "the node has not reached the root group");
+    RIDGE_CO_TRY(co_await connection_->refresh_map());
+    revocations_->apply_known_revocations();
+    co_return server_.check_key(caller);
+  }
+
   Task<Result<EmptyReply>> override_replica(const Identity& caller, OverrideReplicaRequest request) {
+    RIDGE_CO_TRY(co_await peer_revocations_.check_key(caller, options_.node));
     spdlog::warn("{:?} overrides the {} of shard {}", caller.name,
                  request.should_force_sole_voter ? "membership" : "recovery", request.shard_id);
     RIDGE_CO_TRY(request.should_force_sole_voter ? replica_host_->force_sole_voter(request.shard_id)
@@ -217,6 +232,8 @@ class MetaThread {
   std::unique_ptr<ClusterConnection> connection_;
   RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;
+  RevocationService revocation_service_{server_};
+  PeerRevocations peer_revocations_{server_, get_thread_directory(options_, thread_index_) + "/addresses"};
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;
@@ -254,6 +271,9 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity&
   std::optional<MetaDiskMonitor> disk_monitor;
   if (thread_index == 0) disk_monitor.emplace(options.data_directory, identity.thread_count);
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
+    if (const Status status = co_await release_start_reserve(get_thread_directory(options, thread_index));
+        !status)
+      spdlog::debug("{}", status.error().message);
     RIDGE_CO_ASSIGN(const bool is_store_replaced, co_await replace_damaged_data(options, thread_index));
     auto store = co_await open_verified_store(options, thread_index, open_store, should_verify_store);
     Status status = store ? Status() : store.error();

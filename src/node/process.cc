@@ -151,7 +151,14 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_real_store(RocksDbOptions opti
 }
 
 Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& directory) {
-  RIDGE_CO_ASSIGN(directory, co_await open_meta_directory(options));
+  Result<MetaDirectory> result = co_await open_meta_directory(options);
+  // The outage that made the process restart itself may still last.
+  while (result.has_error_code(ErrorCode::kIo) && std::getenv(kSuspectThreadVariable) != nullptr) {
+    spdlog::error("cannot open the data directory yet: {}", result.error().message);
+    co_await sleep_for(1s);
+    result = co_await open_meta_directory(options);
+  }
+  RIDGE_CO_ASSIGN(directory, std::move(result));
   co_return {};
 }
 

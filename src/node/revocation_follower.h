@@ -15,9 +15,9 @@ class RevocationFollower {
   RevocationFollower(RpcServer& server, ClusterConnection& connection, RevocationFile* file = nullptr);
 
   Task<Result<EmptyReply>> apply_revocations(const Identity& caller, ApplyRevocationsRequest request);
+  void apply_known_revocations();
 
  private:
-  void apply_known_revocations();
   Task<Status> save_revocations();
   Task<> follow_map();
 

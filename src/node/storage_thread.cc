@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "node/peer_revocations.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "node/target_revocations.h"
@@ -80,7 +81,7 @@ class StorageThread {
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(options_.node));
     connection_->get_rpc_client().set_local_server(registration_.address, server_);
     revocations_.emplace(server_, *connection_);
-    target_revocations_.emplace(server_, *connection_, [this] {
+    target_revocations_.emplace(*connection_, [this] {
       auto targets = get_targets();
       return std::vector<Target*>(targets.begin(), targets.end());
     });
@@ -118,6 +119,7 @@ class StorageThread {
   }
 
   Task<Status> start_target(const std::string& directory, Target& target) {
+    server_.revoke_keys(target.get_revoked_key_ids());
     co_await connected_.wait();
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));
     RegisterTargetsRequest request = registration_;
@@ -223,6 +225,7 @@ class StorageThread {
   size_t starting_disk_count_ = 0;
   std::atomic<size_t>& failed_disk_count_;
   RpcServer server_;
+  RevocationService revocation_service_{server_};
   RegisterTargetsRequest registration_;  // Without targets.
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;

@@ -12,15 +12,13 @@ constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
 
-TargetRevocations::TargetRevocations(RpcServer& server, ClusterConnection& connection,
-                                     TargetLister list_targets)
-    : server_(server), connection_(connection), list_targets_(std::move(list_targets)) {
+TargetRevocations::TargetRevocations(ClusterConnection& connection, TargetLister list_targets)
+    : connection_(connection), list_targets_(std::move(list_targets)) {
   tasks_.spawn(follow_map());
 }
 
 void TargetRevocations::add_target(Target& target) {
   const std::vector<uint64_t>& stored_ids = target.get_revoked_key_ids();
-  server_.revoke_keys(stored_ids);
   key_ids_.insert(stored_ids.begin(), stored_ids.end());
   update_targets();
   target.set_revoked_key_ids({key_ids_.begin(), key_ids_.end()});

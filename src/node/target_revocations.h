@@ -4,7 +4,6 @@
 #include <set>
 
 #include "cluster/connection.h"
-#include "rpc/server.h"
 #include "runtime/task_group.h"
 #include "storage/target.h"
 
@@ -16,7 +15,7 @@ class TargetRevocations {
  public:
   using TargetLister = std::function<std::vector<Target*>()>;
 
-  TargetRevocations(RpcServer& server, ClusterConnection& connection, TargetLister list_targets);
+  TargetRevocations(ClusterConnection& connection, TargetLister list_targets);
 
   // Call it before the target starts.
   void add_target(Target& target);
@@ -29,7 +28,6 @@ class TargetRevocations {
   void update_targets();
   Task<> follow_map();
 
-  RpcServer& server_;
   ClusterConnection& connection_;
   TargetLister list_targets_;
   std::set<uint64_t> key_ids_;

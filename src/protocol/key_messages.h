@@ -58,4 +58,18 @@ struct ApplyRevocationsRequest {
   bool follows_restore = false;
 };
 
+// Every server thread serves it, also before it has reached the root group.
+inline constexpr Route kRevocationRoute{UINT32_MAX - 3};
+
+// Asks whether the thread knows the key to be revoked. Safe to retry.
+struct QueryRevocationRequest {
+  static constexpr MethodId kMethod = 243;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    bool is_revoked = false;
+  };
+
+  uint64_t key_id = 0;
+};
+
 }  // namespace ridge

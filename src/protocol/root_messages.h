@@ -240,6 +240,7 @@ struct ProbeTargetsRequest {
 struct FindLeaderReply {
   bool is_leader = false;           // This thread serves the shard now.
   std::vector<Address> candidates;  // Otherwise, threads that may.
+  bool is_log_stalled = false;      // See ReplicaHost::is_log_stalled().
 };
 
 // To any thread of a metadata node. Safe to retry.

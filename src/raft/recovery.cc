@@ -48,11 +48,16 @@ void Node::receive_handshake(const Member& sender, const Message& message) {
 
 void Node::receive_handshake_reply(const Member& sender, Message message) {
   if (!restart_proof_ || message.nonce != options_.nonce) return;
+  if (message.position != Position{} && has_other_lineage(message.position, log_.get_last_position())) {
+    // A disk with another node id takes no message for `sender`, so it is as good as fenced.
+    if (message.configurations.empty()) message.term = term_;
+    message.position = {};
+    message.configurations = list_active_configurations();
+  }
   if (message.configurations.empty()) return restart_proof_->add_lost_log(sender.id);
   if (message.leader_id != MetaNodeId{} && message.leader_id != options_.self.id) {
     leader_report_tick_count_ = kLeaderReportTicks;
   }
-  if (has_other_lineage(message.position, log_.get_last_position())) message.position = {};
   restart_proof_->add_report(sender.id, {message.term, message.position, std::move(message.configurations)});
   advance_restart_proof();
 }

@@ -78,8 +78,11 @@ Task<Result<StartExportRequest::Reply>> Exporter::start_export(const Identity& c
   }
 }
 
-Task<Result<ReadExportRequest::Reply>> Exporter::read_export(const Identity& /*caller*/,
+Task<Result<ReadExportRequest::Reply>> Exporter::read_export(const Identity& caller,
                                                              ReadExportRequest request) {
+  // It needs the root group, which is paused during the earlier requests.
+  if (request.part_index == 0 && context_.options.authorize_export)
+    RIDGE_CO_TRY(co_await context_.options.authorize_export(caller));
   RIDGE_CO_ASSIGN(Export * state, find_export(request.shard_id, request.export_id));
   if (state->next_part_index != request.part_index) {
     co_return make_error(ErrorCode::kConflict, "part {} of the export of group {} is out of order",

@@ -20,19 +20,30 @@ constexpr uint64_t kWaitWarningTicks = 100;
 constexpr Duration kStalledWriteAge = 10s;
 // Entries that the receiver of a snapshot will need may raise the retained log to this multiple of its bound.
 constexpr uint64_t kPinnedLogFactor = 8;
+// The free space for each byte of the first checkpoint. All threads of the node write one, and then flush.
+constexpr uint64_t kCheckpointSpaceFactor = 32;
 
-void answer_without_log(const GroupMessage& request, RaftMessagesRequest::Reply& reply) {
+void answer_without_log(const GroupMessage& request, RaftMessagesRequest::Reply& reply,
+                        raft::Position position = {}) {
   if (request.message.type != raft::MessageType::kHandshake) return;
   reply.messages.push_back(
-      {request.shard_id, {.type = raft::MessageType::kHandshakeReply, .nonce = request.message.nonce}});
+      {request.shard_id,
+       {.type = raft::MessageType::kHandshakeReply, .position = position, .nonce = request.message.nonce}});
+}
+
+// `get_position` returns the end of the log that the node at the receiver's address has for a group.
+Result<RaftMessagesRequest::Reply> answer_for_lost_node(
+    const RaftMessagesRequest& request, absl::FunctionRef<raft::Position(ShardId)> get_position) {
+  RaftMessagesRequest::Reply reply;
+  for (const GroupMessage& message : request.messages)
+    answer_without_log(message, reply, get_position(message.shard_id));
+  if (!reply.messages.empty()) return reply;
+  return make_error(ErrorCode::kUnreachable, "metadata node {} has lost its log", request.receiver_id);
 }
 
 Task<Result<RaftMessagesRequest::Reply>> report_lost_logs(const Identity& /*caller*/,
                                                           RaftMessagesRequest request) {
-  RaftMessagesRequest::Reply reply;
-  for (const GroupMessage& message : request.messages) answer_without_log(message, reply);
-  if (!reply.messages.empty()) co_return reply;
-  co_return make_error(ErrorCode::kUnreachable, "metadata node {} has lost its log", request.receiver_id);
+  co_return answer_for_lost_node(request, [](ShardId) { return raft::Position{}; });
 }
 
 }  // namespace
@@ -76,7 +87,7 @@ class ReplicaHost::Implementation {
     for (auto& [shard_id, record] : records)
       add_replica(shard_id, std::move(record), std::move(logs[shard_id]));
     if (context_.options.is_store_replaced) RIDGE_CO_TRY(co_await add_replicas_without_data(std::move(logs)));
-    RIDGE_CO_TRY(co_await save_log(true));
+    RIDGE_CO_TRY(co_await start_first_segment());
 
     service_.emplace(server, kReplicaRoute);
     service_->add_handler(this, &Implementation::handle_raft_messages);
@@ -108,10 +119,13 @@ class ReplicaHost::Implementation {
     for (const auto& [shard_id, replica] : replicas_) {
       GroupStatus& status = statuses.emplace_back(replica->get_status());
       status.log_write_age = write_age;
-      if (write_age > kStalledWriteAge && status.role != ReplicaRole::kLeader)
-        status.role = ReplicaRole::kStalled;
+      if (is_log_stalled() && status.role != ReplicaRole::kLeader) status.role = ReplicaRole::kStalled;
     }
     return statuses;
+  }
+
+  bool is_log_stalled() const {
+    return log_write_start_time_ && get_time() - *log_write_start_time_ > kStalledWriteAge;
   }
 
   Replica* find_replica(ShardId shard_id) const {
@@ -190,9 +204,14 @@ class ReplicaHost::Implementation {
     for (const auto& [shard_id, replica] : replicas_) replica->get_node().report_unreachable(peer_id);
   }
 
-  Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& caller,
+  Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& /*caller*/,
                                                                 RaftMessagesRequest request) {
-    if (!check_receiver(request.receiver_id)) co_return co_await report_lost_logs(caller, std::move(request));
+    if (!check_receiver(request.receiver_id)) {
+      co_return answer_for_lost_node(request, [this](ShardId shard_id) {
+        Replica* replica = find_replica(shard_id);
+        return replica == nullptr ? raft::Position{} : replica->get_node().get_log().get_last_position();
+      });
+    }
     RaftMessagesRequest::Reply reply;
     for (const GroupMessage& message : request.messages) {
       if (is_replica_missing(message.shard_id)) answer_without_log(message, reply);
@@ -286,6 +305,30 @@ class ReplicaHost::Implementation {
       const bool is_segment_full = log_file_.is_segment_full(context_.options.segment_bytes);
       RIDGE_CO_TRY(co_await save_log(is_segment_full && truncation_tasks_.size() == 0));
     }
+  }
+
+  // A checkpoint copies every replayed entry. If space is short, they stay in the old segments instead, until
+  // the next checkpoint.
+  Task<Status> start_first_segment() {
+    uint64_t checkpoint_bytes = 0;
+    for (const auto& [shard_id, replica] : replicas_) {
+      const raft::Log& log = replica->get_node().get_log();
+      checkpoint_bytes += log.count_bytes(0, log.get_last_index());
+    }
+    RIDGE_CO_ASSIGN(const DiskSpace space,
+                    co_await get_runtime().get_file_system().query_space(context_.options.log_directory));
+    if (checkpoint_bytes <= space.available_bytes / kCheckpointSpaceFactor) co_return co_await save_log(true);
+    RIDGE_RECORD_BRANCH("log opened without a checkpoint");
+    std::vector<GroupLogRecord> records;
+    for (const auto& [shard_id, replica] : replicas_) {
+      raft::Node& node = replica->get_node();
+      // The old segments may lack the last position of a group without entries.
+      const bool is_checkpoint = node.get_applied_index() == node.get_log().get_last_index();
+      if (node.has_state()) records.push_back({shard_id, node.take_log_record(is_checkpoint)});
+    }
+    RIDGE_CO_TRY(co_await log_file_.start_segment(records));
+    for (const GroupLogRecord& record : records) find_replica(record.shard_id)->get_node().confirm_saved();
+    co_return {};
   }
 
   Task<Status> save_log(bool is_checkpoint) {
@@ -405,6 +448,8 @@ void ReplicaHost::set_desired_members(ShardId shard_id, uint64_t epoch, std::vec
 }
 
 std::vector<GroupStatus> ReplicaHost::get_status() const { return implementation_->get_status(); }
+
+bool ReplicaHost::is_log_stalled() const { return implementation_->is_log_stalled(); }
 
 std::optional<GroupMember> ReplicaHost::find_leader(ShardId shard_id) const {
   Replica* replica = implementation_->find_replica(shard_id);

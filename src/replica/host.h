@@ -77,6 +77,8 @@ struct ReplicaHostOptions {
   // The replicas of a group compare digests at an interval that grows with its size, within these bounds.
   Duration min_digest_interval = 1min;
   Duration max_digest_interval = 24h;
+  // If set, it must succeed before an export returns any keys.
+  std::function<Task<Status>(const Identity& caller)> authorize_export;
 };
 
 // Tells restarted replicas that this thread has lost its log, so that they need not wait for it. Runs until
@@ -108,6 +110,8 @@ class ReplicaHost {
 
   // Ordered by shard id.
   std::vector<GroupStatus> get_status() const;
+  // True if a write of the log has been pending for 10 s.
+  bool is_log_stalled() const;
   // Returns the leader that this node's replica follows or is, if any.
   std::optional<GroupMember> find_leader(ShardId shard_id) const;
 

@@ -26,7 +26,8 @@ class LogFile {
 
   // Writes the records atomically, with one sync.
   Task<Status> append(std::vector<GroupLogRecord> records);
-  // The same, in a new segment. `checkpoint` has every group, with all of its entries that are not applied.
+  // The same, in a new segment. If remove_old_segments() is to follow, `checkpoint` has every group, with all
+  // of its entries that are not applied.
   Task<Status> start_segment(std::vector<GroupLogRecord> checkpoint);
   // Call it once the store is flushed past the last checkpoint, and do not start a segment meanwhile.
   Task<Status> remove_old_segments();

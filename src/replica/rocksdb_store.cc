@@ -426,6 +426,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   options.max_manifest_file_size = 64 * kMiB;
   options.advise_random_on_open = false;  // The kernel reads ahead for scans.
   options.bytes_per_sync = kMiB;
+  options.allow_fallocate = false;  // A preallocation that fails keeps all the free space of the disk.
 
   options.level0_file_num_compaction_trigger = kIdleCompactionFileCount;
   options.compression = rocksdb::kLZ4Compression;

@@ -22,7 +22,7 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
   RIDGE_CO_TRY(validate_meta_address(request.address, state_.get_header().thread_count));
   const MetaNodeRecord* record = state_.find_meta_node(request.id);
   if (request.id == MetaNodeId{} ? request.join_nonce == 0
-                                 : record == nullptr && !state_.get_header().is_overridden) {
+                                 : record == nullptr && !may_have_unknown_id(request)) {
     co_await state_.commit();
     co_return make_error(ErrorCode::kRefused, "the cluster map has no metadata node with id {}", request.id);
   }
@@ -50,6 +50,12 @@ Task<Result<MapEpochReply>> MetaMembership::remove_node(const Identity& /*caller
   const uint64_t epoch = co_await state_.commit();
   RIDGE_CO_TRY(status);
   co_return MapEpochReply{epoch};
+}
+
+bool MetaMembership::may_have_unknown_id(const RegisterMetaNodeRequest& request) const {
+  // A restore numbers the nodes anew, so one that kept its disk has another id than the map gives it.
+  return state_.get_header().is_overridden ||
+         (state_.get_header().is_restored && !find_predecessors(request).empty());
 }
 
 MetaNodeId MetaMembership::find_registered_id(const RegisterMetaNodeRequest& request) const {

@@ -18,6 +18,7 @@ class MetaMembership {
   Task<Result<MapEpochReply>> remove_node(const Identity& caller, RemoveMetaNodeRequest request);
 
  private:
+  bool may_have_unknown_id(const RegisterMetaNodeRequest& request) const;
   // Returns the id of the requesting node, or zero if it has none yet.
   MetaNodeId find_registered_id(const RegisterMetaNodeRequest& request) const;
   // Returns the other nodes with the request's name or address that are not removed.

@@ -43,10 +43,12 @@ class RpcServer::Implementation {
     for (ServerConnection* connection : connections_) connection->close_if_revoked();
   }
 
+  Status check_key(const Identity& identity) const { return check_not_revoked(identity, revoked_key_ids_); }
+
   Task<Result<EncodedMessage>> dispatch_request(Identity caller, Route route, MethodId method,
                                                 ReceivedMessage message) {
     RIDGE_CO_TRY(derive_claimed_secret(cluster_secret_, caller));
-    RIDGE_CO_TRY(check_not_revoked(caller, revoked_key_ids_));
+    RIDGE_CO_TRY(check_key(caller));
     Semaphore::Awaiter admission = dispatcher_->get_request_memory(caller.role)
                                        .acquire(message.fields.size() + message.attachments.size());
     if (!admission.await_ready())
@@ -154,6 +156,8 @@ Address RpcServer::get_local_address() const { return implementation_->get_local
 const ClusterSecret& RpcServer::get_cluster_secret() const { return implementation_->get_cluster_secret(); }
 
 void RpcServer::revoke_keys(std::span<const uint64_t> key_ids) { implementation_->revoke_keys(key_ids); }
+
+Status RpcServer::check_key(const Identity& identity) const { return implementation_->check_key(identity); }
 
 Task<Result<EncodedMessage>> RpcServer::dispatch_request(Identity caller, Route route, MethodId method,
                                                          ReceivedMessage message) {

@@ -44,6 +44,8 @@ class RpcServer {
   const ClusterSecret& get_cluster_secret() const;
   // Closes the connections of these keys, and refuses their handshakes from now on.
   void revoke_keys(std::span<const uint64_t> key_ids);
+  // Fails with kUnauthenticated if revoke_keys() has named the key of `identity`.
+  Status check_key(const Identity& identity) const;
   // Runs a request as if `caller`, whom another server has authenticated, had sent it to this one. Fails with
   // kBusy at the memory limit of the caller's role.
   Task<Result<EncodedMessage>> dispatch_request(Identity caller, Route route, MethodId method,

@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+import pytest
 from harness import run_ridge, wait_until
 from known_issues import check_outcome, mark_known_issue
 from test_backup import restore_node
@@ -91,14 +92,20 @@ def test_restarted_node_without_quorum_refuses_revoked_key(start_cluster):
     assert b"is revoked" in result.stderr
 
 
-@mark_known_issue("a metadata node learns of revocations only from the root group")
-def test_node_that_missed_a_revocation_refuses_the_key(start_cluster):
+@pytest.mark.parametrize("informed_node", [
+    "storage-0", "meta-1",
+    pytest.param(None, marks=mark_known_issue("no node that knows of the revocation is reachable")),
+])
+def test_node_that_missed_a_revocation_refuses_the_key(start_cluster, informed_node):
     cluster = start_cluster(storage_count=1, meta_count=3)
     admin = KeyHolder(cluster, "create", "--role", "admin")
     cluster.run("metadata", "wait")
+    address_path = cluster.directory / "meta-0/thread-0/addresses"
+    wait_until(lambda: address_path.exists() and address_path.read_bytes().count(b"127.") == 4,
+               "meta-0 has saved the addresses of all nodes")
     cluster.run_local("kill", "meta-0")
     assert "meta-0" in cluster.run_json("key", "revoke", admin.key_id)[0]["unconfirmed_nodes"]
-    cluster.run_local("kill", "meta-1", "meta-2", "storage-0")
+    cluster.run_local("kill", *{"meta-1", "meta-2", "storage-0"} - {informed_node})
     cluster.run_local("start", "meta-0")
     result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=None)
     check_outcome((result.returncode, b"is revoked" in result.stderr), (1, True))

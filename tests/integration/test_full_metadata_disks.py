@@ -7,7 +7,6 @@ import os
 import pytest
 from disk_images import move_to_disk_image, requires_loop_devices
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 
 LINK_COUNT = 500
 
@@ -46,7 +45,7 @@ def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta
 
 def start_on_full_disk(cluster):
     disk = cluster.directory / "meta-0"
-    with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+    with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(1024)):
             pass
     start = cluster.spawn("local", "start", cluster.directory, "meta-0")
@@ -62,7 +61,8 @@ def test_node_starts_on_a_disk_without_a_free_block(start_cluster, tmp_path):
     cluster.write_file("/saved", b"saved contents")
     cluster.run_local("kill", "meta-0")
     disk = cluster.directory / "meta-0"
-    (disk / "reserve").unlink(missing_ok=True)
+    for path in disk.rglob("*reserve"):
+        path.unlink()
     with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
         start = start_on_full_disk(cluster)
         (disk / "filler").unlink()
@@ -71,14 +71,22 @@ def test_node_starts_on_a_disk_without_a_free_block(start_cluster, tmp_path):
 
 
 @requires_loop_devices
-@mark_known_issue("opening a metadata store needs free space")
-def test_node_serves_after_a_restart_on_a_full_disk(start_cluster, tmp_path):
+@pytest.mark.parametrize("log_entry_count", [0, 200])
+def test_node_serves_after_a_restart_on_a_full_disk(start_cluster, tmp_path, log_entry_count):
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/saved", b"saved contents")
+    mount_point = cluster.mount()
+    for _ in range(log_entry_count):
+        os.setxattr(mount_point, "user.note", os.urandom(60_000))
     cluster.run_local("kill", "meta-0")
     disk = cluster.directory / "meta-0"
     # A running node releases its reserve when the disk fills, and another program can take that space too.
     (disk / "reserve").unlink(missing_ok=True)
     with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
-        check_outcome(start_on_full_disk(cluster).poll(), 0)
-        assert cluster.read_file("/saved") == b"saved contents"
+        for _ in range(2):
+            assert start_on_full_disk(cluster).poll() == 0
+            assert cluster.read_file("/saved") == b"saved contents"
+            cluster.run_local("kill", "meta-0")
+        (disk / "filler").unlink()
+        cluster.run_local("start", "meta-0")
+        cluster.run("fsck")

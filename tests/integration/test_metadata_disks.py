@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from disk_images import move_to_disk_image, requires_loop_devices
 from harness import Cluster, wait_until
 
 FILE_COUNT = 3000
@@ -151,3 +152,20 @@ def test_five_nodes_restart_with_one_empty_disk(start_cluster):
     cluster.run_local("start", *names)
     cluster.run("metadata", "wait")
     assert cluster.read_file("/file") == b"contents"
+
+
+@pytest.mark.slow
+@requires_loop_devices
+def test_status_names_the_node_whose_log_disk_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    with move_to_disk_image(disk, tmp_path / "image", 256 << 20):
+        cluster.run_local("start", "meta-0")
+        subprocess.run(["/sbin/fsfreeze", "--freeze", disk], check=True)
+        try:
+            cluster.spawn("resync", "pause")
+            wait_until(lambda: cluster.run_json("status", exit_code=None)[0]["down_meta_nodes"],
+                       "the node is reported")
+        finally:
+            subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)

@@ -1,8 +1,5 @@
 """`ridge backup restore` beside a running cluster, or beside a node that keeps its disk."""
 
-import pytest
-from known_issues import check_outcome, mark_known_issue
-
 
 def test_restore_of_one_node_is_refused_while_the_others_serve(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=3, meta_count=3)
@@ -16,18 +13,19 @@ def test_restore_of_one_node_is_refused_while_the_others_serve(start_cluster, tm
     assert cluster.read_file("/new") == b"new"
 
 
-@pytest.mark.slow
-@mark_known_issue("the restored groups wait for a node id that the old disk does not have")
 def test_restored_majority_serves_beside_an_old_disk_of_a_replaced_node(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=3, meta_count=3)
     cluster.run_local("wipe", "meta-2")
     cluster.run_local("start", "meta-2")
     cluster.run("metadata", "wait")
     cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run("mkdir", "ridge:/discarded")
     cluster.run_local("kill", "meta-2")
     cluster.run_local("wipe", "meta-0", "meta-1")
     for name in ("meta-0", "meta-1"):
         cluster.run("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
                     "--name", name, "--data", cluster.directory / name)
-    cluster.run("local", "start", cluster.directory, "meta-0", "meta-1", "meta-2", exit_code=None)
-    check_outcome(cluster.run("metadata", "wait", "--timeout", "15s", exit_code=None).returncode, 0)
+    cluster.run_local("start", "meta-0", "meta-1", "meta-2")
+    cluster.run("metadata", "wait")
+    cluster.run_local("kill", "meta-0")
+    assert cluster.run("ls", "ridge:/").stdout == b""

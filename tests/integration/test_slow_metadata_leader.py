@@ -120,3 +120,26 @@ def test_only_metadata_node_serves_requests_during_a_slow_scan(single_shard_clus
             time.sleep(2)  # Spreads the writes over the scan.
             # A mount's call fails with EIO after 60 s.
             assert cluster.spawn("cp", tmp_path / "new", f"ridge:/new-{index}").wait(60) == 0
+
+
+def test_node_survives_a_read_outage_of_its_disk(single_shard_cluster, tmp_path):
+    cluster = single_shard_cluster
+    cluster.write_file("/saved", b"saved contents")
+    write_files(tmp_path / "source", 1000)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/files")
+    flush_metadata_to_tables(cluster)
+    pid = cluster.list_nodes()["meta-0"]["pid"]
+    disk = cluster.directory / "meta-0"
+    paths = [disk / "lock", disk / "node", *disk.rglob("*.sst")]
+    command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(pid),
+               "-e", "inject=pread64,openat:error=EIO", *(f"--trace-path={path}" for path in paths)]
+    with subprocess.Popen(command) as tracer:
+        try:
+            wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(),
+                       "strace is attached")
+            cluster.spawn("fsck")
+            log_path = cluster.directory / "logs/meta-0.log"
+            wait_until(lambda: "lock: Input/output error" in log_path.read_text(), "the node has restarted")
+        finally:
+            tracer.terminate()
+    assert cluster.read_file("/saved") == b"saved contents"

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "protocol/quota_messages.h"
 #include "unit/backup/restore_fixture.h"
 
 namespace ridge {
@@ -77,6 +78,26 @@ struct Incarnations : RestoreTest {
     cluster.start_node(name);
   }
 
+  // `replaced_name` has an id that a restore does not assign, and meta-0 keeps its disk.
+  Task<> restore_beside_old_disk(std::string replaced_name) {
+    co_await start_cluster();
+    cluster.wipe_node(replaced_name);
+    cluster.start_node(replaced_name);
+    co_await sleep_for(20s);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+    CO_ASSERT_OK(co_await put_file("/created", "/created"));
+    co_await back_up("/backups/1");
+    CO_ASSERT_OK(co_await put_file("/discarded", "/discarded"));
+    co_await sleep_for(2s);
+    const DiskSnapshot old_disk = copy_disk("meta-0");
+    client.reset();
+    co_await restore_metadata(cluster, {"/backups/1"});
+    start_with_disk("meta-0", old_disk);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+    co_await wait_for_restore();
+    co_await expect_names_on_all_nodes("/created", "/discarded");
+  }
+
   Task<uint64_t> start_scrub() {
     const auto reply = co_await cluster.get_connection().call_shard(kRootShard, StartScrubRequest{});
     EXPECT_OK(reply);
@@ -88,6 +109,16 @@ struct Incarnations : RestoreTest {
 
 struct TwoShardIncarnations : Incarnations {
   TwoShardIncarnations() : Incarnations(2) {}
+
+  // Returns its name in the root directory, and its id.
+  Task<Result<std::pair<std::string, InodeId>>> create_directory_on_shard(ShardId shard_id) {
+    for (std::string name = fmt::format("{}", shard_id);; name += 'a') {
+      RIDGE_CO_ASSIGN(const auto reply,
+                      co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
+      if (get_shard_id(reply.attributes.inode_id) == shard_id)
+        co_return std::pair(name, reply.attributes.inode_id);
+    }
+  }
 };
 
 SIMULATION_TEST_F(Incarnations, OverrideReusesNoInodeIdBlobIdOrEpoch) {
@@ -237,28 +268,38 @@ SIMULATION_TEST_F(TwoShardIncarnations, EntryOfADiscardedDirectoryIsRemovable) {
   co_await expect_consistency();
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_FileInADiscardedDirectoryIsFreed) {
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRelinksWhatWasMovedIntoADiscardedDirectory) {
   co_await start_cluster();
   CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "contents"));
+  CO_ASSERT_ASSIGN(const auto tree, co_await create_directory_on_shard(ShardId{1}));
+  CO_ASSERT_OK(co_await put_file(fmt::format("/{}/inner", tree.first), "inner"));
+  CO_ASSERT_OK(
+      co_await client->get_shard_caller().call_mutation(kQuotaShard, SetQuotaRequest{.tree_id = kRootInode}));
   co_await stop_survivor();
-  std::string name;
-  InodeId directory_id = kRootInode;
-  while (get_shard_id(directory_id) != ShardId{2}) {
-    name += 'a';
-    CO_ASSERT_ASSIGN(const auto reply,
-                     co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
-    directory_id = reply.attributes.inode_id;
-  }
-  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, "file"}, {directory_id, "file"}));
+  CO_ASSERT_ASSIGN(const auto discarded, co_await create_directory_on_shard(ShardId{2}));
+  for (const std::string& name : {std::string("file"), tree.first})
+    CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, name}, {discarded.second, name}));
   co_await sleep_for(2s);
   overridden_shard_ids = {ShardId{2}};
   co_await override_survivor(true);
   co_await wait_for_restore();
-  CO_ASSERT_OK(co_await client->get_namespace().remove_directory({}, kRootInode, name));
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await names.remove_directory({}, kRootInode, discarded.first));
+  // This resolves the trees of a directory whose parent is missing.
+  CO_ASSERT_OK(co_await client->get_shard_caller().call_mutation(kQuotaShard,
+                                                                 SetQuotaRequest{.tree_id = tree.second}));
+
+  CO_ASSERT_ASSIGN(CheckReport report, co_await check_cluster(names, client->get_connection(), false));
+  EXPECT_EQ(report.violations.size(), 2);
+  CO_ASSERT_EQ(co_await read_file(fmt::format("/lost+found/{}", file.inode_id)), "contents");
+  CO_ASSERT_EQ(co_await read_file(fmt::format("/lost+found/{}/inner", tree.second)), "inner");
+  CO_ASSERT_ASSIGN(const InodeReply directory, co_await names.lookup({}, kRootInode, "lost+found"));
+  EXPECT_EQ(directory.attributes.mode, 0700);
+  CO_ASSERT_OK(co_await names.unlink({}, directory.attributes.inode_id, fmt::format("{}", file.inode_id)));
   co_await sleep_for(2min);
-  CO_ASSERT_EQ(co_await read_file("/file"), describe_error(ErrorCode::kNotFound));
-  EXPECT_FALSE(co_await client->get_namespace().get_inode({}, file.inode_id))
-      << "the unreachable file still exists";
+  EXPECT_FALSE(co_await names.get_inode({}, file.inode_id));
+  CO_ASSERT_ASSIGN(report, co_await check_cluster(names, client->get_connection(), false));
+  EXPECT_EQ(report.violations, std::vector<std::string>());
 }
 
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
@@ -299,6 +340,14 @@ SIMULATION_TEST_F(Incarnations, RestoredMajorityElectsALeaderDespiteADiskOfAnEar
   if (!status) co_return;
   co_await wait_for_restore();
   EXPECT_EQ(co_await read_file("/created"), "/created");
+}
+
+SIMULATION_TEST_F(Incarnations, RestoredMajorityAdmitsAnOldDiskWithAnotherNodeId) {
+  co_await restore_beside_old_disk("meta-0");
+}
+
+SIMULATION_TEST_F(Incarnations, RestoredMajorityIgnoresTheVotersOfAnOldDisk) {
+  co_await restore_beside_old_disk("meta-2");
 }
 
 SIMULATION_TEST_F(Incarnations, RestoredMinorityAdoptsTheStateOfTheMajority) {

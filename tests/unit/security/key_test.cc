@@ -1,5 +1,6 @@
 #include "admin/key_admin.h"
 #include "cluster/map_changes.h"
+#include "replica/export_messages.h"
 #include "rpc/secret_rotation.h"
 #include "unit/security/security_fixture.h"
 
@@ -141,6 +142,25 @@ SIMULATION_TEST_F(Keys, SecretRotationUnderLoadGivesNoError) {
   EXPECT_GT(new_key_file_count, 100U);
   EXPECT_EQ(co_await count_accepting_threads(owner->get_connection().get_rpc_client()), 0U);
   EXPECT_EQ(co_await count_accepting_threads(new_client->get_connection().get_rpc_client()), kThreadCount);
+}
+
+SIMULATION_TEST(Revocation, NodeThatMissedItExportsNothing) {
+  SimulatedCluster cluster(simulator,
+                           {.meta_count = 2, .thread_count = 1, .shard_count = 1, .replica_count = 1});
+  CO_ASSERT_OK(co_await cluster.start());
+  const ShardId shard_id{1};
+  cluster.get_host("meta-1").kill();
+  CO_ASSERT_OK(co_await revoke_key(cluster.get_connection(), {7, true}));
+  cluster.get_host("meta-0").kill();
+  cluster.start_node("meta-1");
+  co_await sleep_for(10s);
+  const ConnectionOptions options = cluster.get_connection_options({.key_id = 7, .role = Role::kAdmin});
+  RpcClient client(options.key, options.transport);
+  const Address address = cluster.get_meta_options("meta-1").node.address;
+  CO_ASSERT_OK(co_await client.call(address, kReplicaRoute, PauseGroupRequest{shard_id, 1}));
+  CO_ASSERT_OK(co_await client.call(address, kReplicaRoute, StartExportRequest{shard_id, 1}));
+  EXPECT_ERROR(co_await client.call(address, kReplicaRoute, ReadExportRequest{shard_id, 1}),
+               ErrorCode::kUnreachable);
 }
 
 }  // namespace
