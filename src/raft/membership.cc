@@ -33,10 +33,22 @@ void Node::change_members(const Configuration& desired) {
       is_ready &= is_caught_up(member.id);
     }
   }
+  if (desired.voters.size() < current.voters.size()) is_ready &= can_shrink_to(desired);
   if (is_ready && caught_up_count > desired.voters.size() / 2) next = desired;
   replace_lagging_voters(next, desired);
   if (next.voters != current.voters || next.learners != current.learners)
     append_configuration(std::move(next));
+}
+
+// A smaller group tolerates fewer failures, so it must not keep a voter that has failed and drop one that
+// works. The health of a voter shows a failure only after kLeaderLeaseTicks.
+bool Node::can_shrink_to(const Configuration& desired) {
+  if (std::exchange(shrink_epoch_, desired.epoch) != desired.epoch) shrink_tick_count_ = 0;
+  if (++shrink_tick_count_ <= kElectionTicks) return false;
+  const auto is_ready = [this](const Member& member) { return is_caught_up(member.id); };
+  return std::ranges::count_if(desired.voters, is_ready) >=
+         std::min(std::ssize(desired.voters),
+                  std::ranges::count_if(log_.get_latest_configuration().voters, is_ready));
 }
 
 // Lets each learner that has caught up replace a departing voter that has not, while other learners lag.

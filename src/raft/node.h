@@ -204,6 +204,7 @@ class Node {
   void send_appends(Follower& follower);
 
   // membership.cc
+  bool can_shrink_to(const Configuration& desired);
   void replace_lagging_voters(Configuration& configuration, const Configuration& desired) const;
   void append_configuration(Configuration configuration);
   bool is_caught_up(MetaNodeId member_id) const;
@@ -267,6 +268,8 @@ class Node {
   bool has_read_request_ = false;
   std::optional<MetaNodeId> transfer_target_;
   uint64_t transfer_tick_count_ = 0;
+  uint64_t shrink_epoch_ = 0;       // Of the last desired configuration with fewer voters.
+  uint64_t shrink_tick_count_ = 0;  // Since that was first desired.
 };
 
 }  // namespace ridge::raft

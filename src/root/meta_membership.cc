@@ -169,9 +169,10 @@ uint32_t MetaMembership::get_replica_count(size_t node_count) const {
 void MetaMembership::place_replicas() {
   const size_t node_count = std::ranges::count_if(
       state_.get_records<MetaNodeRecord>(), [](const MetaNodeRecord& node) { return !node.info.is_removed; });
-  const PlacementGoal goal{get_eligible_nodes(), get_replica_count(node_count),
-                           state_.get_header().thread_count};
+  PlacementGoal goal{get_eligible_nodes(), get_replica_count(node_count), state_.get_header().thread_count};
   if (goal.eligible_nodes.empty()) return;
+  std::ranges::copy_if(goal.eligible_nodes, std::back_inserter(goal.down_nodes),
+                       [this](MetaNodeId id) { return !state_.get_meta_node(id).info.is_up; });
   ReplicaLists lists;
   for (const ShardRecord& shard : state_.get_records<ShardRecord>()) lists.push_back(shard.info.replicas);
   lists = plan_replicas(std::move(lists), goal);
@@ -218,7 +219,8 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
 
     MetaNodeRecord node = state_.get_meta_node(id);
     if (node.info.is_up && !status) spdlog::warn("{} is down: {}", node.info.name, status.error().message);
-    if (!node.info.is_up && status) spdlog::info("{} is up", node.info.name);
+    const bool has_returned = !node.info.is_up && status;
+    if (has_returned) spdlog::info("{} is up", node.info.name);
     const bool was_evicted = node.is_evicted;
     node.info.is_up = status.has_value();
     node.info.disk_state = status ? *status : MetaDiskState::kNormal;
@@ -227,7 +229,7 @@ Task<> MetaMembership::monitor_node(MetaNodeId id) {
     const size_t eligible_count = get_eligible_nodes().size();
     const bool lacks_replicas =
         count_placed_replicas() < std::min<size_t>(eligible_count, get_replica_count(eligible_count));
-    if (node.is_evicted != was_evicted || lacks_replicas) place_replicas();
+    if (node.is_evicted != was_evicted || lacks_replicas || has_returned) place_replicas();
     state_.commit_without_waiting();
   }
   monitored_ids_.erase(id);

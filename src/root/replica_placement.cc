@@ -53,6 +53,7 @@ class Planner {
   void plan_replicas() {
     for (size_t index = 0; index < lists_.size(); ++index) {
       if (lists_[index].size() > goal_.replica_count) {
+        std::ranges::stable_partition(lists_[index], [this](MetaNodeId node) { return !is_down(node); });
         std::ranges::stable_partition(lists_[index], [this](MetaNodeId node) { return is_eligible(node); });
         lists_[index].resize(goal_.replica_count);
       }
@@ -71,6 +72,7 @@ class Planner {
 
  private:
   bool is_eligible(MetaNodeId node) const { return std::ranges::binary_search(goal_.eligible_nodes, node); }
+  bool is_down(MetaNodeId node) const { return contains_node(goal_.down_nodes, node); }
 
   void repeat_until_stable(bool (Planner::*move)(size_t, bool)) {
     const auto run_pass = [&](bool may_harm_threads) {
@@ -83,13 +85,15 @@ class Planner {
     }
   }
 
-  // Returns the least loaded eligible node outside the group.
+  // Returns the least loaded eligible node outside the group, if possible one that is up.
   std::optional<MetaNodeId> find_spare_node(size_t index) {
+    const auto get_rank = [&](MetaNodeId node) {
+      return std::pair(is_down(node), replica_loads_.get_load(node, index));
+    };
     std::optional<MetaNodeId> best_node;
     for (const MetaNodeId node : goal_.eligible_nodes) {
       if (contains_node(lists_[index], node)) continue;
-      if (!best_node || replica_loads_.get_load(node, index) < replica_loads_.get_load(*best_node, index))
-        best_node = node;
+      if (!best_node || get_rank(node) < get_rank(*best_node)) best_node = node;
     }
     return best_node;
   }
@@ -111,7 +115,7 @@ class Planner {
 
   bool move_replica(size_t index, bool may_harm_threads) {
     const std::optional<MetaNodeId> spare_node = find_spare_node(index);
-    if (!spare_node) return false;
+    if (!spare_node || is_down(*spare_node)) return false;
     MetaNodeId& busiest_node = *std::ranges::max_element(
         lists_[index], {}, [&](MetaNodeId node) { return replica_loads_.get_load(node, index); });
     if (!replica_loads_.try_move(busiest_node, *spare_node, index, may_harm_threads)) return false;

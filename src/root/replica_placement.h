@@ -13,6 +13,8 @@ struct PlacementGoal {
   std::vector<MetaNodeId> eligible_nodes;  // Sorted, and not empty.
   uint32_t replica_count = 0;
   uint32_t thread_count = 0;
+  // Eligible nodes that lose their replicas first in a group that shrinks, and get new ones last.
+  std::vector<MetaNodeId> down_nodes;
 };
 
 // Returns `lists` after few moves, such that each group has goal.replica_count eligible nodes if there are

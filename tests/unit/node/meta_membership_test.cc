@@ -132,6 +132,29 @@ SIMULATION_TEST_F(MetaMembership, FiveNodesSurviveTwoLossesAfterGrowingFromThree
   co_await expect_resync_paused();
 }
 
+SIMULATION_TEST_F(MetaMembership, ShrinkingGroupsPreferNodesThatAreUp) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 5}));
+  cluster->get_host("meta-0").crash();
+  CO_ASSERT_TRUE(co_await wait_until([&] { return !get_map().meta_nodes[0].is_up; }));
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{"meta-4"}));
+  co_await sleep_for(5s);
+  EXPECT_EQ(count_replicas(1), 0);
+  cluster->start_node("meta-0");
+  CO_ASSERT_TRUE(co_await wait_until([&] { return count_replicas(1) > 0; }));
+  EXPECT_OK(co_await cluster->wait_until_ready());
+}
+
+SIMULATION_TEST_F(MetaMembership, GroupsDoNotShrinkToAVoterThatHasJustFailed) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 5}));
+  cluster->get_host("meta-2").crash();
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{"meta-4"}));
+  co_await sleep_for(5s);
+  cluster->get_host("meta-1").crash();
+  co_await sleep_for(5s);
+  for (const ShardInfo& shard : std::vector(get_map().shards))
+    CO_ASSERT_OK(co_await cluster->find_leader_name(shard.id));
+}
+
 SIMULATION_TEST_F(MetaMembership, ConfiguredReplicaCountDoesNotGrow) {
   CO_ASSERT_OK(co_await start_cluster({.replica_count = 3}));
   cluster->start_node("meta-3");
