@@ -54,12 +54,15 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
   // is removed first, its own bytes are marked as lost in the layout. Removing a caller again has no effect.
-  Caller add_caller(Credentials credentials);
+  Caller add_caller(Credentials credentials, bool is_read_write);
   void remove_caller(const Caller& caller);
   // A write-back does not say which mapping was stored into. So any caller with a mapping can report the
   // failed save of such bytes, which are marked only if none of them does.
   void record_mapping(const Caller& caller);
   bool has_mapping(const Caller& caller) const { return mapping_caller_ids_.contains(caller.id); }
+  // Returns an error if a page read of `range` would undo stores in a mapping whose user may not know that.
+  Status check_discarded_stores(ByteRange range) const;
+  void accept_discarded_stores(const Caller& caller);
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
   bool has_unreported_failure(const Caller& caller) const;
   // Returns the last failed save since the caller was added.
@@ -158,6 +161,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
+  // Returns the last failure, unless buffered writes replace all of `ranges`, which lie in `range`.
+  Status check_ranges_are_replaced(RangeList ranges, ByteRange range) const;
   void record_unreported_writes();
   void mark_unreported_writes(uint64_t caller_id);
   // Removes the `ranges` that this writer's commit of `generation` has replaced from `unreported_writes_`.
@@ -205,6 +210,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   absl::btree_set<uint64_t> mapping_caller_ids_;
   // Those of `mapping_caller_ids_` that can still report the unreported writes of kMappingCallerId.
   absl::btree_set<uint64_t> mapping_reporter_ids_;
+  absl::btree_set<uint64_t> read_write_caller_ids_;
+  // The discarded bytes of kMappingCallerId, until each caller with O_RDWR is removed or has accepted that.
+  RangeList discarded_store_ranges_;
+  absl::btree_set<uint64_t> uninformed_caller_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
   // The discarded bytes of each caller that has not been given the error, by its id.

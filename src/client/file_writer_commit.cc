@@ -161,7 +161,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     // The shard may have moved an append.
     if (first_change.is_append())
       queue_.front()->base_offset = reply->attributes.size - first_change.buffer.get_byte_count();
-    for (size_t index = 0; index < change_count && !unreported_writes_.empty(); ++index)
+    const bool has_discarded_bytes = !unreported_writes_.empty() || !discarded_store_ranges_.empty();
+    for (size_t index = 0; index < change_count && has_discarded_bytes; ++index)
       supersede_unreported_writes(queue_[index]->get_file_ranges(), reply->attributes.data_generation);
     record_reply(std::move(*reply));
     queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(change_count));

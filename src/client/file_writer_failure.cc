@@ -60,14 +60,19 @@ RangeList FileWriter::Change::get_file_ranges() const {
   return ranges;
 }
 
-FileWriter::Caller FileWriter::add_caller(Credentials credentials) {
+FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_write) {
   caller_ids_.insert(++last_caller_id_);
+  if (is_read_write) read_write_caller_ids_.insert(last_caller_id_);
+  // A process that joins the users of a shared mapping relies on their stores.
+  if (is_read_write && !discarded_store_ranges_.empty()) uninformed_caller_ids_.insert(last_caller_id_);
   return {std::move(credentials), last_caller_id_, failure_count_};
 }
 
 void FileWriter::remove_caller(const Caller& caller) {
   caller_ids_.erase(caller.id);
   mapping_caller_ids_.erase(caller.id);
+  read_write_caller_ids_.erase(caller.id);
+  accept_discarded_stores(caller);
   mark_unsaved_bytes(caller.id);
 }
 
@@ -94,6 +99,20 @@ Status FileWriter::check_unsaved_range(ByteRange range) const {
   RangeList ranges;
   for (const auto& [caller_id, unreported] : unreported_writes_)
     ranges = unite_ranges(ranges, intersect_ranges(unreported.write.ranges, {range}));
+  return check_ranges_are_replaced(std::move(ranges), range);
+}
+
+Status FileWriter::check_discarded_stores(ByteRange range) const {
+  if (discarded_store_ranges_.empty()) return {};
+  return check_ranges_are_replaced(intersect_ranges(discarded_store_ranges_, {range}), range);
+}
+
+void FileWriter::accept_discarded_stores(const Caller& caller) {
+  uninformed_caller_ids_.erase(caller.id);
+  if (uninformed_caller_ids_.empty()) discarded_store_ranges_.clear();
+}
+
+Status FileWriter::check_ranges_are_replaced(RangeList ranges, ByteRange range) const {
   std::vector<BufferedExtent> extents;
   collect_extents(range, extents);
   for (const BufferedExtent& extent : extents)
@@ -151,11 +170,16 @@ void FileWriter::record_unreported_writes() {
     }
     std::ranges::sort(write.ranges, {}, &ByteRange::begin);
     for (const ByteRange range : std::exchange(write.ranges, {})) append_range(write.ranges, range);
+    if (caller_id == kMappingCallerId && !read_write_caller_ids_.empty()) {
+      discarded_store_ranges_ = unite_ranges(discarded_store_ranges_, write.ranges);
+      uninformed_caller_ids_ = read_write_caller_ids_;
+    }
     unreported_writes_.emplace(caller_id, std::move(unreported));
   }
 }
 
 void FileWriter::supersede_unreported_writes(const RangeList& ranges, Generation generation) {
+  discarded_store_ranges_ = subtract_ranges(discarded_store_ranges_, ranges);
   for (auto& [caller_id, unreported] : unreported_writes_) {
     UnsavedWrite& write = unreported.write;
     write.ranges = subtract_ranges(write.ranges, ranges);

@@ -38,7 +38,7 @@ OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& crede
     : context(client_context),
       access(access_mask),
       writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
-      caller(writer->add_caller(credentials)),
+      caller(writer->add_caller(credentials, (access & kReadAccess) != 0 && (access & kWriteAccess) != 0)),
       reader(context, credentials, std::move(reply)) {
   // The writer holds its own reference.
   context.names.release_file(writer->get_committed_attributes().inode_id);
@@ -270,6 +270,12 @@ bool OpenFile::may_have_unrecorded_mapping() const {
 void OpenFile::record_mapping() {
   if (may_have_unrecorded_mapping()) handle_->writer->record_mapping(handle_->caller);
 }
+
+Status OpenFile::check_discarded_stores(ByteRange range) const {
+  return handle_->writer->check_discarded_stores(range);
+}
+
+void OpenFile::accept_discarded_stores() { handle_->writer->accept_discarded_stores(handle_->caller); }
 
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
 

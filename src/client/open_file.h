@@ -90,6 +90,11 @@ class OpenFile {
   void record_mapping();
   // False if record_mapping() would change nothing.
   bool may_have_unrecorded_mapping() const;
+  // Fails if `range` has discarded bytes of WriteSource::kMapping, until each handle with O_RDWR is closed or
+  // has called accept_discarded_stores(). Programs ignore the errors of an unlock and of close(2), and would
+  // then continue on earlier contents of their shared memory.
+  Status check_discarded_stores(ByteRange range) const;
+  void accept_discarded_stores();
   // Declares that no later result reaches the application, so that each failed save is marked as lost.
   void stop_reporting();
   // Syncs a writable handle, and ends its O_TRUNC. Afterwards only get_inode_id() and get_cached_attributes()

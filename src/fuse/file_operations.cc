@@ -265,7 +265,10 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
-  co_return co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync()));
+  const Status status =
+      co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync()));
+  if (!status && !request.is_abandoned()) handle->file.accept_discarded_stores();
+  co_return status;
 }
 
 void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t handle_id) {

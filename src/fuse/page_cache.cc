@@ -162,6 +162,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
     *read = {range};
     RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
+    RIDGE_CO_TRY(file.check_discarded_stores(range));
     const uint64_t end_offset = range.begin + data.size();
     const SizeBounds bounds{data.empty() ? 0 : end_offset, end_offset < range.end ? end_offset : UINT64_MAX};
     // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.

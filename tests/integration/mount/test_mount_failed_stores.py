@@ -1,0 +1,80 @@
+"""What a shared mapping contains after the save of its stores has failed."""
+
+import contextlib
+import signal
+import sqlite3
+import subprocess
+
+import pytest
+from harness import COMMAND_TIMEOUT_S
+from mount_support import PYTHON
+
+SCRIPT_PREFIX = """
+import contextlib, fcntl, mmap, os, resource, sqlite3, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def exceed_quota(descriptor):
+    os.pwrite(descriptor, b"n", 2 << 20)
+"""
+STORE_SCRIPT = """
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 8192)
+fcntl.lockf(descriptor, fcntl.LOCK_EX)
+mapping[:3] = b"new"
+exceed_quota(descriptor)
+try:
+    {report}
+except OSError:
+    print(mapping[4096:4099].decode(), os.pread(descriptor, 3, 0).decode(), flush=True)
+print(mapping[:3].decode())
+"""
+# SQLite stores the header of a commit into the mapping of this file, and ignores the result of its unlock.
+SQLITE_SCRIPT = """
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.executescript("pragma journal_mode=wal; pragma synchronous=full; create table steps(id)")
+descriptor = os.open(sys.argv[1] + "-shm", os.O_WRONLY)
+for row_id in range(3):
+    database.executescript(f"begin immediate; insert into steps values({row_id})")
+    if row_id == 1:
+        exceed_quota(descriptor)
+    database.execute("commit")
+    print(row_id, flush=True)
+"""
+
+
+@pytest.fixture
+def path(shared_cluster, shared_mounts, store_directory):
+    shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "1M")
+    return shared_mounts[0] / store_directory[1:] / "file"
+
+
+def run_script(source, path):
+    return subprocess.run([PYTHON, "-c", SCRIPT_PREFIX + source, path], stdout=subprocess.PIPE, text=True,
+                          timeout=COMMAND_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("report, expected_exit_code, expected_output", [
+    ("fcntl.lockf(descriptor, fcntl.LOCK_UN)", -signal.SIGBUS, "ooo ooo\n"),
+    ("os.close(os.dup(descriptor))", -signal.SIGBUS, "ooo ooo\n"),
+    ("mapping.flush()", 0, "ooo ooo\nooo\n"),
+], ids=["unlock", "close", "msync"])
+def test_mapping_loses_its_stores_only_after_a_failed_msync(path, report, expected_exit_code,
+                                                            expected_output):
+    path.write_bytes(b"o" * 8192)
+    result = run_script(STORE_SCRIPT.format(report=report), path)
+    assert (result.returncode, result.stdout) == (expected_exit_code, expected_output)
+    assert run_script("print(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)[0])", path).stdout == "111\n"
+
+
+def test_saved_write_replaces_discarded_stores(path):
+    path.write_bytes(b"o" * 8192)
+    report = """with contextlib.suppress(OSError):
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)
+    os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC), b"w" * 4096)"""
+    assert run_script(STORE_SCRIPT.format(report=report), path).stdout == "www\n"
+
+
+def test_sqlite_keeps_a_commit_whose_index_was_not_saved(path):
+    confirmed_ids = {int(row_id) for row_id in run_script(SQLITE_SCRIPT, path).stdout.split()}
+    assert 0 in confirmed_ids
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert confirmed_ids <= {row_id for row_id, in database.execute("select id from steps")}
