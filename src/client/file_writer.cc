@@ -62,6 +62,10 @@ FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, con
 }
 
 FileWriter::~FileWriter() {
+  auto& sequences = context_.fenced_write_sequences;
+  for (auto entry = sequences.lower_bound({initial_inode_id_, {}});
+       entry != sequences.end() && entry->first.first == initial_inode_id_;)
+    entry = sequences.erase(entry);
   context_.caller.remove_open_reference(inode_id_);
   for (const InodeId inode_id : {initial_inode_id_, inode_id_}) {
     const auto entry = context_.file_writers.find(inode_id);
@@ -123,6 +127,8 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
+  for (const SessionFence& fence : caller.credentials.lock_fences)
+    context_.fenced_write_sequences[{initial_inode_id_, fence}] = ++context_.fenced_write_count;
   ExtentBuffer& buffer = change.buffer;
   last_write_time_ = std::max(get_runtime().get_wall_time(),
                               std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);

@@ -69,8 +69,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Status report_failure(const Caller& caller);
   // Returns an error if `range` has discarded bytes whose failure is neither reported nor marked yet.
   Status check_unsaved_range(ByteRange range) const;
-  // True if a buffered write has the fence.
-  bool has_lock_fence(SessionFence fence) const;
   // Queues the changes that mark the discarded bytes as lost: one caller's, or those of all callers.
   void mark_unsaved_bytes(uint64_t caller_id);
   void mark_unsaved_bytes();

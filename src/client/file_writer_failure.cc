@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/simulation_hooks.h"
 #include "client/file_writer.h"
 #include "client/file_writer_change.h"
@@ -119,14 +117,6 @@ Status FileWriter::check_ranges_are_replaced(RangeList ranges, ByteRange range) 
     ranges = subtract_ranges(ranges, {{extent.offset, extent.offset + extent.bytes.size()}});
   if (ranges.empty()) return {};
   return Error{ErrorCode::kIo, last_failure_.message};
-}
-
-bool FileWriter::has_lock_fence(SessionFence fence) const {
-  const auto has_fence = [fence](const auto& change) {
-    return change && change->lock_fences.contains(fence);
-  };
-  return has_fence(open_append_) || std::ranges::any_of(queue_, has_fence) ||
-         std::ranges::any_of(std::views::values(open_chunks_), has_fence);
 }
 
 void FileWriter::record_unreported_writes() {

@@ -201,7 +201,19 @@ std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionF
   return scope;
 }
 
-bool OpenFile::has_lock_fence(SessionFence fence) const { return handle_->writer->has_lock_fence(fence); }
+Task<> OpenFile::save_fenced_files() {
+  ClientContext& context = handle_->context;
+  const SessionFence fence = context.names.get_lock_fence(get_inode_id());
+  for (const auto sequences = context.fenced_write_sequences; const auto& [key, sequence] : sequences) {
+    const auto entry = context.file_writers.find(key.first);
+    if (key.second != fence || entry == context.file_writers.end() || entry->second == handle_->writer.get())
+      continue;
+    const std::shared_ptr<FileWriter> writer = entry->second->shared_from_this();
+    const uint64_t saved_sequence = context.fenced_write_sequences[key];
+    std::ignore = co_await writer->sync(handle_->caller, /*is_reported=*/false);
+    if (context.fenced_write_sequences[key] <= saved_sequence) context.fenced_write_sequences.erase(key);
+  }
+}
 
 Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
   std::erase(fences, handle_->context.names.get_lock_fence(get_inode_id()));

@@ -57,8 +57,8 @@ class OpenFile {
   // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
   // that a concurrent change by another process removes no fence.
   std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
-  // True if an unsaved write to the file, through any handle, has the fence.
-  bool has_lock_fence(SessionFence fence) const;
+  // Saves the other files that were written with the fence of this file's locks. It reports no failure.
+  Task<> save_fenced_files();
   // Returns kIo if one of the locks is lost. It skips the file's own fence, which reads and saves check.
   Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are

@@ -16,6 +16,7 @@ constexpr Duration kReleaseDelay = 50ms;
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
   for (const auto changes = context.abandoned_changes; const auto& finished : changes)
     co_await finished->wait();
+  co_await file.save_fenced_files();
   co_return co_await file.sync_without_report();
 }
 
@@ -28,23 +29,6 @@ Task<> save_unflushed_handles(MountContext& context, uint64_t owner_id) {
     if (const std::shared_ptr<FileHandle> handle = reference.lock())
       std::ignore = co_await handle->file.sync_without_report();
   }
-}
-
-// Buffered writes keep the fence of a lock after its release, and the next owner must read them.
-Task<> save_fenced_handles(MountContext& context, InodeId locked_inode_id) {
-  const SessionFence fence = context.client.get_namespace().get_lock_fence(locked_inode_id);
-  std::vector<std::shared_ptr<FileHandle>> handles;
-  for (const auto& [process_id, handle_id] : context.copy_destinations) {
-    if (auto handle = context.files.get(handle_id); handle->file.has_lock_fence(fence))
-      handles.push_back(std::move(handle));
-  }
-  for (const auto& [owner_id, references] : context.unflushed_handles) {
-    for (const auto& [handle_id, reference] : references) {
-      if (auto handle = reference.lock(); handle && handle->file.has_lock_fence(fence))
-        handles.push_back(std::move(handle));
-    }
-  }
-  for (const auto& handle : handles) std::ignore = co_await handle->file.sync_without_report();
 }
 
 // The lock is released even if the save fails.
@@ -75,7 +59,6 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
     co_return {};
   // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
   request.mark_as_lock_change(/*is_lock_wait=*/false);
-  co_await save_fenced_handles(context, inode_id);
   co_return report_save_failure(request, file, co_await finish_guarded_changes(context, file));
 }
 
@@ -110,7 +93,6 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
       context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
     co_await context.page_cache.write_back_pages(handle->leased_inode_id);
   if (lock.mode == LockMode::kUnlocked) {
-    co_await save_fenced_handles(context, file.get_inode_id());
     co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   }
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));

@@ -359,3 +359,36 @@ def test_killed_holder_does_not_unlock_its_replacement(start_cluster):
             assert process.stdout.readline() == "locked\n"
             assert is_locked(second / name, "posix")
             process.communicate("\n")
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_close_saves_the_writes_of_the_holders_child(directories, kind):
+    source = "import sys; file = open(sys.argv[1], 'wb', 0); print(file.write(b'new')); input()"
+    with contextlib.ExitStack() as stack:
+        holder = stack.enter_context(open(directories[0] / "lock", "w"))
+        take_lock(holder.fileno(), kind)
+        assert stack.enter_context(start_python(source, directories[0] / "data")).stdout.readline() == "3\n"
+        holder.close()
+        take_lock(stack.enter_context(open_descriptor(directories[1] / "lock", os.O_RDWR)), kind)
+        assert (directories[1] / "data").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("kind", ["flock", "posix"])
+def test_killed_close_saves_before_it_unlocks(start_cluster, kind):
+    cluster = start_cluster(storage_count=1)
+    first, second = cluster.mount(), cluster.mount()
+    source = WRITER_SCRIPT.replace("posix", kind) + "os.close(descriptors[sys.argv[1]])"
+    with start_python(source, first / "lock", first / "data") as writer:
+        assert writer.stdout.readline() == "locked\n"
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            continue_script(writer)
+            assert writer.stdout.readline() == "written\n"
+            continue_script(writer)
+            wait_for_blocked_request(writer)
+            time.sleep(0.2)  # The mount starts the save.
+            writer.kill()
+            writer.wait(COMMAND_TIMEOUT_S)
+            assert is_locked(second / "lock", kind)
+        with open_descriptor(second / "lock", OPEN_FLAGS) as descriptor:
+            take_lock(descriptor, kind)
+            assert (second / "data").read_bytes() == b"dead"
