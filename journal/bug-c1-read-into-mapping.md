@@ -19,7 +19,24 @@ would not help, and the mount cannot even report the loss. Only opening all file
 Not built: delaying each write-back until this mount's pending reads are answered, and then fetching the pages with FUSE_NOTIFY_RETRIEVE. The kernel pins up to
 256 pages before it sends the read, and pinning a later page can itself wait for the delayed write-back.
 
-**Test.** `test_read_into_a_mapping_is_saved`; its libaio and io_uring cases are expected to fail, as is `test_read_from_another_mount_into_a_mapping_is_saved`.
+**Events that detach a page.** These are the callers of `invalidate_inode_pages2` in fs/fuse of Linux 6.12.124. `invalidate_complete_folio2` ignores pins, and
+spares only a page that is still dirty; `fuse_launder_folio` cleans it whatever the mount replies.
+
+| Event | Now |
+| --- | --- |
+| A reply with another modification time, as to any `stat` or `open` after a write-back | Removed: FUSE_AUTO_INVAL_DATA is off. The mount drops the pages itself before a reply that shows another client's generation |
+| The mount's drop after a `write` or hole punch | Only the changed range |
+| The mount's drop to write dirty pages back, for `utimensat`, `chmod` and `SEEK_DATA` | Removed: a helper calls `sync_file_range`. Its RELEASE follows the writes in the kernel's background queue |
+| An open without FOPEN_KEEP_CACHE | Only before the file's first page read, or during a drop |
+| `fuse_file_mmap`, `fuse_do_setattr` with another size, `fuse_direct_io` for the written pages | Unconditional in the kernel |
+| Another reply that changes the size | Kept. FUSE_EXPLICIT_INVAL_DATA would end it, but a write-back zeroes the last page beyond the old size |
+| The drop of the source of an unaligned copy | Kept, not attempted |
+| A recall, or the expiry of a content lease | Kept. A recall names no range |
+
+Also not built: FOPEN_PASSTHROUGH to a second, cached FUSE connection. It skips the invalidation in `mmap`, but needs root and Linux 6.9.
+
+**Test.** `test_call_on_a_mapped_file_keeps_its_pinned_pages` and `test_pages_are_as_new_as_the_time_that_fstat_returned` failed before those changes.
+`test_read_into_a_mapping_is_saved` covers the first fix; its libaio and io_uring cases are expected to fail, as is `test_read_from_another_mount_into_a_mapping_is_saved`.
 
 **Cost.** While a file has pages and an `O_RDWR` handle, a cached 4 KiB read took 315 to 385 us instead of 14 us, at a
 load of 70.

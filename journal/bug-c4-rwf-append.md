@@ -15,19 +15,24 @@ mount keeps the set of sizes that the kernel can have had since the previous wri
 present size, is no append, if also another write arrives or a helper thread gets the inode's lock before the reply.
 
 The first version lacked that last condition, and a model that did not write it found a gap in the set: the kernel zeroes its size some time after the reply to
-`O_TRUNC`. Plain appends then overwrote the start of 22 of 40 files; no release has this. The set now keeps all sizes during such an open, and another gap would only
+`O_TRUNC`. Plain appends then overwrote the start of 22 of 40 files; no release has this. `O_TRUNC` is now [an ordinary truncation](bug-link-lowers-kernel-size.md), and another gap would only
 delay a synchronous append by 10 s. The test is `test_appends_beside_a_truncating_open_overwrite_nothing`.
+
+A truncation, `fallocate` or copy holds the inode's lock, so it removes the smaller sizes from the set. After a refresh, a helper thread takes that lock before the recall is
+acknowledged: each append that chose an earlier size has then sent its request. That step is skipped while a request holds the lock, because it may be waiting for the other mount.
 
 **Open.**
 
 - RWF_APPEND of a caller that the mount may not inspect. `fuse_write_flags` omits IOCB_APPEND, so the request equals that of
   `pwrite` at the end of the file, and `fuse_dio_wr_exclusive_lock` takes the same lock for both. If another mount saves those
-  bytes first, one must move and the other must overwrite. An error would fail two ranks that write the same header of a new file.
-- An asynchronous overwrite exactly at an earlier size. That its caller does not wait proves nothing: `fuse_direct_IO` reads the size
-  a second time, so an append does not wait either if a refresh falls between the two reads.
+  bytes first, one must move and the other must overwrite. An error would fail two ranks that write the same header of a new file. Failing only if the bytes differ would still
+  fail two hosts that rewrite one status file, for which the manual promises that the later save wins.
+- An asynchronous overwrite exactly at a size that is still in the set, or at any offset if no path leads to the mount. That its caller does not wait proves nothing: `fuse_direct_IO` reads the size
+  a second time, so an append does not wait either if a refresh falls between the two reads. An error would therefore fail plain asynchronous `O_APPEND` writes.
 
 **Test.** In `test_mount_kernel_size.py`, the tests with `rwf` in their names and
 `test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes`. The README names the expected failures.
 
 **Cost.** One read of /proc for each write. A 4 KiB write took 36 to 37 us, against 28 to 37 us, at a load of 70.
 An io_uring write also reads the caller's mappings and submission queues; not measured.
+The median `O_SYNC` append to a file that another mount has open for writing took 4.7 ms instead of 2.8 ms, in one run each at a load of 40.

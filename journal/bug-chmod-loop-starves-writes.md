@@ -8,7 +8,7 @@ Found by a model that did not write the code, in the first fix of [the setattr b
 the probe waited for the root's lock, whose holder waited for the inode's lock, whose holder waited for the probe.
 
 **Fix.** A write request [ends the wait for the marker](bug-link-lowers-kernel-size.md). A create caches the hidden directory after its reply. The slowest call of the same loops then took 0.23 s.
-The kernel can still evict that directory, so `read_kernel_size` fails after 10 s; that case has no test.
+The kernel can still [evict that directory](bug-evicted-hidden-directory.md).
 
 **Wrong guess.** Making each setattr wait for the blocked replies did not remove the 10 s stall, and slowed writes.
 

@@ -22,7 +22,7 @@ A rename onto that name is unprotected in that interval, because its lookup look
 rename if name and inode are read on two shards: 24 of 200 directories were claimed twice. An entry notification could replace the 2 s, because it
 waits for the directory's lock. It was not built: a killed mount cannot end a thread that waits there.
 
-**Open.** An alias of a FIFO or socket would be another channel, so special files still get only the ESTALE. A caller with thread id 0 that stalls for 2 s
+**Open.** An alias of a FIFO or socket would be another channel, so special files get one only if the mount sees that the call is a rename, and otherwise only the ESTALE. A caller with thread id 0 that stalls for 2 s
 between its two lookups is missed.
 
 **Test.** `test_mount_rename_races.py`.

@@ -11,24 +11,27 @@ The same held after a `chmod` of a file that was opened only during that call. T
 | --- | --- | --- |
 | lookup, getattr, a short read | Discards it if it is overtaken | Unchanged |
 | write, fallocate, copy | Only raises its size | Unchanged. docs/mount.md has the limit for saves during such a call |
-| setattr, truncation, link | Takes the size | Ordered by a marker |
-| open with `O_TRUNC` | Sets the size to 0 twice, with a getxattr in between | Ordered by the thread's progress |
+| setattr, truncation, link, create | Takes the size | Ordered by a marker |
+| open with `O_TRUNC` | Sets the size to 0 twice, with a getxattr in between | FUSE_ATOMIC_O_TRUNC is off, so it is a truncation |
 
 **Fix.** `ForcedSizeTracker`. If another reply or a page read has overtaken the request, the mount blocks other replies and fetches the attributes again.
 The reply has a marked access time. Later replies, and page reads beyond its size, wait until a helper thread reads that time from the kernel, or until a request shows that the call has ended.
 
-An open has no attributes to mark. For it, and for a file that was not open, a reply with another size waits until the caller stays asleep or has used 20 ms of CPU time.
+For a file that was not open, a reply with another size waits until the caller stays asleep or has used 20 ms of CPU time.
 That is a heuristic, and needs the caller to be in the mount's PID namespace. A write by another thread of this mount also ends that wait. Both waits end after 10 s.
-A save that is acknowledged before the open's reply needs a refresh after it. The first attempt missed that case, and failed the test once under load.
+
+The first fix used that heuristic for `O_TRUNC` too, and so missed callers outside the namespace. Without FUSE_ATOMIC_O_TRUNC, the kernel sends an OPEN without the flag and then a SETATTR
+without a handle. The shard must retain the earlier contents until the close, so the mount assigns that request to the thread's newest unused writable handle of the file.
+Outside the PID namespace that can be the handle of a concurrent open, which changes only when the retention ends.
+
+A create forces its size too. With `default_permissions` a getattr follows and corrects it, so the first version of its test passed without the fix.
 
 **Rejected.** Waiting for the inode's lock: `utimensat` sends a getattr while it holds that lock. Probing the marker of files that are not open: the probe makes the kernel discard
-the waiting lookup's owner and mode. Turning off FUSE_ATOMIC_O_TRUNC: the shard needs that flag to retain the earlier contents.
+the waiting lookup's owner and mode.
 
-**Not reproduced.** A CREATE that finds an existing file also forces its size; that file would have to be open here under another name.
-Any reply that changes the size truncates the page cache after it has released the inode's spinlock, so a thread that is preempted there could discard a newer page.
+**Not reproduced.** Any reply that changes the size truncates the page cache after it has released the inode's spinlock, so a thread that is preempted there could discard a newer page.
 
-**Open.** A caller outside the mount's PID namespace has thread id 0, so the mount cannot wait for its open with `O_TRUNC`.
+**Test.** `test_mount_forced_sizes.py`. `test_truncating_open_retains_the_earlier_contents` guards the retention.
 
-**Test.** `test_mount_forced_sizes.py`. Its `test_late_open_outside_the_pid_namespace_keeps_the_size` is expected to fail.
-
-**Cost.** The first attribute reply to another thread after such a call waits for one local lookup. After `O_TRUNC` without a write, another client's first save waits at least 2 ms.
+**Cost.** The first attribute reply to another thread after such a call waits for one local lookup. The median overwrite of a small file took 8.6 ms instead of 5.8 ms, and
+17 to 21 ms instead of 9 ms from two mounts at once, in one run each at a load of 40.

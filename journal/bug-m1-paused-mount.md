@@ -18,14 +18,19 @@ A model that tested this fix found two gaps. The watchdog exited with its mount 
 open files; it now drops them first (`test_ended_mount_leaves_no_mapped_pages`). A mount without `/proc/self` could not reach its
 bind mount; it now uses its mount point (`test_mount_without_proc_gets_the_saved_size`). Both tests failed before.
 
+The mount forks another watchdog within 0.1 s if it has pages and its child has ended (`test_killed_watchdog_is_restarted`). That child keeps a copy of the mount's memory at that time.
+
+No path leads to a file that is opened after the bind mount was closed. The mount then sends a FUSE_NOTIFY_STORE of the last byte from a null address:
+`fuse_notify_store` raises the size before its copy fails, so no page changes (`test_file_opened_on_a_detached_mount_gets_the_saved_size`). Both tests failed before.
+
 **Open.**
 
-- A frozen cgroup stops both processes, and FUSE pages have no expiry. A killed watchdog is not restarted.
+- A frozen cgroup stops both processes, and FUSE pages have no expiry.
 - A paused or cut-off mount does not know the new size, and `filemap_splice_read` compares with `i_size` before any request. Journal 163 has why a larger size is no way out.
-- A file that is opened after the bind mount was closed. No call leads from a FUSE descriptor back to its mount.
+- No notification lowers a size.
 
 **Test.** `test_paused_mount_does_not_serve_old_mapped_pages`, `test_moved_covered_or_detached_mount_gets_the_saved_size`,
 `test_watchdog_that_waits_for_a_write_back_ends_with_its_mount`. The README names the expected failures. `test_failed_asynchronous_write_keeps_saved_bytes`
-got its old size from a moved mount point; it now uses a detached one, and asserts that size.
+got its old size from a moved mount point; it now shrinks the file of a detached one, and asserts that size.
 
 **Cost.** A second process, and 30 wake-ups a second in an idle mount. The mount ends up to 50 ms later after `umount`.

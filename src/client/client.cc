@@ -326,6 +326,11 @@ Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
   co_await writer->wait_for_concurrent_commit(attributes);
 }
 
+Generation Client::get_written_generation(InodeId inode_id) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer == nullptr ? 0 : writer->get_written_generation();
+}
+
 void Client::set_mapping_search(std::function<Task<>(InodeId)> search) {
   implementation_->context.mapping_search = std::move(search);
 }

@@ -92,6 +92,8 @@ class Client {
   // Call it before that if the size must be exact. It waits for a commit in flight that `attributes` may or
   // may not include.
   Task<> wait_for_concurrent_commit(Attributes attributes);
+  // Returns the data generation of this client's last change of an open file, or zero.
+  Generation get_written_generation(InodeId inode_id);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.
   void set_discard_handler(std::function<void(InodeId)> handler);
   // The discard first waits for `search`, which may call OpenFile::record_mapping(). It may be null.

@@ -21,9 +21,11 @@ constexpr Duration kMinWriteInterval = 1us;
 Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, SetAttributesRequest request) {
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await caller.send_mutation(get_shard_id(request.inode_id), request));
+  const AttributeChange& change = request.change;
   co_return ChangeContentsReply{
       .attributes = reply.attributes,
-      .is_invalidation_pending = reply.is_invalidation_pending && request.change.size};
+      .is_invalidation_pending =
+          reply.is_invalidation_pending && (change.size || change.mode || change.user_id || change.group_id)};
 }
 
 // `inode_id` is read when the operation runs.
@@ -278,13 +280,13 @@ Task<> FileWriter::flush() {
 }
 
 Task<Status> FileWriter::wait_for_invalidation() {
-  const Generation generation = recalling_generation_;
-  if (generation <= invalidated_generation_) co_return {};
+  const uint64_t recall_count = recall_count_;
+  if (recall_count <= finished_recall_count_) co_return {};
   const Result<EmptyReply> reply = co_await context_.caller.call_read(
       get_shard_id(inode_id_), WaitForInvalidationRequest{.inode_id = inode_id_});
   if (!reply)
     co_return add_context(reply.error(), "the change is saved, but other mounts may not see it yet");
-  invalidated_generation_ = std::max(invalidated_generation_, generation);
+  finished_recall_count_ = std::max(finished_recall_count_, recall_count);
   co_return {};
 }
 

@@ -103,6 +103,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void apply_buffered_writes(Attributes& attributes);
   Task<> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
+  Generation get_written_generation() const { return written_generation_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
@@ -197,8 +198,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
-  Generation recalling_generation_ = 0;     // Of the last commit whose reply had `is_invalidation_pending`.
-  Generation invalidated_generation_ = 0;
+  uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.
+  uint64_t finished_recall_count_ = 0;
   uint32_t truncating_handle_count_ = 0;
   uint32_t throttled_write_count_ = 0;  // The calls that wait for buffer space.
   bool has_throttled_write_ = false;    // One has waited since the last write-back check.

@@ -200,7 +200,7 @@ void FileWriter::record_reply(ChangeContentsReply reply) {
   if (reply.attributes.data_generation != attributes_.data_generation) {
     written_generation_ = reply.attributes.data_generation;
   }
-  if (reply.is_invalidation_pending) recalling_generation_ = reply.attributes.data_generation;
+  if (reply.is_invalidation_pending) ++recall_count_;
   attributes_ = reply.attributes;
   // A change of attributes returns no layout.
   if (reply.layout.mirrors.empty()) return;

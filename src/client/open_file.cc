@@ -236,6 +236,11 @@ Task<Status> OpenFile::append(ByteChain data) {
   co_return {};
 }
 
+Task<Status> OpenFile::truncate_on_open() {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  co_return co_await handle_->truncate_on_open();
+}
+
 Task<Status> OpenFile::truncate(uint64_t size) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(0, size));

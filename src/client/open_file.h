@@ -69,6 +69,8 @@ class OpenFile {
   // These two are ordered after the buffered writes, and are durable when they return.
   Task<Status> truncate(uint64_t size);
   Task<Status> punch_hole(ByteRange range);
+  // Applies an O_TRUNC that was not in the flags of the open. Call it at most once.
+  Task<Status> truncate_on_open();
   // Returns kNoSpace if the unallocated bytes of `range`, with their mirrors and parity, do not fit the
   // cluster now. It reserves nothing.
   Task<Status> check_space(ByteRange range);

@@ -102,13 +102,18 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   // A mapping or a splice must reach the size that stat(2) has returned.
   if (!is_inode_locked && !is_refresh && context.page_cache.is_open(inode_id))
     co_await context.refresher.ensure_kernel_size(inode_id, attributes.size, thread_id);
-  co_await context.page_cache.prepare_size_reply(inode_id, attributes.size);
+  co_await context.page_cache.prepare_attribute_reply(attributes);
   reply_with_attributes(request, attributes);
   co_return {};
 }
 
 Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
                                            const AttributeChange& change) {
+  if (change.size == 0 && !change.is_open_for_writing) {
+    RIDGE_CO_ASSIGN(const std::optional<Attributes> truncated,
+                    co_await truncate_opened_file(request, inode_id));
+    if (truncated) co_return *truncated;
+  }
   Credentials credentials = request.get_credentials();
   Result<Attributes> attributes = co_await request.get_client().set_attributes(credentials, inode_id, change);
   if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
@@ -123,6 +128,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
   if ((change.modification_time || has_set_id_bits) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
+  const auto tracking = context.page_cache.track_locked_request(inode_id);
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
   if (attributes.type == FileType::kRegular) {

@@ -332,6 +332,10 @@ Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::ve
   co_return co_await threads.run(std::move(fill_buffer));
 }
 
+Task<bool> is_rename_call(pid_t thread_id) {
+  co_return find_rename_paths(co_await read_system_call(thread_id)).has_value();
+}
+
 Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,
                                    ThreadPool& threads) {
   const auto addresses = find_rename_paths(co_await read_system_call(thread_id));

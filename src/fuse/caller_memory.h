@@ -37,6 +37,8 @@ Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, 
 Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
                                 ThreadPool& threads);
 
+// False also if the mount may not inspect the thread.
+Task<bool> is_rename_call(pid_t thread_id);
 // True if the thread renames `old_name` to `new_name`, and has no other reason to start its call with a
 // lookup of `new_name`. False if the mount may not inspect the thread.
 Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,

@@ -24,6 +24,8 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   // Only direct reads have a lock owner.
   if (info.lock_owner == 0) {
     handle->faulting_thread_id = request.get_thread_id();
+    request.mark_as_page_fault();
+    if (co_await find_spliced_file_size(request.get_thread_id())) request.mark_as_repeatable();
     co_await record_page_read(request, *handle);
   } else {
     request.mark_as_direct_read();
@@ -176,7 +178,8 @@ Task<bool> is_append_request(MountContext& context, DirectTransfer transfer, Byt
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, info.fh);
   const DirectTransfer transfer{request.get_thread_id(), handle->leased_inode_id, offset, data.size()};
-  request.get_context().page_cache.end_resizing_open(transfer.inode_id, info.fh);
+  record_handle_use(request.get_context(), *handle, info.fh);
+  const auto tracking = request.get_context().page_cache.track_locked_request(transfer.inode_id);
   // A failed write does not raise the kernel's size.
   absl::Cleanup restore_sizes = [&] {
     request.get_context().page_cache.record_possible_sizes(transfer.inode_id,
@@ -217,6 +220,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   record_copy(request, destination_id);
   request.get_context().page_cache.get_forced_sizes().record_locked_request(
       destination_handle->leased_inode_id);
+  const auto tracking =
+      request.get_context().page_cache.track_locked_request(destination_handle->leased_inode_id);
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
@@ -251,7 +256,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
   }
   co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
-  request.reply(fuse_reply_write, data.size());
+  if (request.reply(fuse_reply_write, data.size()) && !data.empty())
+    page_cache.record_minimum_size(destination_handle->leased_inode_id, range.end);
   co_return {};
 }
 
@@ -264,6 +270,7 @@ Task<> save_in_batch(const Request& request, FileHandle& handle) {
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, handle_id);
+  const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   const Status status =
       co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync()));
@@ -298,6 +305,9 @@ Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
   const auto handle = get_handle(request, handle_id);
+  record_handle_use(request.get_context(), *handle, handle_id);
+  request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
+                                                                            request.get_thread_id());
   assign_copies_to_owner(request, owner_id);
   forget_closed_descriptor(request, handle->file.get_inode_id());
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
@@ -337,6 +347,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
   }
   const auto handle = get_handle(request, handle_id);
+  const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   const Credentials credentials = request.get_credentials();
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
@@ -351,7 +362,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
       {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
-  request.get_context().page_cache.record_possible_sizes(handle->leased_inode_id, {range.end, range.end + 1});
+  request.get_context().page_cache.record_minimum_size(handle->leased_inode_id, range.end);
   co_return {};
 }
 
@@ -411,7 +422,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.flush = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
     start_request(request, handle_flush, file->fh, file->lock_owner);
   };
-  operations.release = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
+  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    if (file->fh == kNoHandleId)
+      get_context(request).refresher.handle_refresh_release(InodeId{node}, file->flags);
     start_request(request, handle_release, file->fh);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t /*node*/, int mode, off_t offset, off_t length,

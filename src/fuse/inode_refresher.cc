@@ -27,20 +27,27 @@ constexpr Duration kKernelSizeTimeout = 10s;
 // All threads may be in path lookups, which wait for this refresh.
 constexpr Duration kRootRefreshTimeout = 2s;
 
-enum class Access : uint8_t { kLookUp, kOpen, kWriteBackAndOpen, kSeek };
+// It has no effect on a regular file, and identifies the release of Access::kWriteBack.
+constexpr int kWriteBackFlag = O_NONBLOCK;
+
+using Access = InodeRefresher::Access;
 
 std::string generate_secret_name() { return fmt::format(".ridge-refresh-{:016x}", generate_secret_id()); }
 
-// An open drops the cached pages, unless its reply has FOPEN_KEEP_CACHE.
-Status open_path(const std::string& path, Access access) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+// An open drops the cached pages, unless its reply has FOPEN_KEEP_CACHE. Returns the file offset.
+Result<uint64_t> open_path(const std::string& path, Access access) {
+  const int descriptor =
+      ::open(path.c_str(), O_RDONLY | O_CLOEXEC | (access == Access::kWriteBack ? kWriteBackFlag : 0));
   if (descriptor < 0) return make_system_error(errno, "open");
   // It takes the inode's lock, which excludes a resize, and then asks for the size.
-  if (access == Access::kSeek) ::lseek(descriptor, 0, SEEK_END);
+  const off_t offset = access == Access::kSeek ? ::lseek(descriptor, 0, SEEK_END) : 0;
   // It sends large, concurrent requests. A drop would wait for one request for each dirty page.
   if (access == Access::kWriteBackAndOpen) ::sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE);
+  if (access == Access::kWriteBack)
+    ::sync_file_range(descriptor, 0, 0,
+                      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
   ::close(descriptor);
-  return {};
+  return static_cast<uint64_t>(std::max<off_t>(offset, 0));
 }
 
 // Returns the attributes that the kernel has cached for `path` after `access`. `thread_id` has the id of the
@@ -50,9 +57,10 @@ Result<CachedAttributes> access_path(const std::string& path, Access access,
   return run_on_isolated_thread([&]() -> Result<CachedAttributes> {
     *thread_id = ::gettid();
     const absl::Cleanup clear_thread_id = [&] { *thread_id = InodeRefresher::kNoThreadId; };
-    if (access != Access::kLookUp) RIDGE_TRY(open_path(path, access));
+    RIDGE_ASSIGN(const uint64_t offset,
+                 access == Access::kLookUp ? Result<uint64_t>(0) : open_path(path, access));
     if (access == Access::kWriteBackAndOpen) RIDGE_TRY(open_path(path, Access::kOpen));
-    if (access == Access::kOpen || access == Access::kWriteBackAndOpen) return CachedAttributes();
+    if (access != Access::kLookUp && access != Access::kSeek) return CachedAttributes();
     struct statx status{};
     if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_ATIME | STATX_MTIME | STATX_SIZE,
                 &status) != 0) {
@@ -61,7 +69,8 @@ Result<CachedAttributes> access_path(const std::string& path, Access access,
     const auto to_time = [](statx_timestamp time) {
       return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
     };
-    return CachedAttributes{status.stx_size, to_time(status.stx_mtime), to_time(status.stx_atime)};
+    return CachedAttributes{access == Access::kSeek ? offset : status.stx_size, to_time(status.stx_mtime),
+                            to_time(status.stx_atime)};
   });
 }
 
@@ -82,6 +91,13 @@ Task<> InodeRefresher::cache_directory() {
   const Semaphore::Permit permit = co_await directory_lookup_mutex_.acquire();
   if (!std::exchange(is_directory_cached_, true))
     std::ignore = co_await look_up_path(threads_, make_path(""));
+}
+
+// Without an open file, the lookup could make an unmount fail.
+void InodeRefresher::forget_directory(uint64_t lookup_count, bool has_open_files) {
+  directory_lookup_count_ -= lookup_count;
+  is_directory_cached_ = false;
+  if (has_open_files) tasks_.spawn(cache_directory());
 }
 
 Attributes InodeRefresher::get_directory_attributes() {
@@ -139,6 +155,20 @@ Task<> InodeRefresher::prepare_root_reply(const Attributes& attributes) {
     is_root_outdated_ = false;
 }
 
+// The lookup of an evicted hidden directory waits for the root's lock, whose holder can be waiting for the
+// caller.
+Task<Result<CachedAttributes>> InodeRefresher::run_until_blocked(
+    Task<Result<CachedAttributes>> access) const {
+  std::optional<Result<CachedAttributes>> result;
+  Event finished;
+  TaskGroup group;
+  group.spawn(store_result(std::move(access), result, &finished));
+  while (!co_await finished.wait_until(get_time() + kKernelSizeTimeout)) {
+    if (directory_lookup_count_ == 0) break;
+  }
+  co_return result.value_or(Error{ErrorCode::kTimeout, "the lookup of the hidden directory timed out"});
+}
+
 Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
@@ -157,14 +187,16 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
       mark_size_as_uncertain(inode_id);
     }
     const Access access = is_deferred && should_wait_for_resize ? Access::kSeek : Access::kLookUp;
-    const Result<CachedAttributes> cached =
-        co_await threads_.run(std::bind_front(access_path, make_path(name), access, attempt->thread_id));
+    const Result<CachedAttributes> cached = co_await run_until_blocked(
+        threads_.run(std::bind_front(access_path, make_path(name), access, attempt->thread_id)));
     if (!cached && !attempt->reply && !std::exchange(has_logged_failure_, true)) {
       spdlog::warn("cannot refresh the kernel's size of open files through mount point {}: {}", mount_point_,
                    cached.error().message);
     }
-    if (attempt->reply) RIDGE_CO_TRY(*attempt->reply);
-    if (!cached || !attempt->reply) break;
+    if (!attempt->reply)
+      co_return make_error(ErrorCode::kUnsupported, "{} does not lead to this mount", mount_point_);
+    RIDGE_CO_TRY(*attempt->reply);
+    if (!cached) break;
     if (cached->modification_time == (*attempt->reply)->modification_time) {
       if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
@@ -179,15 +211,31 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
 
 Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
   // The thread's requests must be recognized even if the caller stops waiting.
-  const auto is_opened = SharedResult<bool>::start_task(tasks_, open_file(inode_id, may_be_dirty));
+  const auto is_opened = SharedResult<bool>::start_task(
+      tasks_, open_file(inode_id, may_be_dirty ? Access::kWriteBackAndOpen : Access::kOpen));
   co_await is_opened->wait();
   co_return is_opened->get_value();
 }
 
-Task<bool> InodeRefresher::open_file(InodeId inode_id, bool may_be_dirty) {
+// Before Linux 6.16, sync_file_range(2) returns once its requests are queued. The release follows them in
+// that queue.
+Task<bool> InodeRefresher::write_back_pages(InodeId inode_id) {
+  const auto released = write_back_releases_[inode_id] = std::make_shared<Event>();
+  const bool is_opened = co_await open_file(inode_id, Access::kWriteBack);
+  if (is_opened) co_await released->wait();
+  write_back_releases_.erase(inode_id);
+  co_return is_opened;
+}
+
+void InodeRefresher::handle_refresh_release(InodeId inode_id, int flags) {
+  const auto entry = write_back_releases_.find(inode_id);
+  if (entry != write_back_releases_.end() && (flags & kWriteBackFlag) != 0) entry->second->set();
+}
+
+Task<bool> InodeRefresher::open_file(InodeId inode_id, Access access) {
   const std::string name = generate_secret_name();
-  const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id, /*is_drop=*/true, may_be_dirty);
-  const Access access = may_be_dirty ? Access::kWriteBackAndOpen : Access::kOpen;
+  const auto attempt = attempts_[name] =
+      std::make_shared<Attempt>(inode_id, /*is_drop=*/true, access != Access::kOpen);
   const Result<CachedAttributes> result =
       co_await threads_.run(std::bind_front(access_path, make_path(name), access, attempt->thread_id));
   attempts_.erase(name);
@@ -195,12 +243,16 @@ Task<bool> InodeRefresher::open_file(InodeId inode_id, bool may_be_dirty) {
 }
 
 Task<bool> InodeRefresher::wait_for_inode_lock(InodeId inode_id) {
-  const auto has_locked = SharedResult<bool>::start_task(tasks_, seek_file(inode_id));
-  co_await has_locked->wait();
-  co_return has_locked->get_value();
+  co_return (co_await read_locked_size(inode_id)).has_value();
 }
 
-Task<bool> InodeRefresher::seek_file(InodeId inode_id) {
+Task<Result<uint64_t>> InodeRefresher::read_locked_size(InodeId inode_id) {
+  const auto size = SharedResult<Result<uint64_t>>::start_task(tasks_, seek_file(inode_id));
+  co_await size->wait();
+  co_return size->get_value();
+}
+
+Task<Result<uint64_t>> InodeRefresher::seek_file(InodeId inode_id) {
   const Semaphore::Permit permit = co_await stat_permits_.acquire();
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] =
@@ -208,7 +260,8 @@ Task<bool> InodeRefresher::seek_file(InodeId inode_id) {
   const Result<CachedAttributes> result =
       co_await threads_.run(std::bind_front(access_path, make_path(name), Access::kSeek, attempt->thread_id));
   attempts_.erase(name);
-  co_return result.has_value();
+  RIDGE_CO_TRY(result);
+  co_return result->size;
 }
 
 Task<Result<uint64_t>> InodeRefresher::read_kernel_size(InodeId inode_id) {

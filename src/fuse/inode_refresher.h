@@ -14,12 +14,12 @@ struct CachedAttributes {
   WallTime access_time;
 };
 
-// Gives the kernel a file's current size and drops its cached pages (journal/163-file-watches.md).
+// Gives the kernel a file's current size, and drops its cached pages (journal/163-file-watches.md).
 //
 // No FUSE notification can set the size; only the reply to a request can. So a helper thread calls statx(2)
 // on a secret name in a hidden directory, and the mount answers that thread's lookup with the file's
-// attributes. Their modification time is changed by less than a millisecond, which makes the kernel drop the
-// pages and shows whether it applied the reply. They expire at once, so stat(2) never returns them.
+// attributes. Their modification time is changed by less than a millisecond, which shows whether the kernel
+// applied the reply. They expire at once, so stat(2) never returns them.
 //
 // The hidden directory exists only in the kernel's cache. No program can lock or watch it, as it can the
 // root.
@@ -29,6 +29,9 @@ class InodeRefresher {
   static constexpr InodeId kDirectoryId{UINT64_MAX};
   // Not 0, which is the id of all threads of other PID namespaces.
   static constexpr pid_t kNoThreadId = -1;
+
+  // What a helper thread does with a secret name.
+  enum class Access : uint8_t { kLookUp, kOpen, kWriteBack, kWriteBackAndOpen, kSeek };
 
   // Spans a truncate, a fallocate or a copy into the file. The kernel ignores other replies' sizes meanwhile,
   // and the request may be waiting for a mount that is in the same state. So a refresh returns early, and is
@@ -51,19 +54,26 @@ class InodeRefresher {
   // Call it when a file is opened. A lookup of the hidden directory waits for the root's lock unless it is
   // cached.
   Task<> cache_directory();
-  // Call it when the kernel has evicted the hidden directory.
-  void forget_directory() { is_directory_cached_ = false; }
+  // These two count the kernel's references to the hidden directory, as lookup replies and FUSE_FORGET do.
+  void record_directory_lookup() { ++directory_lookup_count_; }
+  void forget_directory(uint64_t lookup_count, bool has_open_files);
   std::string get_directory_path() const { return make_path(""); }
   static Attributes get_directory_attributes();
 
   // Returns once the kernel's state of the file is as new as the call, or the file cannot be reached.
   Task<> refresh_inode(InodeId inode_id);
-  // The same. Returns the error of the request for the attributes.
+  // The same. Returns the error of the request for the attributes, or kUnsupported if no path leads to this
+  // mount.
   Task<Status> try_refresh_inode(InodeId inode_id) { return run_refresh(inode_id, false); }
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
   Task<bool> drop_pages(InodeId inode_id, bool may_be_dirty);
-  // Returns true once a helper thread has had the kernel's lock of the inode, or false if it cannot reach it.
+  // Returns once the mount has read the write-back requests of the file's dirty pages, which stay cached. The
+  // result is that of drop_pages(). Calls for one file must not overlap, or be cancelled.
+  Task<bool> write_back_pages(InodeId inode_id);
+  // Returns the kernel's cached size at a time when a helper thread had the kernel's lock of the inode.
+  Task<Result<uint64_t>> read_locked_size(InodeId inode_id);
+  // Returns true once a helper thread has had that lock, or false if it cannot reach it.
   Task<bool> wait_for_inode_lock(InodeId inode_id);
   // Returns the kernel's cached size without changing it.
   Task<Result<uint64_t>> read_kernel_size(InodeId inode_id);
@@ -99,6 +109,8 @@ class InodeRefresher {
   bool is_refresh_thread(pid_t thread_id) const { return find_attempt(thread_id) != nullptr; }
   // Returns true if this open by such a thread must keep the pages.
   bool handle_refresh_open(pid_t thread_id);
+  // Call it for the release of such an open, with its flags.
+  void handle_refresh_release(InodeId inode_id, int flags);
   // True for the thread of drop_pages() or read_kernel_size(). It gets placeholder attributes, which the
   // kernel must discard.
   bool is_drop_thread(pid_t thread_id) const;
@@ -145,10 +157,11 @@ class InodeRefresher {
     bool has_deferred_refresh = false;
   };
 
+  Task<Result<CachedAttributes>> run_until_blocked(Task<Result<CachedAttributes>> access) const;
   Task<Status> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_with_permit(InodeId inode_id);
-  Task<bool> open_file(InodeId inode_id, bool may_be_dirty);
-  Task<bool> seek_file(InodeId inode_id);
+  Task<bool> open_file(InodeId inode_id, Access access);
+  Task<Result<uint64_t>> seek_file(InodeId inode_id);
   Attempt* find_attempt(pid_t thread_id) const;
   std::string make_path(const std::string& name) const {
     return mount_point_ + "/" + directory_name_ + "/" + name;
@@ -159,9 +172,11 @@ class InodeRefresher {
   std::string mount_point_;
   const std::string directory_name_;
   bool is_directory_cached_ = false;
+  uint64_t directory_lookup_count_ = 0;
   Semaphore directory_lookup_mutex_{1};
   absl::flat_hash_map<std::string, std::shared_ptr<Attempt>> attempts_;  // By secret name.
   Condition attempt_finished_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<Event>> write_back_releases_;
   uint64_t reply_count_ = 0;
   bool has_logged_failure_ = false;
   BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;

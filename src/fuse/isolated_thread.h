@@ -9,13 +9,16 @@
 namespace ridge {
 
 // Calls `function`, which returns a Result, on a new thread with an empty descriptor table, and waits for it.
+// If `kept_descriptor` is not -1, the table has that one descriptor.
 //
 // A thread that waits for a FUSE reply survives SIGKILL until /dev/fuse is closed, so it must not share the
 // mount's descriptor table. The threads of a ThreadPool need that table.
 template <typename Function>
-std::invoke_result_t<Function> run_on_isolated_thread(const Function& function) {
+std::invoke_result_t<Function> run_on_isolated_thread(const Function& function, int kept_descriptor = -1) {
   const auto run_function = [&]() -> std::invoke_result_t<Function> {
-    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
+    if (::close_range(kept_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 ||
+        (kept_descriptor > 0 && ::close_range(0, kept_descriptor - 1, 0) != 0))
+      return make_system_error(errno, "close_range");
     return function();
   };
   return std::async(std::launch::async, run_function).get();

@@ -116,6 +116,9 @@ struct MountContext {
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   absl::btree_set<std::pair<InodeId, uint64_t>> read_write_handle_ids;  // Those of `files` with O_RDWR.
+  // The writable ones whose open(2) may still send its truncation: an inode, the opening thread and a handle
+  // id.
+  absl::btree_set<std::tuple<InodeId, pid_t, uint64_t>, std::greater<>> unused_handle_ids;
   HandleTable<DirectoryHandle> directories;
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.

@@ -60,7 +60,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   co_await context.client.wait_for_concurrent_commit(attributes);
   context.client.apply_buffered_writes(attributes);
   context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
-  co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
+  co_await context.page_cache.prepare_attribute_reply(attributes);
   context.refresher.record_reported_size(attributes);
   const fuse_entry_param entry = to_entry(attributes);
   if (request.reply(fuse_reply_entry, &entry) && attributes.type != FileType::kRegular)
@@ -120,7 +120,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
 void reply_with_hidden_directory(Request& request) {
   fuse_entry_param entry = to_entry(InodeRefresher::get_directory_attributes());
   entry.attr_timeout = entry.entry_timeout = kHiddenDirectoryTimeoutS;
-  request.reply(fuse_reply_entry, &entry);
+  if (request.reply(fuse_reply_entry, &entry)) request.get_context().refresher.record_directory_lookup();
 }
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
@@ -130,7 +130,7 @@ Task<Status> handle_refresh_lookup(Request& request, std::string name) {
   if (context.refresher.is_drop_thread(request.get_thread_id())) {
     attributes = context.page_cache.prepare_placeholder_reply(attributes.inode_id);
   } else {
-    co_await context.page_cache.prepare_size_reply(attributes.inode_id, attributes.size);
+    co_await context.page_cache.prepare_attribute_reply(attributes);
   }
   const fuse_entry_param entry = to_entry(attributes);
   request.reply(fuse_reply_entry, &entry);
@@ -287,7 +287,8 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     MountContext& context = get_context(request);
     context.directory_nodes.remove_references(node, count);
     context.special_inodes.remove_references(InodeId{node}, count);
-    if (InodeId{node} == InodeRefresher::kDirectoryId) context.refresher.forget_directory();
+    if (InodeId{node} == InodeRefresher::kDirectoryId)
+      context.refresher.forget_directory(count, !context.files.get_entries().empty());
     fuse_reply_none(request);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {

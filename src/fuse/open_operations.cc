@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include "fuse/operations.h"
 #include "fuse/system_call.h"
 
@@ -23,8 +25,6 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
   info.fh = context.files.add(handle);
-  if ((info.flags & (O_TRUNC | O_CREAT)) != 0)
-    context.page_cache.begin_resizing_open(lease.inode_id, info.fh);
   if ((info.flags & O_ACCMODE) == O_RDWR) context.read_write_handle_ids.emplace(lease.inode_id, info.fh);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
@@ -39,7 +39,7 @@ Task<Result<ContentLease>> lease_contents(Request& request, const OpenFile& file
   co_return lease;
 }
 
-// A create or O_TRUNC sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
+// A create sets the kernel's size when it gets its reply, so a refresh has to follow the reply.
 void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delivered, bool should_refresh) {
   if (!is_reply_delivered) {
     unregister_file(context, handle_id);
@@ -49,7 +49,17 @@ void finish_open(MountContext& context, uint64_t handle_id, bool is_reply_delive
   // A create cannot do this before its reply, because it may hold the root's lock.
   handle->initial_refresh.spawn(context.refresher.cache_directory());
   if (should_refresh)
-    handle->initial_refresh.spawn(context.refresher.refresh_inode(handle->file.get_inode_id()));
+    handle->initial_refresh.spawn(context.page_cache.refresh_size(handle->file.get_inode_id()));
+}
+
+bool reply_to_create(Request& request, Attributes attributes, const fuse_file_info& info) {
+  ForcedSizeTracker& tracker = request.get_context().page_cache.get_forced_sizes();
+  tracker.add_marker(attributes);
+  const fuse_entry_param entry = to_entry(attributes);
+  if (!request.reply(fuse_reply_create, &entry, &info)) return false;
+  tracker.record_forced_reply(attributes.inode_id, attributes.size, request.get_thread_id(),
+                              attributes.access_time);
+  return true;
 }
 
 // Also measures the round trip since the failed lookup that precedes a create.
@@ -79,8 +89,6 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
   }
   RIDGE_CO_TRY(file);
-  // The caller may have called mknod(2), and opens the file later.
-  if (!create.flags && (info.flags & O_TRUNC) != 0) RIDGE_CO_TRY(co_await file->truncate(0));
   RIDGE_CO_ASSIGN(const ContentLease lease,
                   co_await lease_contents(request, *file, info, create.recall_count));
   register_file(request, std::move(*file), lease, info);
@@ -105,10 +113,7 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     co_return co_await open_created_file(request, *create, info);
   }
   RIDGE_CO_TRY(co_await refuse_file_alias(request, inode_id));
-  const bool is_truncating = (info.flags & O_TRUNC) != 0;
-  if (!is_truncating) request.mark_as_repeatable();
-  // The kernel does not suspend write-back during this request, so a dirty page could follow the truncation.
-  if (is_truncating) co_await request.get_context().page_cache.write_back_pages(inode_id);
+  request.mark_as_repeatable();
   // If the previous close ends a lock fence, this handle must not extend it.
   co_await wait_for_lock_releases(request.get_context(), inode_id);
   Credentials credentials = request.get_credentials();
@@ -121,24 +126,16 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  // The truncation has cleared them for other users.
-  if (is_truncating && request.is_from_root()) RIDGE_CO_TRY(co_await clear_set_id_bits(request, file));
   RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
-  if (!is_truncating && (lease.has_changed || context.refresher.find_reported_size(inode_id) !=
-                                                  file.get_cached_attributes().size)) {
-    co_await context.refresher.refresh_inode(inode_id);
-  }
-  if (is_truncating) {
-    // A refresh since the truncation has also updated the attributes that the lease compares.
-    lease.has_changed |= file.get_cached_attributes().size != 0;
-    context.refresher.record_truncating_open(inode_id);
-    context.page_cache.get_forced_sizes().record_forced_reply(inode_id, 0, request.get_thread_id(),
-                                                              std::nullopt);
-  }
+  if (lease.has_changed ||
+      context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)
+    co_await context.page_cache.refresh_size(inode_id);
   register_file(request, std::move(file), lease, info);
-  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), lease.has_changed && is_truncating);
+  if ((info.flags & O_ACCMODE) != O_RDONLY)
+    context.unused_handle_ids.emplace(inode_id, request.get_thread_id(), info.fh);
+  finish_open(context, info.fh, request.reply(fuse_reply_open, &info), /*should_refresh=*/false);
   co_return {};
 }
 
@@ -162,14 +159,14 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   MountContext& context = request.get_context();
   WriteBatchers& batchers = get_create_batchers(request, link);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
-    const fuse_entry_param entry = to_entry(file->get_cached_attributes());
-    context.refresher.record_reported_size(file->get_cached_attributes());
+    const Attributes attributes = file->get_cached_attributes();
+    context.refresher.record_reported_size(attributes);
     RIDGE_CO_ASSIGN(const ContentLease lease,
                     co_await lease_contents(request, *file, info, context.page_cache.get_recall_count()));
     register_file(request, std::move(*file), lease, info);
     context.pending_creates.record_deferred_create();
     expect_save(request, info.fh, batchers.saves, batchers.saves);
-    finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), /*should_refresh=*/false);
+    finish_open(context, info.fh, reply_to_create(request, attributes, info), /*should_refresh=*/false);
     co_return {};
   }
   const InodeId directory_id = link.directory_id;
@@ -186,13 +183,12 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
   RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   const Attributes attributes = file.get_cached_attributes();
-  const fuse_entry_param entry = to_entry(attributes);
-  co_await context.page_cache.prepare_size_reply(file.get_inode_id(), entry.attr.st_size);
+  co_await context.page_cache.prepare_size_reply(file.get_inode_id(), attributes.size);
   context.refresher.record_reported_size(attributes);
   register_file(request, std::move(file), lease, info);
   expect_save(request, info.fh, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(), context.files.get(info.fh));
-  finish_open(context, info.fh, request.reply(fuse_reply_create, &entry, &info), lease.has_changed);
+  finish_open(context, info.fh, reply_to_create(request, attributes, info), lease.has_changed);
   co_return {};
 }
 
@@ -251,10 +247,31 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   co_return {};
 }
 
+// The request equals that of truncate(2). They differ only in how long the shard retains the earlier
+// contents.
+Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_thread_id();
+  if ((co_await read_system_call(thread_id)).number == SYS_truncate) co_return std::nullopt;
+  const auto entry = context.unused_handle_ids.lower_bound({inode_id, thread_id, UINT64_MAX});
+  if (entry == context.unused_handle_ids.lower_bound({inode_id, thread_id, kNoHandleId}))
+    co_return std::nullopt;
+  const auto handle = context.files.get(std::get<2>(*entry));
+  context.unused_handle_ids.erase(entry);
+  RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
+  request.attach_lock_fences(handle->file, context.fence_finder.list_fences(thread_id, /*is_change=*/true));
+  RIDGE_CO_TRY(co_await handle->file.truncate_on_open());
+  co_return handle->file.get_cached_attributes();
+}
+
+void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t handle_id) {
+  context.unused_handle_ids.erase({handle.leased_inode_id, handle.opening_thread_id, handle_id});
+}
+
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
   context.read_write_handle_ids.erase({handle->leased_inode_id, handle_id});
-  context.page_cache.end_resizing_open(handle->leased_inode_id, handle_id);
+  record_handle_use(context, *handle, handle_id);
   context.page_cache.remove_file(handle->leased_inode_id);
   return handle;
 }

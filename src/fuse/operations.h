@@ -31,6 +31,10 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
 // Call it for each change of the contents through `file`.
 Task<Status> clear_set_id_bits(Request& request, OpenFile& file);
+// For a truncation to zero without a handle. Returns nullopt unless it belongs to an open with O_TRUNC.
+Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, InodeId inode_id);
+// Call it for a request that shows that the handle's open(2) has returned.
+void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t handle_id);
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
 
 // For Client::set_mapping_search(): finds the handles whose opening processes have the file mapped.

@@ -18,6 +18,8 @@ constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kBlockedDropTimeout = 1500ms;
 constexpr Duration kRefreshTimeout = 5s;
 constexpr Duration kRefreshRetryDelay = 500ms;
+constexpr Duration kInodeLockTimeout = 1s;
+constexpr Duration kWriteBackTimeout = 10s;
 constexpr size_t kMaxReadRangeCount = 256;
 constexpr size_t kMaxSizeRangeCount = 256;
 
@@ -51,6 +53,8 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   std::shared_ptr<File>& state = files_[inode_id];
   if (!state) state = std::make_shared<File>();
   ++state->handle_count;
+  if (state->handle_count == 1) state->page_generation = file.get_cached_attributes().data_generation;
+  state->has_writer |= file.is_writable();
   state->has_writable_handle |= is_read_write;
   if (is_read_write && state->has_pages) mapped_inode_ids_.insert(inode_id);
   state->add_thread(thread_id);
@@ -72,12 +76,9 @@ bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
   forced_sizes_.record_locked_request(inode_id);
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return true;
-  RangeList& sizes = file->possible_sizes;
-  const bool may_be_append = !intersect_ranges(sizes, {{range.begin, range.begin + 1}}).empty();
-  if (sizes.front().begin < range.end) {
-    if (file->resizing_handle_ids.empty()) sizes = subtract_ranges(sizes, {{0, range.end}});
-    file->add_possible_size(range.end);
-  }
+  const bool may_be_append =
+      !intersect_ranges(file->possible_sizes, {{range.begin, range.begin + 1}}).empty();
+  record_minimum_size(inode_id, range.end);
   if (file->next_write_event) std::exchange(file->next_write_event, nullptr)->set();
   return may_be_append;
 }
@@ -88,14 +89,17 @@ std::shared_ptr<Event> PageCache::get_next_write_event(InodeId inode_id) {
   return event;
 }
 
-void PageCache::begin_resizing_open(InodeId inode_id, uint64_t handle_id) {
-  File& file = *files_.at(inode_id);
-  file.add_possible_size(0);
-  file.resizing_handle_ids.insert(handle_id);
+void PageCache::record_minimum_size(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || file->possible_sizes.front().begin >= size) return;
+  file->possible_sizes = subtract_ranges(file->possible_sizes, {{0, size}});
+  file->add_possible_size(size);
 }
 
-void PageCache::end_resizing_open(InodeId inode_id, uint64_t handle_id) {
-  files_.at(inode_id)->resizing_handle_ids.erase(handle_id);
+std::shared_ptr<PageCache::File> PageCache::begin_locked_request(InodeId inode_id) {
+  std::shared_ptr<File> file = find_file(inode_id);
+  if (file && ++file->locked_request_count == 1) file->lock_state_changed.notify_all();
+  return file;
 }
 
 void PageCache::File::add_thread(pid_t thread_id) {
@@ -129,6 +133,7 @@ TimePoint PageCache::compute_watchdog_deadline(InodeId inode_id, TimePoint now) 
 
 Task<> PageCache::renew_watchdog_deadline() {
   for (;; co_await sleep_for(kWatchdogRenewalInterval)) {
+    watchdog_.restart_ended_process();
     const TimePoint now = get_time();
     TimePoint deadline = TimePoint::max();
     for (const auto& [inode_id, index] : watchdog_indexes_)
@@ -141,7 +146,7 @@ Task<> PageCache::renew_watchdog_deadline() {
 // Pages are read only through a handle, and the open of the first handle has dropped all earlier ones.
 bool PageCache::may_keep_pages(InodeId inode_id) const {
   const std::shared_ptr<File> file = find_file(inode_id);
-  return file && file->has_pages && file->drop_mutex.get_used_count() == 0;
+  return file && file->has_started_page_read && file->drop_mutex.get_used_count() == 0;
 }
 
 Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, pid_t thread_id) {
@@ -224,13 +229,68 @@ Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
   forced_sizes_.record_other_reply(inode_id, size);
 }
 
+// Another client's save shows in the attributes before its recall arrives.
+Task<> PageCache::prepare_attribute_reply(Attributes attributes) {
+  const InodeId inode_id = attributes.inode_id;
+  if (const std::shared_ptr<File> file = find_file(inode_id);
+      file && attributes.data_generation > file->page_generation) {
+    if (attributes.data_generation > client_.get_written_generation(inode_id)) co_await drop_pages(inode_id);
+    file->page_generation = std::max(file->page_generation, attributes.data_generation);
+  }
+  co_await prepare_size_reply(inode_id, attributes.size);
+}
+
 Task<> PageCache::prepare_forced_size_reply(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (file && file->record_replied_size(size)) co_await drop_pages(inode_id);
 }
 
 Task<> PageCache::refresh_size(InodeId inode_id) {
-  if (co_await refresher_.try_refresh_inode(inode_id)) co_return;
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || !file->has_writer) co_return co_await update_kernel_size(inode_id);
+  if (file->refresh_count++ == 0) file->min_recent_size = UINT64_MAX;
+  const absl::Cleanup finish_refresh = [&] { --file->refresh_count; };
+  co_await update_kernel_size(inode_id);
+  if (file->locked_request_count > 0 || file->is_waiting_for_lock || file->handle_count == 0 ||
+      file->possible_sizes.front().begin >= file->min_recent_size)
+    co_return;
+  tasks_.spawn(remove_earlier_sizes(inode_id, file));
+  for (const TimePoint deadline = get_time() + kInodeLockTimeout;
+       file->is_waiting_for_lock && file->locked_request_count == 0 && get_time() < deadline;)
+    co_await file->lock_state_changed.wait_until(deadline);
+}
+
+// An append that took its offset before the refresh has sent its request when another thread gets the lock.
+Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file) {
+  file->is_waiting_for_lock = true;
+  ++file->refresh_count;
+  const Result<uint64_t> size = co_await refresher_.read_locked_size(inode_id);
+  if (size && file->handle_count > 0) record_minimum_size(inode_id, std::min(*size, file->min_recent_size));
+  --file->refresh_count;
+  file->is_waiting_for_lock = false;
+  file->lock_state_changed.notify_all();
+}
+
+// It needs no path to the mount, but cannot lower the size.
+Task<Status> PageCache::raise_kernel_size(InodeId inode_id) {
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await client_.get_namespace().get_inode({}, inode_id));
+  Attributes& attributes = reply.attributes;
+  co_await client_.wait_for_concurrent_commit(attributes);
+  client_.apply_buffered_writes(attributes);
+  co_await prepare_attribute_reply(attributes);
+  client_.apply_buffered_writes(attributes);
+  // The reply to a truncation has a newer size.
+  if (attributes.size == 0 || truncation_times_.contains(inode_id)) co_return {};
+  refresher_.mark_size_as_uncertain(inode_id);
+  co_await threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
+  co_await drop_pages(inode_id);
+  co_return {};
+}
+
+Task<> PageCache::update_kernel_size(InodeId inode_id) {
+  Status status = co_await refresher_.try_refresh_inode(inode_id);
+  if (status.has_error_code(ErrorCode::kUnsupported)) status = co_await raise_kernel_size(inode_id);
+  if (status) co_return;
   const std::shared_ptr<File> file = find_file(inode_id);
   if (file && !std::exchange(file->is_repeating_refresh, true))
     tasks_.spawn(repeat_failed_refresh(inode_id, file));
@@ -245,6 +305,7 @@ Task<> PageCache::repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> 
 
 // A drop writes dirty pages back, and the kernel holds such writes until the reply to the truncation.
 Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
+  record_minimum_size(inode_id, size);
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file || !file->record_replied_size(size) || file->has_writable_reader) co_return;
   // A writable mapping can also dirty the pages that another handle has read.
@@ -254,16 +315,32 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
 
 Task<> PageCache::write_back_pages(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file && file->has_writable_handle) co_await drop_pages(inode_id);
+  if (!file || !file->has_writable_handle || !file->has_started_page_read) co_return;
+  const auto finished = std::make_shared<Event>();
+  tasks_.spawn(run_write_back(inode_id, file, finished));
+  // The helper's lookup can wait for a rename in the root, which can wait for the caller's lock of the inode.
+  if (!co_await finished->wait_until(get_time() + kWriteBackTimeout)) co_await drop_pages(inode_id);
+}
+
+Task<> PageCache::run_write_back(InodeId inode_id, std::shared_ptr<File> file,
+                                 std::shared_ptr<Event> finished) {
+  const Semaphore::Permit permit = co_await file->write_back_mutex.acquire();
+  if (!co_await refresher_.write_back_pages(inode_id)) co_await drop_pages(inode_id);
+  for (const uint64_t last_id = file->write_back_count;
+       !file->write_back_ids.empty() && *file->write_back_ids.begin() <= last_id;)
+    co_await file->write_back_finished.wait();
+  finished->set();
 }
 
 Task<> PageCache::write_back_all_pages() {
   TaskGroup write_backs;
-  for (const auto& [inode_id, file] : files_) write_backs.spawn(write_back_pages(inode_id));
+  for (const auto& [inode_id, file] : files_) {
+    if (file->has_writable_handle) write_backs.spawn(drop_pages(inode_id));
+  }
   co_await write_backs.join();
 }
 
-// The kernel invalidates the range before it sends a write, and after it has the reply to the previous one.
+// The kernel invalidates the range before it sends a write, but a page can be read again before the change.
 Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status> change) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return co_await change;
@@ -271,14 +348,17 @@ Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status
   const absl::Cleanup erase_entry = [&] { file->changing_ranges.erase(entry); };
   const Status status = co_await change;
   for (PageRead& read : file->reads) read.is_outdated |= !intersect_range(read.range, range).empty();
-  const RangeList read_ranges = std::exchange(file->recently_read_ranges, {});
-  if (!intersect_ranges(read_ranges, {range}).empty()) co_await drop_pages(inode_id);
+  RangeList& read_ranges = file->recently_read_ranges;
+  if (intersect_ranges(read_ranges, {range}).empty()) co_return status;
+  if (read_ranges.size() < kMaxReadRangeCount) read_ranges = subtract_ranges(read_ranges, {range});
+  co_await invalidate_range(inode_id, *file, range);
   co_return status;
 }
 
 // The kernel invalidates the range only after the reply.
 Task<Status> PageCache::run_punch(InodeId inode_id, ByteRange range, Task<Status> change) {
-  if (const std::shared_ptr<File> file = find_file(inode_id)) file->recently_read_ranges = {kWholeFile};
+  if (const std::shared_ptr<File> file = find_file(inode_id); file && file->has_started_page_read)
+    file->recently_read_ranges = {kWholeFile};
   return run_write(inode_id, range, std::move(change));
 }
 
@@ -307,10 +387,13 @@ Task<Status> PageCache::extend_last_page(InodeId inode_id, File& file, uint64_t 
 
 Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
   RangeList ranges = {{offset, offset + data.size()}};
-  if (const std::shared_ptr<File> state = find_file(file.get_inode_id())) {
-    state->has_written_pages = true;
-    for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
-  }
+  const std::shared_ptr<File> state = files_.at(file.get_inode_id());
+  const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
+  const absl::Cleanup finish_write_back = [&] {
+    state->write_back_ids.erase(id);
+    state->write_back_finished.notify_all();
+  };
+  for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
   for (const ByteRange range : ranges) {
     RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
                                      WriteSource::kMapping));
@@ -320,7 +403,7 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
 
 bool PageCache::has_written_pages(InodeId inode_id) const {
   const std::shared_ptr<File> file = find_file(inode_id);
-  return file && file->has_written_pages;
+  return file && file->write_back_count > 0;
 }
 
 Task<> PageCache::invalidate_discarded_pages(InodeId inode_id) {
@@ -379,21 +462,26 @@ Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::sh
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
   file->dropping_size_bounds = std::exchange(file->size_bounds, {});
   // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
-  std::optional<bool> is_dropped =
+  const std::optional<bool> is_dropped =
       co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id, file->has_writable_handle));
-  for (Duration timeout = kDropTimeout; is_dropped != true; timeout *= 2)
-    is_dropped = co_await with_timeout(timeout, drop_unlocked_pages(inode_id, *file));
+  if (is_dropped != true) co_await invalidate_range(inode_id, *file, {0, kMaxFileSize});
   // A splice takes the last page, and only then the size.
   if (file->dropping_size_bounds.has_padded_page())
     co_await wait_for_preempted_threads({file->thread_ids.begin(), file->thread_ids.end()});
   file->dropping_size_bounds = {};
 }
 
+Task<> PageCache::invalidate_range(InodeId inode_id, File& file, ByteRange range) {
+  for (Duration timeout = kDropTimeout;
+       !co_await with_timeout(timeout, drop_unlocked_pages(inode_id, file, range));)
+    timeout *= 2;
+}
+
 // Skips the pages of the reads in progress, which may be waiting for the cluster. Those reads start again.
-Task<bool> PageCache::drop_unlocked_pages(InodeId inode_id, File& file) {
-  RangeList ranges = {{0, kMaxFileSize}};
+Task<bool> PageCache::drop_unlocked_pages(InodeId inode_id, File& file, ByteRange dropped_range) {
+  RangeList ranges = {dropped_range};
   for (PageRead& read : file.reads) {
-    read.is_outdated = true;
+    read.is_outdated |= !intersect_range(read.range, dropped_range).empty();
     ranges = subtract_ranges(ranges, {read.range});
   }
   TaskGroup notifications;

@@ -21,6 +21,9 @@ class FuseSession;
 // The kernel applies a new size before it drops the pages. A larger size exposes the zeros that pad the last
 // page, and a smaller one zeroes part of a page that may be in a pipe. So the pages are dropped before such a
 // reply.
+//
+// A drop also detaches the pages that direct I/O has pinned, whose new bytes are then lost. So only pages
+// that may be outdated are dropped (journal/bug-c1-read-into-mapping.md).
 class PageCache final : private ExternalCache {
  public:
   // The FUSE session must end before `threads` is destroyed.
@@ -45,6 +48,8 @@ class PageCache final : private ExternalCache {
   Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id);
   // Call it before a reply after which the kernel's size of the file may be `size`.
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
+  // The same for a reply with `attributes`. The pages are then at least as new as those.
+  Task<> prepare_attribute_reply(Attributes attributes);
   // The same for the reply that a ForcedSizeTracker::Scope spans.
   Task<> prepare_forced_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
@@ -54,12 +59,18 @@ class PageCache final : private ExternalCache {
   bool record_write_request(InodeId inode_id, ByteRange range);
   // Call it right after record_write_request(). The event is set by its next call.
   std::shared_ptr<Event> get_next_write_event(InodeId inode_id);
-  // The kernel applies the size of an open with O_TRUNC or O_CREAT at any time between these two calls.
-  void begin_resizing_open(InodeId inode_id, uint64_t handle_id);
-  void end_resizing_open(InodeId inode_id, uint64_t handle_id);
+  // The kernel's size is at least `size` when the present holder of the inode's lock releases it.
+  void record_minimum_size(InodeId inode_id, uint64_t size);
+  // For a request that holds the inode's lock until the result is destroyed, and may wait for other mounts.
+  [[nodiscard]] auto track_locked_request(InodeId inode_id) {
+    return absl::Cleanup([file = begin_locked_request(inode_id)] {
+      if (file) --file->locked_request_count;
+    });
+  }
   // For `sizes` that the kernel may take without one of the calls above.
   void record_possible_sizes(InodeId inode_id, ByteRange sizes);
   Task<> drop_pages(InodeId inode_id) override;
+  Task<> refresh_size(InodeId inode_id) override;
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
   Task<> write_back_all_pages();
@@ -116,12 +127,21 @@ class PageCache final : private ExternalCache {
     bool has_pages = false;            // That no drop has started on.
     bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
     bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
-    bool has_written_pages = false;
+    bool has_writer = false;           // It had a handle with O_WRONLY or O_RDWR.
     bool has_started_page_read = false;
+    Generation page_generation = 0;  // No page lacks another client's save up to this one.
     uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
-    RangeList recently_read_ranges;  // Since the last run_write().
+    RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
     RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
-    absl::btree_set<uint64_t> resizing_handle_ids;
+    uint64_t min_recent_size = 0;  // Of those that were added since `refresh_count` was zero.
+    uint32_t refresh_count = 0;    // Of the running calls of refresh_size() and remove_earlier_sizes().
+    uint32_t locked_request_count = 0;
+    bool is_waiting_for_lock = false;
+    Condition lock_state_changed;              // For the previous two.
+    absl::btree_set<uint64_t> write_back_ids;  // Of the running calls of write_pages().
+    uint64_t write_back_count = 0;
+    Condition write_back_finished;
+    Semaphore write_back_mutex{1};
     std::shared_ptr<Event> next_write_event;
     std::list<ByteRange> changing_ranges;
     uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
@@ -134,10 +154,13 @@ class PageCache final : private ExternalCache {
     bool is_repeating_refresh = false;
   };
 
-  Task<> refresh_size(InodeId inode_id) override;
+  Task<> update_kernel_size(InodeId inode_id);
+  Task<Status> raise_kernel_size(InodeId inode_id);
+  Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);
   Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
+  std::shared_ptr<File> begin_locked_request(InodeId inode_id);
   Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
   TimePoint compute_watchdog_deadline(InodeId inode_id, TimePoint now);
   Task<> renew_watchdog_deadline();
@@ -149,7 +172,9 @@ class PageCache final : private ExternalCache {
   Task<> run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped);
   Task<> invalidate_discarded_pages(InodeId inode_id);
   Task<> refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed);
-  Task<bool> drop_unlocked_pages(InodeId inode_id, File& file);
+  Task<> run_write_back(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> finished);
+  Task<> invalidate_range(InodeId inode_id, File& file, ByteRange range);
+  Task<bool> drop_unlocked_pages(InodeId inode_id, File& file, ByteRange dropped_range);
 
   Client& client_;
   FuseSession& session_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -163,15 +164,30 @@ Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start_process() {
   if (memory == MAP_FAILED) return make_system_error(errno, "cannot map the page watchdog's state");
   watchdog->state_ = static_cast<SharedState*>(memory);
   watchdog->set_deadline(TimePoint::max());
+  RIDGE_TRY(watchdog->fork_child());
+  return watchdog;
+}
+
+// Of the locks that another thread can hold, the child takes only those that fork(3) resets.
+Status PageWatchdog::fork_child() {
   std::array<int, 2> pipe_descriptors{};
   if (::pipe2(pipe_descriptors.data(), O_CLOEXEC) != 0)
     return make_system_error(errno, "cannot create a pipe");
   const UniqueDescriptor read_end(pipe_descriptors[0]);
-  watchdog->lifetime_pipe_ = UniqueDescriptor(pipe_descriptors[1]);
-  watchdog->child_id_ = ::fork();
-  if (watchdog->child_id_ < 0) return make_system_error(errno, "cannot start the page watchdog");
-  if (watchdog->child_id_ == 0) run_watchdog(*watchdog->state_, watchdog->device_.get(), read_end.get());
-  return watchdog;
+  lifetime_pipe_ = UniqueDescriptor(pipe_descriptors[1]);
+  child_id_ = ::fork();
+  if (child_id_ < 0) return make_system_error(errno, "cannot start the page watchdog");
+  if (child_id_ == 0) run_watchdog(*state_, device_.get(), read_end.get());
+  return {};
+}
+
+void PageWatchdog::restart_ended_process() {
+  const bool had_child = child_id_ > 0;
+  if (had_child && ::waitpid(child_id_, nullptr, WNOHANG) == 0) return;
+  child_id_ = 0;
+  const Status status = fork_child();
+  if (had_child)
+    spdlog::warn("the page watchdog has ended: {}", status ? "restarted it" : status.error().message);
 }
 
 PageWatchdog::~PageWatchdog() {
@@ -180,14 +196,14 @@ PageWatchdog::~PageWatchdog() {
 }
 
 // With a clone, unlike a duplicate, the kernel fails the requests that a killed mount has read.
-Status PageWatchdog::attach_connection(int descriptor) {
-  const UniqueDescriptor device = std::move(device_);
-  if (::ioctl(device.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
+Result<int> PageWatchdog::attach_connection(int descriptor) {
+  if (::ioctl(device_.get(), FUSE_DEV_IOC_CLONE, &descriptor) != 0)
     return make_system_error(errno, "cannot clone the FUSE descriptor");
-  return {};
+  return device_.get();
 }
 
 void PageWatchdog::stop_process() {
+  device_ = {};
   lifetime_pipe_ = {};
   if (child_id_ <= 0) return;
   ::kill(child_id_, SIGCONT);

@@ -18,14 +18,17 @@ class PageWatchdog {
  public:
   struct SharedState;
 
-  // Forks, so the process must have no other thread yet.
+  // Call it early, because the child keeps a copy of the memory of the process.
   static Result<std::unique_ptr<PageWatchdog>> start_process();
   PageWatchdog() = default;
   PageWatchdog(const PageWatchdog&) = delete;
   ~PageWatchdog();
 
   // Gives the child the connection of `descriptor`, which then stays open until stop_process().
-  Status attach_connection(int descriptor);
+  // Returns the clone of `descriptor` that both processes share.
+  Result<int> attach_connection(int descriptor);
+  // Starts another child if the last one has ended, or could not be started.
+  void restart_ended_process();
   // Waits for the child. All requests that the mount has read must have their replies.
   void stop_process();
 
@@ -39,6 +42,8 @@ class PageWatchdog {
   TimePoint get_deadline() const;
 
  private:
+  Status fork_child();
+
   SharedState* state_ = nullptr;
   std::vector<size_t> free_indexes_;
   UniqueDescriptor device_;

@@ -60,6 +60,8 @@ Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& l
       co_return Error{ErrorCode::kNotFound, "another client has moved the source of the rename"};
     // None of these calls is a rename.
     if (co_await is_lookup_retried(thread_id)) co_return false;
+    // A rename opens nothing, so it can also take an alias of a special file.
+    if (attributes.type != FileType::kDirectory && co_await is_rename_call(thread_id)) co_return true;
   }
   if (old_link) {
     if (attributes.type == FileType::kRegular || attributes.type == FileType::kSymlink) {

@@ -63,6 +63,9 @@ class Request {
   // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
   // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
   void mark_as_repeatable() { kind_ = Kind::kRepeatable; }
+  // Only a signal that ends the process ends the wait. The kernel turns any error of a page fault into
+  // EFAULT or SIGBUS.
+  void mark_as_page_fault() { kind_ = Kind::kPageFault; }
   // For a request that only takes or releases locks from now on. With `is_lock_wait`, any signal ends the
   // wait.
   void mark_as_lock_change(bool is_lock_wait);
@@ -76,7 +79,7 @@ class Request {
   }
 
  private:
-  enum class Kind : uint8_t { kChange, kRepeatable, kLockChange, kLockWait };
+  enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
 
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
   Credentials get_user_credentials() const;

@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 
+#include "fuse/isolated_thread.h"
 #include "fuse/mount_context.h"
 #include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
@@ -25,8 +26,9 @@ constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 
 // Without FUSE_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system call.
 // Without FUSE_ASYNC_DIO, io_uring would continue a short transfer at its start offset, and so repeat bytes.
-constexpr uint64_t kRequestedFlags = FUSE_ASYNC_DIO | FUSE_POSIX_LOCKS | FUSE_ATOMIC_O_TRUNC |
-                                     FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA |
+// With FUSE_ATOMIC_O_TRUNC the kernel would zero its size at a time that the mount cannot observe.
+// With FUSE_AUTO_INVAL_DATA a stat(2) after this mount's own write would detach pinned pages.
+constexpr uint64_t kRequestedFlags = FUSE_ASYNC_DIO | FUSE_POSIX_LOCKS | FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS |
                                      FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
                                      FUSE_INIT_EXT | kDirectIoAllowMmap;
 
@@ -44,6 +46,19 @@ uint64_t parse_offered_flags(std::string_view request) {
   } init{};
   std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
   return uint64_t{init.arguments.flags2} << 32 | init.arguments.flags;
+}
+
+// The kernel raises its size to the end of a stored range before it copies the bytes. That copy fails here,
+// so no page changes.
+void send_size_increase(int descriptor, InodeId inode_id, uint64_t size) {
+  struct Notification {
+    fuse_out_header header;
+    fuse_notify_store_out arguments;
+  };
+  Notification notification{{.len = sizeof(Notification) + 1, .error = FUSE_NOTIFY_STORE},
+                            {.nodeid = to_integer(inode_id), .offset = size - 1, .size = 1}};
+  const std::array<iovec, 2> vectors = {{{&notification, sizeof(notification)}, {nullptr, 1}}};
+  std::ignore = ::writev(descriptor, vectors.data(), vectors.size());
 }
 
 }  // namespace
@@ -111,7 +126,7 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
   }
   mount_point_ = options.mount_point;
   device_id_ = read_device_id(mount_point_);
-  RIDGE_TRY(context.page_watchdog.attach_connection(fuse_session_fd(session_)));
+  RIDGE_ASSIGN(notification_descriptor_, context.page_watchdog.attach_connection(fuse_session_fd(session_)));
   if (options.uses_polling) spinner_.emplace(fuse_session_fd(session_));
   const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};
   const int status = fuse_session_custom_io(session_, &io, fuse_session_fd(session_));
@@ -193,14 +208,26 @@ void send_page_invalidation(int descriptor, InodeId inode_id, ByteRange range) {
   std::ignore = ::write(descriptor, &notification, sizeof(notification));
 }
 
-std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
+// If the mount is killed while the thread waits for a page, the watchdog fails that page's request.
+std::function<void()> FuseSession::prepare_notification(std::function<void()> send_notification) const {
   if (invalidation_token_ == nullptr) return [] {};
-  // The function may outlive the session.
-  const auto descriptor =
-      std::make_shared<UniqueDescriptor>(::fcntl(fuse_session_fd(session_), F_DUPFD_CLOEXEC, 0));
-  return [descriptor, inode_id, range, token = invalidation_token_] {
-    send_page_invalidation(descriptor->get(), inode_id, range);
+  return [send_notification = std::move(send_notification), descriptor = notification_descriptor_,
+          token = invalidation_token_] {
+    const auto run_function = [&] {
+      send_notification();
+      return Status();
+    };
+    if (!run_on_isolated_thread(run_function, descriptor)) send_notification();
   };
+}
+
+std::function<void()> FuseSession::prepare_page_invalidation(InodeId inode_id, ByteRange range) const {
+  return prepare_notification(
+      std::bind_front(send_page_invalidation, notification_descriptor_, inode_id, range));
+}
+
+std::function<void()> FuseSession::prepare_size_increase(InodeId inode_id, uint64_t size) const {
+  return prepare_notification(std::bind_front(send_size_increase, notification_descriptor_, inode_id, size));
 }
 
 Task<> FuseSession::stop_page_invalidations() {

@@ -42,6 +42,8 @@ class FuseSession {
   }
   // Returns a function, for any thread, that drops the cached pages of `range`. It waits for locked pages.
   std::function<void()> prepare_page_invalidation(InodeId inode_id, ByteRange range) const;
+  // The same for a function that raises the kernel's size to `size`, which must not be zero.
+  std::function<void()> prepare_size_increase(InodeId inode_id, uint64_t size) const;
   // Waits until those functions have ended. Later ones do nothing. A running one would keep the connection
   // open after the unmount, with nobody to answer the request that it waits for.
   Task<> stop_page_invalidations();
@@ -51,6 +53,7 @@ class FuseSession {
  private:
   struct Callbacks;
 
+  std::function<void()> prepare_notification(std::function<void()> send_notification) const;
   Task<> read_requests(Buffer& buffer);
   // Returns `buffer`, or an empty one if the request has kept it.
   Buffer dispatch_request(const Buffer& buffer, size_t length);
@@ -59,6 +62,7 @@ class FuseSession {
   bool is_mounted_ = false;
   std::string mount_point_;
   dev_t device_id_ = 0;
+  int notification_descriptor_ = -1;                                     // The PageWatchdog owns it.
   std::shared_ptr<char> invalidation_token_ = std::make_shared<char>();  // Each page invalidation shares it.
   std::function<void()> report_ready_;
   std::optional<Status> exit_status_;

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 from mount_support import Directories, mount_in_pid_namespace, open_descriptor, requires_root, start_python
 
 PAGE = b"a" * mmap.PAGESIZE
@@ -62,11 +61,27 @@ def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, sta
 
 
 @requires_root
-@mark_known_issue("the mount cannot see when the caller's open returns", is_deterministic=False)
 def test_late_open_outside_the_pid_namespace_keeps_the_size(shared_cluster, directories, tmp_path):
     directory = tmp_path / "mount" / directories[0].name
     with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        check_outcome(count_missed_saves((directory, directories[1]), TRUNCATING_OPEN), 0)
+        assert count_missed_saves((directory, directories[1]), TRUNCATING_OPEN) == 0
+
+
+def test_late_create_keeps_the_size_of_a_later_save(shared_cluster, directories: Directories) -> None:
+    """With `default_permissions`, a getattr would follow the create."""
+    directory = shared_cluster.mount("-o", "noallow_other") / directories[0].name
+    statement = ("file = os.open(f'{path}/{int(line)}', os.O_RDWR | os.O_CREAT); input(); "
+                 "print(os.sendfile(os.open(os.devnull, os.O_WRONLY), file, 0, 1), end='')")
+    with start_python(DELAYED_CALLER, directory, statement) as caller:
+        for _ in range(2):
+            caller.stdout.readline()
+        for index in range(12):
+            other_path = directories[1] / str(index)
+            print(index, file=caller.stdin, flush=True)
+            wait_until(other_path.exists, "the create commits", interval_s=0)
+            os.truncate(other_path, 1)
+            print(file=caller.stdin, flush=True)
+            assert caller.stdout.readline() == "1\n"
 
 
 def test_late_reply_keeps_the_size_of_a_file_that_is_opened_meanwhile(directories: Directories) -> None:

@@ -20,7 +20,8 @@ from pathlib import Path
 import kernel_reads
 import pytest
 from harness import Cluster, wait_until
-from mount_support import Directories, mount_in_foreground, open_descriptor, run_program, start_python
+from mount_support import (Directories, is_stopped, mount_in_foreground, open_descriptor, run_program,
+                           start_python)
 
 ReadFunction = Callable[[int], bytes]
 
@@ -42,7 +43,7 @@ def get_kernel_size(descriptor: int) -> int:
 def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
     process.send_signal(signal.SIGSTOP)
     try:
-        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        wait_until(lambda: is_stopped(process.pid), "the process has stopped", interval_s=0.001)
         yield
     finally:
         process.send_signal(signal.SIGCONT)

@@ -25,6 +25,7 @@ from mount_support import (KERNEL_VERSION, expect_error, mount_in_foreground, op
 from test_mount_kernel_copies import get_kernel_size
 
 IORING_OP_WRITE = 23
+IORING_OP_FTRUNCATE = 55
 MS_REMOUNT = 32
 RWF_NOAPPEND = 0x20
 
@@ -47,7 +48,7 @@ def write_with_io_uring(descriptor, data, offset, flags=0):
 
 @contextlib.contextmanager
 def mount_and_detach(cluster, mount_point):
-    """Yields the root of a mount that has no path through which it could refresh the kernel's sizes."""
+    """Yields the root of a mount that has no path through which it could lower the kernel's sizes."""
     process = mount_in_foreground(cluster, mount_point)
     with open_descriptor(mount_point, os.O_RDONLY) as root:
         run_program("fusermount3", "-uz", mount_point)
@@ -138,6 +139,29 @@ def test_asynchronous_rwf_noappend_writes_at_its_offset(directories, write_data)
     assert (directories[1] / "file").read_bytes() == b"10" + b"record" * 10
 
 
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.parametrize("extend_file", [
+    pytest.param(lambda _, other_path: other_path.write_bytes(b"old"), id="other_mount"),
+    pytest.param(lambda descriptor, _: os.ftruncate(descriptor, 3), id="ftruncate"),
+    pytest.param(lambda descriptor, _: os.posix_fallocate(descriptor, 0, 3), id="fallocate"),
+])
+def test_asynchronous_rwf_noappend_overwrites_at_an_earlier_size(directories, extend_file):
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        extend_file(writer, directories[1] / "file")
+        write_with_libaio(writer, b"new", 0, RWF_NOAPPEND)
+    assert (directories[1] / "file").read_bytes() == b"new"
+
+
+@mark_known_issue("the mount cannot rule out an append at that offset", is_deterministic=False)
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_asynchronous_rwf_noappend_overwrites_on_a_detached_mount(shared_cluster, directories, mount_point):
+    with (mount_and_detach(shared_cluster, mount_point) as root,
+          open(root / directories[0].name / "file", "ab") as writer):
+        (directories[0] / "file").write_bytes(b"old")
+        write_with_libaio(writer.fileno(), b"new", 0, RWF_NOAPPEND)
+    check_outcome((directories[0] / "file").read_bytes(), b"new")
+
+
 def test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes(directories):
     (directories[0] / "file").write_bytes(b"....")
     with open_descriptor(directories[0] / "file", os.O_WRONLY) as writer:
@@ -154,25 +178,27 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, store_direc
     with mount_and_detach(shared_cluster, mount_point) as root:
         writer = os.open(f"{root}{store_directory}/file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     try:
-        os.write(writer, b"x" * 4096)
+        os.write(writer, b"x" * 16384)
         os.fsync(writer)
         shared_cluster.write_file(f"{store_directory}/file", b"saved" * 2000)
         os.lseek(writer, 0, os.SEEK_SET)
-        assert get_kernel_size(writer) == 4096
+        assert get_kernel_size(writer) == 16384
         with expect_error(errno.EDQUOT):
-            write_data(writer, bytes(1 << 20), 4096, os.RWF_DSYNC)
+            write_data(writer, bytes(1 << 20), 16384, os.RWF_DSYNC)
         assert shared_cluster.read_file(f"{store_directory}/file") == b"saved" * 2000
     finally:
         with contextlib.suppress(OSError):
             os.close(writer)
 
 
-@mark_known_issue("a file that is opened after a lazy unmount keeps its old size in the kernel")
 def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point):
     with (mount_and_detach(shared_cluster, mount_point) as root,
           open_descriptor(root / directories[0].name / "file", os.O_RDONLY | os.O_CREAT) as reader):
-        (directories[0] / "file").write_bytes(b"saved")
-        check_outcome(get_kernel_size(reader), 5)
+        with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_SYNC) as writer:
+            for count in range(1, 4):
+                os.write(writer, b"saved")
+                assert get_kernel_size(reader) == 5 * count
+                assert read_with_sendfile(reader) == b"saved" * count
 
 
 STAT_LOOP = """
@@ -300,22 +326,50 @@ def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are
     check_refresh_with_locked_root(cluster, cluster.mount(), are_files_new, should_evict_names)
 
 
-@pytest.mark.slow
-@requires_root
-@mark_known_issue("only a private bind mount keeps the hidden directory cached", is_deterministic=False)
-def test_size_is_refreshed_without_a_private_mount(start_cluster, mount_point):
-    cluster = start_cluster(storage_count=2)
+def mount_without_private_mount(cluster, mount_point):
     command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=open_tree:error=EPERM",
                *make_command("mount", mount_point)]
     subprocess.run(command, env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
-    try:
-        check_refresh_with_locked_root(cluster, mount_point, are_files_new=True, should_evict_names=True)
-    except OSError as error:
-        assert error.errno == errno.EIO
-        pytest.fail("the other mount's save timed out")
+
+
+def evict_names(mount_point):
+    """A remount frees unused names, as memory pressure does."""
+    assert ctypes.CDLL(None).mount(None, bytes(mount_point), None, MS_REMOUNT, None) == 0
+
+
+@requires_root
+def test_size_is_refreshed_without_a_private_mount(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_without_private_mount(cluster, mount_point)
+    check_refresh_with_locked_root(cluster, mount_point, are_files_new=True, should_evict_names=True)
+
+
+@pytest.mark.slow
+@requires_root
+def test_calls_return_after_an_eviction_under_the_root_lock(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_without_private_mount(cluster, mount_point)
+    with lock_root_directory(cluster, mount_point, are_files_new=True) as (reader, writer):
+        evict_names(mount_point)
+        os.ftruncate(writer, 10)
+        assert get_kernel_size(reader) == 10
+        if KERNEL_VERSION >= (6, 9) and is_io_uring_available():
+            # Only the kernel's size distinguishes this call from the rollback of a failed write.
+            with expect_error(errno.EIO):
+                run_io_uring_request(struct.pack("=B3xiQ48x", IORING_OP_FTRUNCATE, reader, 5))
+            assert os.fstat(writer).st_size == 10
 
 
 def check_refresh_with_locked_root(cluster, mount_point, are_files_new, should_evict_names):
+    with lock_root_directory(cluster, mount_point, are_files_new, should_evict_names) as (reader, writer):
+        os.ftruncate(writer, 10)
+        assert get_kernel_size(reader) == 10
+        assert read_with_sendfile(reader) == bytes(10)
+
+
+@contextlib.contextmanager
+def lock_root_directory(cluster, mount_point, are_files_new, should_evict_names=False):
+    """Yields the descriptors of one file on that mount and on another."""
     mounts = mount_point, cluster.mount()
     write_source = ("import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC | os.O_CREAT)\n"
                     "print(); os.write(file, b'x')")
@@ -336,14 +390,12 @@ def check_refresh_with_locked_root(cluster, mount_point, are_files_new, should_e
             if not are_files_new:  # The stat would cache the hidden directory.
                 wait_until(lambda: slow_path.stat().st_size == 1, "the write is buffered")
             wait_for_blocked_request(slow_writer)
-            if should_evict_names:  # A remount frees unused names, as memory pressure does.
-                assert ctypes.CDLL(None).mount(None, bytes(mounts[0]), None, MS_REMOUNT, None) == 0
+            if should_evict_names:
+                evict_names(mount_point)
             renamer = stack.enter_context(start_python(rename_source, slow_path))
             channel_path = Path(f"/proc/{renamer.pid}/wchan")
             wait_until(lambda: re.search("lock_two|rename|rwsem", channel_path.read_text()),
                        "the rename waits for the file's lock")
-            os.ftruncate(writer, 10)
-            assert get_kernel_size(reader) == 10
-            assert read_with_sendfile(reader) == bytes(10)
+            yield reader, writer
         finally:
             cluster.run_local("resume", "storage-0", "storage-1")

@@ -4,21 +4,8 @@ import contextlib
 import os
 import time
 
-import pytest
-from kernel_reads import IOCB_CMD_PWRITE, run_libaio_request
 from known_issues import check_outcome, mark_known_issue
-from mount_support import KERNEL_VERSION, mount_in_pid_namespace, open_descriptor, requires_root
-
-RWF_NOAPPEND = 0x20
-
-
-@mark_known_issue("an asynchronous RWF_NOAPPEND write at an earlier size is appended", is_deterministic=False)
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
-def test_asynchronous_rwf_noappend_overwrites_another_mounts_append(directories):
-    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
-        (directories[1] / "file").write_bytes(b"old")
-        run_libaio_request(IOCB_CMD_PWRITE, writer, bytearray(b"new"), 0, RWF_NOAPPEND)
-    check_outcome((directories[1] / "file").read_bytes(), b"new")
+from mount_support import mount_in_pid_namespace, open_descriptor, requires_root
 
 
 @mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace",

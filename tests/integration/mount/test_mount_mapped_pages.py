@@ -5,7 +5,9 @@ import errno
 import mmap
 import os
 import random
+import signal
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,7 +17,8 @@ from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uri
                           read_with_sendfile, run_io_uring_request, run_libaio_request)
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python)
+                           expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python,
+                           wait_for_blocked_request)
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -132,6 +135,74 @@ def test_read_from_another_mount_into_a_mapping_is_saved(shared_cluster, directo
         assert run_libaio_request(IOCB_CMD_PREAD, source, mapping, 0, after_submission=finish_read) == 3
         mapping.flush()
     check_outcome((directories[1] / "output").read_bytes(), b"new")
+
+
+@pytest.mark.parametrize("use_file", [
+    pytest.param(os.fstat, id="fstat"),
+    pytest.param(lambda descriptor: Path(f"/proc/self/fd/{descriptor}").resolve().read_bytes(), id="open"),
+    pytest.param(lambda descriptor: os.pwrite(descriptor, b"x", mmap.PAGESIZE), id="pwrite"),
+    pytest.param(lambda descriptor: allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                                   mmap.PAGESIZE, 1), id="fallocate"),
+    pytest.param(lambda descriptor: os.lseek(descriptor, 0, os.SEEK_DATA), id="lseek"),
+    pytest.param(lambda descriptor: os.utime(descriptor, (1, 1)), id="futimens"),
+])
+def test_call_on_a_mapped_file_keeps_its_pinned_pages(shared_cluster, directories, mount_point, use_file):
+    (directories[0] / "input").write_bytes(b"new")
+    source_mount = mount_in_foreground(shared_cluster, mount_point)
+
+    def finish_read():
+        mapping.flush()
+        use_file(output)
+        pause.close()
+
+    with (open_descriptor(mount_point / directories[0].name / "input", os.O_RDONLY | os.O_DIRECT) as source,
+          map_new_file(directories[0] / "output", 2 * mmap.PAGESIZE) as mapping,
+          open_descriptor(directories[0] / "output", os.O_RDWR) as output,
+          memoryview(mapping)[:3] as buffer, contextlib.ExitStack() as pause):
+        assert mapping[mmap.PAGESIZE] == 0
+        pause.enter_context(pause_processes(source_mount.pid))
+        assert run_libaio_request(IOCB_CMD_PREAD, source, buffer, 0, after_submission=finish_read) == 3
+        mapping.flush()
+    assert (directories[1] / "output").read_bytes()[:3] == b"new"
+
+
+def test_pages_are_as_new_as_the_time_that_fstat_returned(directories):
+    path = directories[0] / "file"
+    path.write_bytes(b"000")
+    source = ("import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC)\n"
+              "for index in range(1, 300):\n"
+              "    os.pwrite(file, b'%03d' % index, 0)\n"
+              "    print(os.fstat(file).st_mtime_ns)")
+    first_indexes = {}
+    with (open_descriptor(path, os.O_RDWR) as reader, mmap.mmap(reader, 3) as mapping,
+          start_python(source, directories[1] / "file") as writer):
+        while writer.poll() is None:
+            first_indexes.setdefault(os.fstat(reader).st_mtime_ns, int(mapping[:]))
+        times = list(map(int, writer.stdout))
+    assert len(times) == 299
+    assert [index for index, time in enumerate(times, 1) if first_indexes.get(time, index) < index] == []
+
+
+def test_handled_signal_does_not_fail_a_page_fault(start_cluster):
+    source = """
+import mmap, os, signal, sys
+signal.signal(signal.SIGINT, lambda *_: None)
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 4, prot=mmap.PROT_READ)
+print()
+input()
+os.write(1, mapping)
+"""
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"data" * 100_000)
+    with start_python(source, cluster.mount() / "file") as reader:
+        reader.stdout.readline()
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            print(file=reader.stdin, flush=True)
+            wait_for_blocked_request(reader)
+            reader.send_signal(signal.SIGINT)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                reader.wait(1)
+        assert (reader.stdout.read(), reader.wait()) == ("data", 0)
 
 
 def test_failed_read_into_a_locked_page_does_not_block_the_mount(start_cluster, shared_cluster, directories,

@@ -9,13 +9,12 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, make_command, wait_until
-from mount_support import (KERNEL_VERSION, PYTHON, Directories, mount_in_foreground, open_descriptor,
-                           requires_root, run_program)
+from mount_support import (KERNEL_VERSION, PYTHON, Directories, is_stopped, mount_in_foreground,
+                           open_descriptor, requires_root, run_program)
 
 # Bit numbers of <linux/fuse.h>.
-EXPECTED_FLAGS = {"POSIX_LOCKS": 1, "ATOMIC_O_TRUNC": 3, "BIG_WRITES": 5, "FLOCK_LOCKS": 10,
-                  "AUTO_INVAL_DATA": 12, "ASYNC_DIO": 15, "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19,
-                  "MAX_PAGES": 22, "INIT_EXT": 30}
+EXPECTED_FLAGS = {"POSIX_LOCKS": 1, "BIG_WRITES": 5, "FLOCK_LOCKS": 10, "ASYNC_DIO": 15,
+                  "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19, "MAX_PAGES": 22, "INIT_EXT": 30}
 if KERNEL_VERSION >= (6, 6):
     EXPECTED_FLAGS["DIRECT_IO_ALLOW_MMAP"] = 36
 USER_ID = 65534
@@ -33,7 +32,7 @@ def test_init_reply_has_expected_flags(shared_cluster: Cluster, mount_point: Pat
 def test_second_lookup_in_one_directory_is_killable(shared_cluster: Cluster, mount_point: Path) -> None:
     mount = mount_in_foreground(shared_cluster, mount_point)
     mount.send_signal(signal.SIGSTOP)
-    os.waitpid(mount.pid, os.WUNTRACED)
+    wait_until(lambda: is_stopped(mount.pid), "the mount has stopped")
     processes = []
     try:
         for name in ("first", "second"):

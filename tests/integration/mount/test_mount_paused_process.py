@@ -4,7 +4,9 @@ import contextlib
 import ctypes
 import mmap
 import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import IS_SANITIZED, make_command, wait_until
@@ -69,6 +71,19 @@ def test_ended_mount_leaves_no_mapped_pages(shared_cluster, directories, mount_p
             process.wait()
         cached_pages = list_cached_pages(mapping)
     assert cached_pages == []
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer does not support threads after this fork")
+def test_killed_watchdog_is_restarted(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    children_path = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+    with map_cached_file(directories[0], mount_point, mmap.MAP_PRIVATE) as mapping:
+        first_child = children_path.read_text()
+        os.kill(int(first_child), signal.SIGKILL)
+        wait_until(lambda: children_path.read_text() not in ("", first_child), "another watchdog runs")
+        with pause_processes(process.pid):
+            overwrite_file(directories[0])
+            assert list_cached_pages(mapping) == []
 
 
 @mark_known_issue("a mount that is paused together with its watchdog keeps its mapped pages")

@@ -8,7 +8,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from mount_support import Directories, open_descriptor, requires_root, start_python
+from mount_support import (Directories, mount_in_foreground, open_descriptor, pause_processes, requires_root,
+                           start_python)
+from test_mount_paused_process import list_cached_pages, map_cached_file
 
 pytestmark = requires_root
 
@@ -67,6 +69,15 @@ def test_new_owner_may_change_an_open_inode(directories: Directories, file_type:
         os.chown(other_path, USER_ID, USER_ID)
         with switch_user(USER_ID, USER_ID):
             os.fchmod(descriptor, 0o700)
+
+
+def test_chown_of_an_open_file_waits_for_other_mounts(shared_cluster, directories, mount_point) -> None:
+    """The paused mount's pages show whether its content lease had ended when the call returned."""
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (map_cached_file(directories[0], mount_point, mmap.MAP_PRIVATE) as mapping,
+          open_descriptor(directories[0] / "file", os.O_RDONLY) as descriptor, pause_processes(process.pid)):
+        os.fchown(descriptor, USER_ID, USER_ID)
+        assert list_cached_pages(mapping) == []
 
 
 def test_access_follows_the_mode_of_a_file_that_is_being_written(directories: Directories) -> None:

@@ -1,6 +1,7 @@
 """Several mounts claim files by renaming them."""
 
 import contextlib
+import errno
 import os
 import random
 import threading
@@ -108,23 +109,33 @@ def test_renamed_file_is_usable_outside_the_pid_namespace(shared_cluster, direct
         assert os.pread(reader, 10, 0) == b"con"
 
 
-@pytest.mark.parametrize("create_job", [
-    Path.touch,
-    pytest.param(os.mkfifo, marks=mark_known_issue("a FIFO cannot have an alias", is_deterministic=False)),
-])
+@pytest.mark.parametrize("create_job", [Path.touch, os.mkfifo])
 def test_one_rename_onto_a_cached_name_succeeds(shared_cluster, store_directory, create_job):
-    """The new name is also that of a directory in its path, so an inspection of the call decides nothing."""
-    directories = [shared_cluster.mount("-o", "noallow_other") / store_directory[1:] / "job"
-                   for _ in range(3)]
+    check_renames_onto_a_cached_name(
+        [shared_cluster.mount("-o", "noallow_other") / store_directory[1:] for _ in range(3)], create_job)
+
+
+@requires_root
+@mark_known_issue("a FIFO that may be opened cannot have an alias", is_deterministic=False)
+def test_one_rename_of_a_fifo_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path):
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
+        check_renames_onto_a_cached_name([*directories, tmp_path / "mount" / directories[0].name], os.mkfifo)
+
+
+def check_renames_onto_a_cached_name(parents, create_job):
+    """The new name is also that of a directory in its path, so the call's paths decide nothing."""
+    directories = [parent / "job" for parent in parents]
     directories[0].mkdir()
     (directories[0] / "job").touch()
 
     def claim_job(directory):
         time.sleep(random.random() * 0.003)
-        with contextlib.suppress(FileNotFoundError):
+        try:
             os.rename(directory / "queued", directory / "job")
-            return 1
-        return 0
+        except OSError as error:
+            check_outcome(error.errno, errno.ENOENT)
+            return 0
+        return 1
 
     with ThreadPoolExecutor(len(directories)) as pool:
         for _ in range(JOB_COUNT):
