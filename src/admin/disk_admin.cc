@@ -53,6 +53,10 @@ Task<Status> attach_disk(ClusterConnection& connection, std::string server_name,
   RIDGE_CO_ASSIGN(
       const AttachDiskReply reply,
       co_await call_disk_thread(connection, server_name, AttachDiskRequest{normalize_directory(directory)}));
+  RIDGE_CO_TRY(co_await connection.refresh_map());
+  // kEnable undoes detach_disk(), but would also end a drain in progress.
+  const TargetInfo* target = connection.get_map()->find_target(reply.target_id);
+  if (target != nullptr && target->is_draining && target->state != TargetState::kFailed) co_return {};
   RIDGE_CO_TRY(co_await send_operator_command(
       connection, ChangeServerRequest{server_name, ServerAction::kEnable, reply.target_id}));
   co_return {};

@@ -10,6 +10,7 @@ namespace ridge {
 namespace {
 
 constexpr std::string_view kMagic = "RidgeFS metadata node";
+constexpr Duration kDeletionCheckInterval = 2s;
 
 struct IdentityFile {
   std::string magic;
@@ -151,6 +152,21 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOpt
   const std::string directory = get_thread_directory(options, thread_index);
   RIDGE_CO_TRY(co_await get_runtime().get_file_system().create_directories(directory));
   co_return co_await open_store(get_store_directory(options, thread_index));
+}
+
+Task<Status> watch_for_deletion(const MetaNodeOptions& options, uint32_t thread_index) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  for (;;) {
+    co_await sleep_for(kDeletionCheckInterval);
+    if ((co_await file_system.open(get_identity_path(options), {})).has_error_code(ErrorCode::kNotFound))
+      break;
+    const auto names = co_await file_system.list_directory(get_log_directory(options, thread_index));
+    if (names ? names->empty() : names.has_error_code(ErrorCode::kNotFound)) break;
+  }
+  co_return make_error(
+      ErrorCode::kNotFound,
+      "files of {} were deleted while the node ran; empty the directory to rejoin as a new node",
+      options.data_directory);
 }
 
 std::string get_thread_directory(const MetaNodeOptions& options, uint32_t thread_index) {

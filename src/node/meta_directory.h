@@ -51,4 +51,8 @@ std::string get_log_directory(const MetaNodeOptions& options, uint32_t thread_in
 // Returns the replicas that `map` assigns to the shard.
 std::vector<GroupMember> get_group_members(const ClusterMap& map, ShardId shard_id);
 
+// Returns once the node's identity or the thread's log has been deleted. Writes to the open files would still
+// succeed, but not survive a restart.
+Task<Status> watch_for_deletion(const MetaNodeOptions& options, uint32_t thread_index);
+
 }  // namespace ridge

@@ -56,6 +56,7 @@ class MetaThread {
     Event finished;
     TaskGroup tasks;
     tasks.spawn(store_result(serve_requests(), status, &finished));
+    tasks.spawn(store_result(watch_for_deletion(options_, thread_index_), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
     tasks.spawn(refill_start_reserve(get_thread_directory(options_, thread_index_), identity_.thread_count));
     if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));

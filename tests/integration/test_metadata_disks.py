@@ -169,3 +169,15 @@ def test_status_names_the_node_whose_log_disk_hangs(start_cluster, tmp_path):
                        "the node is reported")
         finally:
             subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
+
+
+@pytest.mark.parametrize("pattern", ["node", "thread-1/log/*"])
+def test_node_stops_after_its_files_are_deleted(start_cluster, pattern):
+    cluster = start_cluster(storage_count=1, meta_count=3)
+    for path in (cluster.directory / "meta-1").glob(pattern):
+        path.unlink()
+    wait_until(lambda: not cluster.list_nodes()["meta-1"]["pid"], "the node has stopped")
+    cluster.run("wait-to-stop", "meta-0", "--timeout", "1s", exit_code=1)
+    cluster.run_local("wipe", "meta-1")
+    cluster.run_local("start", "meta-1")
+    cluster.run("metadata", "wait")

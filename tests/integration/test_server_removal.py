@@ -57,3 +57,11 @@ def test_wait_to_stop_checks_a_server_with_the_name_of_a_metadata_node(start_clu
     cluster.run("wait-to-stop", "meta-0", "--timeout", "2s", exit_code=1)
     cluster.run("resync", "resume")
     cluster.run("wait-to-stop", "meta-0", "--timeout", "4m")
+
+
+def test_attaching_a_running_target_keeps_its_drain(start_cluster):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("server", "drain", "storage-0")
+    [target] = cluster.run_json("server", "list", "--targets", "storage-0")
+    cluster.run("disk", "attach", "storage-0", target["directory"])
+    assert cluster.run_json("server", "list", "storage-0")[0]["draining"]
