@@ -27,6 +27,7 @@ No path leads to a file that is opened after the bind mount was closed. The moun
 
 - A frozen cgroup stops both processes, and FUSE pages have no expiry.
 - A paused or cut-off mount does not know the new size, and `filemap_splice_read` compares with `i_size` before any request. Journal 163 has why a larger size is no way out.
+  Rejected by reasoning: the watchdog could add one byte to files without a writer. Its notification makes the kernel discard a concurrent getattr reply, so `lseek` could return that size on a file that nobody changed.
 - No notification lowers a size.
 
 **Test.** `test_paused_mount_does_not_serve_old_mapped_pages`, `test_moved_covered_or_detached_mount_gets_the_saved_size`,

@@ -217,7 +217,7 @@ Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
   co_return is_opened->get_value();
 }
 
-// Before Linux 6.16, sync_file_range(2) returns once its requests are queued. The release follows them in
+// In Linux 6.12, sync_file_range(2) returns once its requests are queued. The release follows them in
 // that queue.
 Task<bool> InodeRefresher::write_back_pages(InodeId inode_id) {
   const auto released = write_back_releases_[inode_id] = std::make_shared<Event>();

@@ -201,6 +201,15 @@ def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, dir
                 assert read_with_sendfile(reader) == b"saved" * count
 
 
+@mark_known_issue("no notification lowers the kernel's size of a file on a detached mount")
+def test_file_opened_on_a_detached_mount_follows_a_truncation(shared_cluster, directories, mount_point):
+    (directories[0] / "file").write_bytes(b"saved")
+    with (mount_and_detach(shared_cluster, mount_point) as root,
+          open_descriptor(root / directories[0].name / "file", os.O_RDONLY) as reader):
+        os.truncate(directories[0] / "file", 2)
+        check_outcome(get_kernel_size(reader), 2)
+
+
 STAT_LOOP = """
 import os, sys
 os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
