@@ -26,3 +26,5 @@ the lock, to be saved after the pause. That is the write which this fix refuses.
 
 **Open.** A commit carries the fences of all its changes, so one lost lock also fails the unsaved writes of other processes to that file
 (`known_issue_lost_lock_fails_other_writer`).
+Saving the other bytes alone was considered, and not built. Their writer's `fsync` covers the whole file, so it would either hide the discarded writes of the
+holder, or fail for bytes that were saved.

@@ -7,8 +7,13 @@ Found by a model that did not write the code.
 **Cause.** The kernel writes pages back through the handle that was mapped last. The write-back took only that handle's fences.
 
 **Fix.** It takes those of all `O_RDWR` handles of the file: of their openers, their last faulting threads, and the lock holders that descend from an opener.
-If an opening thread has ended, it takes all fences of the mount.
+If an opening process has ended, it takes those of the holders that have the file mapped.
+
+The first fix took all fences of the mount in that case. A model that did not write the code found that one idle holder's lost lock then failed the stores of
+every exiting process, and marked their pages as lost (`test_lost_lock_spares_the_mappings_of_other_processes`). A needless fence is not safe for a write-back.
+
+**Limit, by reading.** A daemon that has inherited both the lock and the mapping from an ended process is found only if its own page fault read the page.
 
 **Test.** `test_second_mapping_removes_no_fence`.
 
-**Cost.** While such a process keeps a lost lock, the other processes' stores into that file fail too.
+**Cost.** While such a process keeps a lost lock, the other processes' stores into that file fail too. Each `O_RDWR` open reads one file of /proc.

@@ -14,3 +14,6 @@ Found by a model that did not write the code, on a mount without CAP_SYS_PTRACE.
 
 The same model saw that the event loop reads `/proc/TID/stat` during an `execve`, which on older kernels should wait for that call.
 See [its entry](bug-event-loop-reads-stat-during-execve.md).
+
+No other source tells the calls apart for such a caller: `wchan`, `stack` and the registers in `stat` need ptrace access too. Counting every unknown
+flush as a report is the first symptom above, a hidden failure. The mark stays, and no further change was tried.

@@ -16,9 +16,23 @@ constexpr Duration kCacheTime = 1s;
 constexpr size_t kMaxDescriptorCount = 4096;
 constexpr Duration kPollInterval = 100ms;
 constexpr int kMaxPollCount = 10;
+constexpr Duration kTimeoutCacheTime = 10s;
 constexpr Duration kLostLockSearchInterval = 10s;
 // No session has this incarnation.
 constexpr SessionFence kLostFence{get_shard_id(kRootInode), 1};
+
+// A read of /proc can wait for a call of that process, which waits for the event loop. Returns nullopt then.
+template <typename Value>
+std::optional<Value> run_proc_read(ThreadPool& threads, std::function<Value()> function) {
+  std::packaged_task<Value()> read(std::move(function));
+  std::future<Value> result = read.get_future();
+  threads.run_detached(std::move(read));
+  // Unlike one timeout, the polls outlast a pause of the mount.
+  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+    if (result.wait_for(kPollInterval) == std::future_status::ready) return result.get();
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -76,17 +90,12 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
   if (const OpenFiles* cached = open_files_.find(process_id);
       cached != nullptr && get_time() < cached->expiry_time)
     return *cached;
-  // The read can wait for a call of that process, which waits for the event loop.
-  std::packaged_task<OpenFiles()> read(std::bind_front(read_open_files, thread_id, lost_locks_));
-  std::future<OpenFiles> result = read.get_future();
-  threads_.run_detached(std::move(read));
-  // Unlike one timeout, the polls outlast a pause of the mount.
-  int poll_count = 0;
-  while (poll_count < kMaxPollCount && result.wait_for(kPollInterval) != std::future_status::ready)
-    ++poll_count;
-  OpenFiles files = poll_count < kMaxPollCount ? result.get() : OpenFiles{.is_incomplete = true};
+  const auto result =
+      run_proc_read<OpenFiles>(threads_, std::bind_front(read_open_files, thread_id, lost_locks_));
+  OpenFiles files = result.value_or(OpenFiles{.is_incomplete = true});
+  files.expiry_time = get_time() + (result ? kCacheTime : kTimeoutCacheTime);
   // This mount does not see the close of a descriptor of an ended mount.
-  files.expiry_time = files.has_lost_lock ? TimePoint::min() : get_time() + (1 + poll_count) * kCacheTime;
+  if (files.has_lost_lock) files.expiry_time = TimePoint::min();
   open_files_.insert(process_id, std::move(files));
   return *open_files_.find(process_id);
 }
@@ -123,16 +132,27 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
   return {fences.begin(), fences.end()};
 }
 
-std::vector<SessionFence> FenceFinder::list_mapping_fences(pid_t opening_thread_id) {
+bool FenceFinder::may_have_mapping(pid_t process_id, InodeId inode_id) {
+  if (const auto* cached = mappings_.find({process_id, inode_id});
+      cached != nullptr && get_time() < cached->expiry_time)
+    return cached->may_exist;
+  const std::optional<bool> result = run_proc_read<bool>(
+      threads_, [process_id, inode_id] { return has_writable_shared_mapping(process_id, inode_id); });
+  mappings_.insert({process_id, inode_id},
+                   {result.value_or(true), get_time() + (result ? kCacheTime : kTimeoutCacheTime)});
+  return result.value_or(true);
+}
+
+std::vector<SessionFence> FenceFinder::list_mapping_fences(InodeId inode_id, pid_t opening_process_id) {
   if (!has_fences()) return {};
-  const Lineage lineage = get_lineage(opening_thread_id);
-  // Any process may have inherited the mapping of a thread that has ended.
-  if (lineage.process_ids.empty() || is_exiting(opening_thread_id)) return locks_.list_all_fences();
+  const bool has_opener_ended =
+      opening_process_id != 0 && (::getpgid(opening_process_id) < 0 || is_exiting(opening_process_id));
   std::vector<pid_t> holder_ids = locks_.list_holder_process_ids();
   std::erase_if(holder_ids, [&](pid_t holder_id) {
-    return std::ranges::count(get_lineage(holder_id).process_ids, lineage.process_ids.front()) == 0;
+    if (std::ranges::count(get_lineage(holder_id).process_ids, opening_process_id) > 0) return false;
+    return !has_opener_ended || !may_have_mapping(holder_id, inode_id);
   });
-  std::vector<SessionFence> fences = list_fences(opening_thread_id, /*is_change=*/true);
+  std::vector<SessionFence> fences = list_fences(opening_process_id, /*is_change=*/false);
   std::ranges::copy(locks_.list_fences(holder_ids), std::back_inserter(fences));
   return fences;
 }

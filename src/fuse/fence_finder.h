@@ -17,10 +17,12 @@ class FenceFinder {
   // Also fences the processes that have a file open on an ended mount on which that file was locked.
   Task<> load_lost_locks(LockRecords records);
   bool has_fences() const { return locks_.has_fences() || !lost_locks_.empty(); }
-  // With `is_change`, a thread whose descriptors cannot be read gets the fences of all locks.
+  // With `is_change`, a thread whose descriptors cannot be read gets the fences of all locks. A write-back
+  // must not set it, because its failure can mark saved bytes as lost.
   std::vector<SessionFence> list_fences(pid_t thread_id, bool is_change);
-  // Returns the fences of every process that may store into a mapping that the thread has opened.
-  std::vector<SessionFence> list_mapping_fences(pid_t opening_thread_id);
+  // Returns the fences of the process, and of the lock holders that may have inherited its mapping of the
+  // file.
+  std::vector<SessionFence> list_mapping_fences(InodeId inode_id, pid_t opening_process_id);
   // Call it when the cached descriptors of the processes are outdated.
   void forget_descriptors(std::span<const pid_t> process_ids);
 
@@ -40,7 +42,12 @@ class FenceFinder {
     bool is_incomplete = false;
     TimePoint expiry_time;
   };
+  struct Mapping {
+    bool may_exist = false;
+    TimePoint expiry_time;
+  };
 
+  bool may_have_mapping(pid_t process_id, InodeId inode_id);
   Lineage get_lineage(pid_t thread_id);
   const OpenFiles& get_open_files(pid_t process_id, pid_t thread_id);
   static OpenFiles read_open_files(pid_t thread_id, const std::set<MountedFile>& lost_locks);
@@ -50,6 +57,7 @@ class FenceFinder {
   ThreadPool& threads_;
   BoundedCache<pid_t, Lineage> lineages_;
   BoundedCache<pid_t, OpenFiles> open_files_;
+  BoundedCache<std::pair<pid_t, InodeId>, Mapping> mappings_;
   std::set<MountedFile> lost_locks_;
   TaskGroup tasks_;
 };

@@ -140,9 +140,10 @@ std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId 
   for (auto entry = context.read_write_handle_ids.lower_bound({inode_id, 0});
        entry != context.read_write_handle_ids.end() && entry->first == inode_id; ++entry) {
     const std::shared_ptr<FileHandle> handle = context.files.get(entry->second);
-    std::ranges::copy(finder.list_mapping_fences(handle->opening_thread_id), std::back_inserter(fences));
+    std::ranges::copy(finder.list_mapping_fences(inode_id, handle->opening_process_id),
+                      std::back_inserter(fences));
     if (handle->faulting_thread_id == 0) continue;
-    std::ranges::copy(finder.list_fences(handle->faulting_thread_id, /*is_change=*/true),
+    std::ranges::copy(finder.list_fences(handle->faulting_thread_id, /*is_change=*/false),
                       std::back_inserter(fences));
   }
   return fences;

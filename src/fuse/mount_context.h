@@ -57,6 +57,7 @@ struct FileHandle {
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
   pid_t opening_thread_id = 0;
+  pid_t opening_process_id = 0;  // Only for O_RDWR.
   pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
   // The descriptor tables that have written through this handle.
   absl::btree_set<uint64_t> writer_owner_ids;

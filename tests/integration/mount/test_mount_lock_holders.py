@@ -56,6 +56,7 @@ except OSError as error:
 LOCK = "descriptor = lock_file(open_lock_file())"
 LOCK_IN_CHILD = "run_child(lambda: lock_file(descriptor))"
 MAP = "mapping = mmap.mmap(os.open('data', os.O_RDWR), 4)"
+MAP_IN_THREAD = "mapping = run_thread(lambda: mmap.mmap(os.open('data', os.O_RDWR), 4))"
 STORE = "mapping[:] = b'late'; mapping.flush()"
 WRITE = "os.write(os.open('data', os.O_WRONLY | os.O_SYNC), b'late')"
 DESCRIPTION_HOLDERS = {
@@ -110,9 +111,27 @@ def test_every_holder_of_a_lost_lock_is_fenced(start_cluster, mount_point):
 @pytest.mark.slow
 def test_second_mapping_removes_no_fence(start_cluster, mount_point):
     cases = {"own": ("flock", f"{LOCK}; {MAP}", STORE),
+             "thread-opens": ("flock", f"{LOCK}; continue_in_child(); {MAP_IN_THREAD}", STORE),
              "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", STORE),
              "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", STORE)}
     check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases, has_second_mapping=True)
+
+
+@pytest.mark.slow
+def test_lost_lock_spares_the_mappings_of_other_processes(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    (directory / "lock").touch()
+    with start_python(HOLDER_SCRIPT, mount_point, "flock", LOCK, "") as holder:
+        assert holder.stdout.readline() == "ready\n"
+        with pause_processes(mount_process.pid), open(directory / "lock") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        for sources in [(MAP, "mapping[:] = b'late'; os._exit(0)"), (MAP_IN_THREAD, STORE),
+                        (f"{MAP}; exit_parent()", STORE)]:
+            (directory / "data").write_bytes(b"init")
+            with start_python(HOLDER_SCRIPT, mount_point, "", *sources) as writer:
+                assert writer.communicate("\n")[0] == "ready\n"
+            assert (directory / "data").read_bytes() == b"late"
 
 
 # The child is reparented before its parent's close, as after the exit of a parent with several threads.
