@@ -36,7 +36,7 @@ Task<Result<ByteChain>> read_chunk(OpenFile* file, std::optional<uint64_t> gener
 
 Task<Result<FileSource>> make_file_source(OpenFile& file) {
   co_await file.flush();
-  const Attributes attributes = file.get_cached_attributes();
+  const Attributes attributes = file.get_committed_attributes();
   FileSource source{.size = attributes.size};
   if (attributes.allocated_bytes < attributes.size) {
     RIDGE_CO_ASSIGN(source.data_chunk_indexes, co_await list_data_chunks(file, attributes));

@@ -99,6 +99,8 @@ InodeId OpenFile::get_inode_id() const { return handle_->writer->get_committed_a
 
 bool OpenFile::is_writable() const { return (handle_->access & kWriteAccess) != 0; }
 
+Attributes OpenFile::get_committed_attributes() const { return handle_->writer->get_committed_attributes(); }
+
 Attributes OpenFile::get_cached_attributes() const {
   Attributes attributes = handle_->writer->get_committed_attributes();
   handle_->writer->apply_buffered_writes(attributes);

@@ -42,6 +42,8 @@ class OpenFile {
   bool is_writable() const;
   // Returns the newest attributes that the client has seen, with buffered writes applied. Sends nothing.
   Attributes get_cached_attributes() const;
+  // The same without buffered writes, so that the size belongs to the generation.
+  Attributes get_committed_attributes() const;
 
   // Returns bytes at least as new as every sync that finished, on any client, before the call. The result is
   // shorter than `size` only at the end of the file.

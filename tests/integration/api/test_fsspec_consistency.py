@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import pathlib
 import random
+import threading
 
 import pytest
 
@@ -300,3 +301,25 @@ def test_pattern_after_a_double_slash_matches(fs, store_directory):
     fs.pipe({f"{store_directory}/a.nc": b"a", f"{store_directory}/b.txt": b"b"})
     contents = fs.cat([f"{store_directory}//*.nc", f"{store_directory}/b.txt"])
     assert list(contents.values()) == [b"a", b"b"]
+
+
+def test_copy_omits_appends_that_another_thread_has_not_saved(fs, path):
+    stop_event = threading.Event()
+
+    def append_lines(file):
+        while not stop_event.wait(0.0002):
+            file.write(b"step\n")
+            file.flush()
+
+    with fs.open(path, "ab") as file, concurrent.futures.ThreadPoolExecutor() as executor:
+        appends = executor.submit(append_lines, file)
+        try:
+            copies = []
+            for _ in range(50):
+                with contextlib.suppress(OSError):  # A save during a copy fails it.
+                    fs.cp_file(path, f"{path}.copy")
+                    copies.append(fs.cat_file(f"{path}.copy"))
+        finally:
+            stop_event.set()
+        appends.result()
+    assert copies and all(map(fs.cat_file(path).startswith, copies))

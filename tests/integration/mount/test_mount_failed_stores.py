@@ -1,12 +1,14 @@
 """What a shared mapping contains after the save of its stores has failed."""
 
 import contextlib
+import os
 import signal
 import sqlite3
 import subprocess
 
 import pytest
-from harness import COMMAND_TIMEOUT_S
+from harness import COMMAND_TIMEOUT_S, wait_until
+from known_issues import check_outcome, mark_known_issue
 from mount_support import PYTHON
 
 SCRIPT_PREFIX = """
@@ -78,3 +80,35 @@ def test_sqlite_keeps_a_commit_whose_index_was_not_saved(path):
     assert 0 in confirmed_ids
     with contextlib.closing(sqlite3.connect(path)) as database:
         assert confirmed_ids <= {row_id for row_id, in database.execute("select id from steps")}
+
+
+KILLED_WRITER_SCRIPT = """
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.executescript("pragma journal_mode=wal; create table steps as select 1 as id; pragma cache_size=1")
+database.executescript("begin; insert into steps values(zeroblob(100000))")
+os.pwrite(os.open(sys.argv[1] + "-shm", os.O_WRONLY), b"new", 0)
+for suffix in ("-shm", "-wal"):
+    exceed_quota(os.open(sys.argv[1] + suffix, os.O_WRONLY))
+os._exit(0)
+"""
+QUERY_SCRIPT = "print(sqlite3.connect(sys.argv[1]).execute('select id from steps').fetchall())"
+
+
+@pytest.mark.parametrize("removes_lost_bytes", [
+    True, pytest.param(False, marks=mark_known_issue("SQLite's recovery reads the marks of unsaved bytes"))])
+def test_database_of_a_killed_writer_opens(shared_cluster, store_directory, path, removes_lost_bytes):
+    def list_lost_files():
+        return [file for file in shared_cluster.run_json("lost", "list", exit_code=None)
+                if file["path"].startswith(store_directory)]
+
+    def truncate_lost_files():
+        for file in list_lost_files():
+            os.truncate(path.with_name(os.path.basename(file["path"])), file["ranges"][0][0])
+
+    assert run_script(KILLED_WRITER_SCRIPT, path).returncode == 0
+    wait_until(lambda: len(list_lost_files()) == 2, "both files are marked")
+    if removes_lost_bytes:
+        truncate_lost_files()
+    output = run_script(QUERY_SCRIPT, path).stdout
+    truncate_lost_files()
+    check_outcome(output, "[(1,)]\n")
