@@ -16,3 +16,16 @@ also checks that the backlog ends after servers join. The earlier test passes wi
 **Cost.** One more request before ENOSPC. The wait is still at most 60 s.
 
 **Accepted files without space for their redundancy**, in 2 of 16,000 runs on ff6ab01, did not recur in 27,000 runs on bf94b79, which has the fix of [L1](bug-l1-resync-fills-cluster.md).
+
+## Other seeds of the burst test
+
+A change of the schedule made `BurstsContinueAt80PercentWithASlowDiskAndALostServer` fail. On 5407605 it fails with 2 of 100 seeds.
+
+**Cause.** The free space was on the slow disk, where the latency window admitted 256 KiB of resync writes at a time. The others timed out after 30 s,
+and were sent again while still queued, so rebalancing freed nothing in the writer's 60 s.
+
+**Fix.** An operation passes the window after 5 s (`Scheduling.ResyncWriteLeavesTheLatencyWindowBeforeItsCallerTimesOut`). Of 60 seeds, 4 instead of 13 have such timeouts, and 1 instead of 3 fails.
+
+**Cost.** A disk with over 5 s of resync backlog can again have 16 MiB queued ahead of clients. Their latency was not measured.
+
+**Open.** In the remaining seed the slow disk is itself full until compaction, and resync writes to it still time out. No fix was tried.

@@ -14,11 +14,13 @@ void LatencyWindow::Releaser::operator()(LatencyWindow* window) const {
 }
 
 Task<LatencyWindow::Permit> LatencyWindow::acquire_permit(uint64_t cost, uint64_t guaranteed_cost) {
+  const TimePoint deadline = get_time() + kMaxWaitTime;
   waiting_cost_ += cost;
   const absl::Cleanup end_wait = [&] { waiting_cost_ -= cost; };
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  while (active_cost_ > 0 && active_cost_ + cost > std::max({max_cost_, guaranteed_cost, kMinCost}))
-    co_await permit_released_.wait();
+  while (get_time() < deadline && active_cost_ > 0 &&
+         active_cost_ + cost > std::max({max_cost_, guaranteed_cost, kMinCost}))
+    co_await permit_released_.wait_until(deadline);
   active_cost_ += cost;
   co_return Permit(this, {cost, active_cost_, get_time()});
 }

@@ -13,6 +13,8 @@ class LatencyWindow {
  public:
   static constexpr Duration kTargetLatency = 100ms;
   static constexpr uint64_t kMinCost = 256 * kKiB;
+  // Far below the timeout of a request, whose caller would otherwise repeat work that is still queued.
+  static constexpr Duration kMaxWaitTime = 5s;
 
   struct Releaser {
     void operator()(LatencyWindow* window) const;
@@ -24,7 +26,8 @@ class LatencyWindow {
   // Hold it until the operation has completed.
   using Permit = std::unique_ptr<LatencyWindow, Releaser>;
 
-  // Operations start in order. One always may, and so may those within `guaranteed_cost` in total.
+  // Operations start in order. One always may, and so may those within `guaranteed_cost` in total, and those
+  // that have waited for kMaxWaitTime.
   Task<Permit> acquire_permit(uint64_t cost, uint64_t guaranteed_cost);
   uint64_t get_waiting_cost() const { return waiting_cost_; }
 

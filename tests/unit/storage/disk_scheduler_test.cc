@@ -60,6 +60,13 @@ SIMULATION_TEST_F(Scheduling, SmallClientReadDoesNotWaitForWrites) {
   EXPECT_GE(scheduler.get_oldest_permit_age(), 1s);
 }
 
+SIMULATION_TEST_F(Scheduling, ResyncWriteLeavesTheLatencyWindowBeforeItsCallerTimesOut) {
+  const auto client_write = co_await scheduler.acquire_write(DiskClass::kClientWrite, kKiB);
+  const auto slow_write = co_await scheduler.acquire_write(DiskClass::kResync, kMiB);
+  EXPECT_FALSE(co_await with_timeout(1s, scheduler.acquire_write(DiskClass::kResync, kMiB)));
+  EXPECT_TRUE(co_await with_timeout(10s, scheduler.acquire_write(DiskClass::kResync, kMiB)));
+}
+
 SIMULATION_TEST_F(Scheduling, CancellationReturnsEveryPermit) {
   start_writers(DiskClass::kClientWrite, 100, 1 * kMiB);
   co_await sleep_for(10ms);
