@@ -109,6 +109,14 @@ Task<Status> create_parents(ClientThread& thread, const std::string& path) {
   co_return {};
 }
 
+// For a path with a trailing slash. It does not follow a symbolic link.
+Task<Status> require_directory(ClientThread& thread, const Link& link) {
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await thread.get_client().get_namespace().lookup_entry(
+                                              thread.get_credentials(), link.directory_id, link.name));
+  if (reply.attributes.type == FileType::kDirectory) co_return {};
+  co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(link.name));
+}
+
 }  // namespace
 
 PathRequest::PathRequest(const ridge_request& request) noexcept
@@ -280,6 +288,7 @@ Task<Status> PathRequest::remove_entry(ClientThread& thread) {
   if (request_.operation == RIDGE_REMOVE_DIRECTORY) {
     co_return co_await names.remove_directory(credentials, link.directory_id, link.name);
   }
+  if (path_.ends_with('/')) RIDGE_CO_TRY(co_await require_directory(thread, link));
   if (!has_flag(RIDGE_RECURSIVE)) co_return co_await names.unlink(credentials, link.directory_id, link.name);
   Status first_failure;
   co_await remove_tree(names, credentials, link, path_, [&](const std::string& path, const Status& status) {
@@ -294,6 +303,8 @@ Task<Status> PathRequest::rename_entry(ClientThread& thread) {
   Client& client = thread.get_client();
   const Credentials& credentials = thread.get_credentials();
   RIDGE_CO_ASSIGN(const Link source, co_await client.resolve_link(credentials, path_));
+  if (path_.ends_with('/') || new_path_.ends_with('/'))
+    RIDGE_CO_TRY(co_await require_directory(thread, source));
   Result<Link> destination = co_await client.resolve_link(credentials, new_path_);
   if (destination.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
     RIDGE_CO_TRY(co_await create_parents(thread, new_path_));

@@ -32,12 +32,15 @@ Result<std::optional<ByteChain>> read_from_stream(int descriptor, size_t max_siz
   return ByteChain(2 * size < max_size ? Bytes::copy_from({buffer.data(), size}) : buffer.share(0, size));
 }
 
-Result<std::optional<ByteRange>> seek_local_data(int descriptor, uint64_t offset) {
+Result<std::optional<ByteRange>> seek_local_data(int descriptor, uint64_t offset, uint64_t size) {
   const off_t begin = ::lseek(descriptor, static_cast<off_t>(offset), SEEK_DATA);
   const off_t end = begin < 0 ? begin : ::lseek(descriptor, begin, SEEK_HOLE);
   if (end >= 0) return ByteRange{static_cast<uint64_t>(begin), static_cast<uint64_t>(end)};
-  if (errno == ENXIO) return std::nullopt;
-  return make_system_error(errno, "cannot seek in the source");
+  struct stat attributes{};
+  if (errno != ENXIO || ::fstat(descriptor, &attributes) != 0)
+    return make_system_error(errno, "cannot seek in the source");
+  if (std::cmp_greater_equal(attributes.st_size, size)) return std::nullopt;
+  return make_error(ErrorCode::kConflict, "the source shrank below {} bytes while it was copied", size);
 }
 
 class LocalSourceFile final : public SourceFile {
@@ -59,8 +62,9 @@ class LocalSourceFile final : public SourceFile {
   }
 
   Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) override {
-    return thread_pool_.run(
-        [descriptor = descriptor_, offset] { return seek_local_data(descriptor->get(), offset); });
+    return thread_pool_.run([descriptor = descriptor_, offset, size = get_size()] {
+      return seek_local_data(descriptor->get(), offset, size);
+    });
   }
 
   std::shared_ptr<UniqueDescriptor> descriptor_;
