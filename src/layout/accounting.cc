@@ -81,6 +81,7 @@ void account_chunk(FileLayout& layout, const Chunk& chunk, int sign) {
   update_counter(counts.total, true);
   update_counter(counts.needing_resync, flags.needs_resync);
   update_counter(counts.needing_repair, flags.needs_repair);
+  update_counter(counts.needing_separation, flags.needs_separation);
   update_counter(counts.exposed, flags.is_exposed);
   update_counter(counts.degraded, flags.is_degraded);
   update_counter(counts.lost, flags.is_lost);

@@ -91,8 +91,13 @@ struct ChunkFlags {
   uint32_t domain_count = 0;
   uint32_t hole_block_count = 0;  // The blocks without current data. Zero in a record of format version 1.
   bool is_candidate_unprotected = false;  // `candidate_copies` need resync, or have lost bytes.
+  bool is_colocated = false;              // See has_colocated_blobs().
+  // Another domain has space for a colocated blob. The chunk is protected without that move.
+  bool needs_separation = false;
 
-  bool needs_work() const { return needs_resync || needs_repair || is_candidate_unprotected; }
+  bool needs_work() const {
+    return needs_resync || needs_repair || is_candidate_unprotected || needs_separation;
+  }
   bool operator==(const ChunkFlags&) const = default;
 };
 

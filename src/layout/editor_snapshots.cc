@@ -91,14 +91,6 @@ void LayoutEditor::set_truncating_session(SessionId session_id) {
 Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_dry_run) {
   RIDGE_ASSIGN(const std::vector<MirrorId> mirror_ids, list_restored_mirrors(layout_));
   const RetainedSnapshot snapshot = *layout_.retained_snapshot;
-  // Only the primary is current in every stored chunk, and a file always needs such a mirror.
-  const bool is_atomic = std::ranges::count(mirror_ids, get_primary_mirror(layout_).id) == 0;
-  if (is_atomic && layout_.chunk_counts.total > kMaxAtomicChunkCount) {
-    return make_error(
-        ErrorCode::kTooLarge,
-        "a file of over {} chunks can be restored only if its primary mirror retains generation {}",
-        kMaxAtomicChunkCount, snapshot.generation);
-  }
   const Generation first_generation = get_next_generation();
   Generation generation = first_generation + (are_chunks_checked ? kMaxRestoredGenerationCount : 0);
   if (!are_chunks_checked) {
@@ -123,11 +115,6 @@ Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_
                  first_generation,
                  mirror_ids.front(),
                  {mirror_ids.begin() + 1, mirror_ids.end()}});
-  }
-  while (is_atomic && has_sweep(layout_, Sweep::Kind::kRestore)) {
-    swept_record_bytes_ = 0;
-    run_sweep(layout_.sweeps.back(), SIZE_MAX);
-    if (layout_.sweeps.back().range.empty()) layout_.sweeps.pop_back();
   }
   // Mirrors that are not restored still need these zeros in the chunks that the sweep has not visited.
   if (!has_sweep(layout_, Sweep::Kind::kRestore)) {

@@ -15,6 +15,10 @@ bool is_in_snapshot(const RetainedSnapshot& snapshot, MirrorId mirror_id) {
   return std::ranges::count(snapshot.mirror_ids, mirror_id) > 0;
 }
 
+bool is_in_sweep(const Sweep& sweep, MirrorId mirror_id) {
+  return mirror_id == sweep.mirror_id || std::ranges::count(sweep.other_mirror_ids, mirror_id) > 0;
+}
+
 // Applies the promotion or the removal of the snapshot to which the candidate copies belong.
 void resolve_candidate_copies(const FileLayout& layout, Chunk& chunk) {
   const auto owns_copies = [&](const std::optional<RetainedSnapshot>& snapshot) {
@@ -45,10 +49,8 @@ void apply_zero_sweep(const FileLayout& layout, const Sweep& sweep, Chunk& chunk
   if (overlap.empty() || chunk.generation >= sweep.generation) return;
   const RangeList zeroed_ranges{{overlap.begin - chunk_range.begin, overlap.end - chunk_range.begin}};
   // Some of the mirrors may have been removed since, but not all.
-  auto copies = chunk.copies | std::views::filter([&](const ChunkCopy& copy) {
-                  return copy.mirror_id == sweep.mirror_id ||
-                         std::ranges::count(sweep.other_mirror_ids, copy.mirror_id) > 0;
-                });
+  auto copies = chunk.copies |
+                std::views::filter([&](const ChunkCopy& copy) { return is_in_sweep(sweep, copy.mirror_id); });
   RIDGE_ASSERT(!copies.empty());
   bool has_zeroed_data = false;
   for (const ChunkCopy& copy : copies) {
@@ -130,6 +132,12 @@ Geometry get_mirror_geometry(const FileLayout& layout, MirrorId data_mirror_id) 
   return parity_mirror == nullptr ? Geometry{} : parity_mirror->geometry;
 }
 
+bool is_mirror_being_restored(const FileLayout& layout, MirrorId mirror_id) {
+  return std::ranges::any_of(layout.sweeps, [&](const Sweep& sweep) {
+    return sweep.kind == Sweep::Kind::kRestore && is_in_sweep(sweep, mirror_id);
+  });
+}
+
 bool is_mirror_nosync(const FileLayout& layout, const Mirror& mirror) {
   return mirror.is_nosync ||
          (mirror.kind == MirrorKind::kParity && find_mirror(layout, mirror.source_mirror_id)->is_nosync);
@@ -181,7 +189,8 @@ bool is_file_protected(const FileLayout& layout) {
 
 std::optional<QueueClass> get_queue_class(const FileLayout& layout) {
   if (layout.chunk_counts.exposed > 0) return QueueClass::kExposed;
-  if (layout.chunk_counts.needing_repair > 0 || !layout.sweeps.empty() || !is_file_synchronized(layout)) {
+  if (layout.chunk_counts.needing_repair > 0 || layout.chunk_counts.needing_separation > 0 ||
+      !layout.sweeps.empty() || !is_file_synchronized(layout)) {
     return QueueClass::kRedundant;
   }
   return std::nullopt;

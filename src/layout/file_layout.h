@@ -72,6 +72,7 @@ struct ChunkCounts {
   uint64_t degraded = 0;
   uint64_t lost = 0;
   uint64_t hole_block_count = 0;  // The sum over all of them.
+  uint64_t needing_separation = 0;
 
   bool operator==(const ChunkCounts&) const = default;
 };
@@ -108,10 +109,14 @@ const Mirror* find_parity_mirror(const FileLayout& layout, MirrorId source_mirro
 // Returns the geometry of the data mirror's parity, which is empty if it has none.
 Geometry get_mirror_geometry(const FileLayout& layout, MirrorId data_mirror_id);
 
+// True if a pending restore gives the mirror its retained copies, which its counter does not include yet.
+bool is_mirror_being_restored(const FileLayout& layout, MirrorId mirror_id);
+
 // True if the mirror holds the file's present contents, whatever its flags.
 inline bool is_mirror_current(const FileLayout& layout, const Mirror& mirror) {
   return mirror.generation == layout.data_generation &&
-         mirror.current_chunk_count == layout.chunk_counts.total;
+         (mirror.current_chunk_count == layout.chunk_counts.total ||
+          is_mirror_being_restored(layout, mirror.id));
 }
 
 // True if the mirror, or its source, has the nosync flag.

@@ -30,6 +30,23 @@ void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const Cl
   }
 }
 
+std::vector<UnitLocation> list_colocated_units(const FileLayout& layout, const Chunk& chunk,
+                                               const ClusterMap& map) {
+  if (chunk.copies.size() < 2 || std::ranges::count(layout.mirrors, MirrorKind::kParity, &Mirror::kind) == 0)
+    return {};
+  absl::flat_hash_set<std::pair<Generation, DomainId>> used_domains;
+  std::vector<UnitLocation> colocated_units;
+  for (const ChunkCopy& copy : chunk.copies) {
+    const Mirror* mirror = find_mirror(layout, copy.mirror_id);
+    if (copy.generation != chunk.generation || mirror == nullptr || mirror->is_nosync) continue;
+    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
+      if (!used_domains.emplace(location.layer->generation, domain_id).second)
+        colocated_units.push_back(location);
+    });
+  }
+  return colocated_units;
+}
+
 // Bipartite matching of slots to candidates by augmenting paths.
 class Matcher {
  public:
@@ -161,22 +178,20 @@ std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& p
   return blob_ids;
 }
 
+bool has_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+  return !list_colocated_units(layout, chunk, map).empty();
+}
+
+bool accepts_colocated_blobs(const TargetInfo& target) {
+  return is_target_usable(target) && !is_target_nearly_full(target);
+}
+
 std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& chunk,
                                          const ClusterMap& map) {
-  if (chunk.copies.size() < 2 || std::ranges::count(layout.mirrors, MirrorKind::kParity, &Mirror::kind) == 0)
-    return {};
-  absl::flat_hash_set<std::pair<Generation, DomainId>> used_domains;
-  std::vector<UnitLocation> colocated_units;
-  for (const ChunkCopy& copy : chunk.copies) {
-    const Mirror* mirror = find_mirror(layout, copy.mirror_id);
-    if (copy.generation != chunk.generation || mirror == nullptr || mirror->is_nosync) continue;
-    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
-      if (!used_domains.emplace(location.layer->generation, domain_id).second)
-        colocated_units.push_back(location);
-    });
-  }
+  const std::vector<UnitLocation> colocated_units = list_colocated_units(layout, chunk, map);
   if (colocated_units.empty()) return {};
   // A worker also avoids the domains of stale copies and of those with nosync.
+  absl::flat_hash_set<std::pair<Generation, DomainId>> used_domains;
   for (const ChunkCopy& copy : chunk.copies) {
     visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
       used_domains.emplace(location.layer->generation, domain_id);
@@ -185,7 +200,7 @@ std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& 
   std::vector<BlobId> blob_ids;
   for (const UnitLocation& unit : colocated_units) {
     for (const TargetInfo& target : map.targets) {
-      if (!is_target_usable(target) || is_target_nearly_full(target) ||
+      if (!accepts_colocated_blobs(target) ||
           !used_domains.emplace(unit.layer->generation, target.domain_id).second)
         continue;
       blob_ids.push_back(get_unit(*unit.layer, unit.unit_index).blob_id);

@@ -56,9 +56,12 @@ class ChunkPlacement {
 // Returns the blobs of the chunk's current copies that must move to satisfy the rule.
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
 
-// Returns the blobs of current copies that share a domain with a unit of another mirror and the same
-// generation, as far as other usable domains have space for them. The rule allows that, but it lowers the
-// fault tolerance.
+// True if a blob of a current copy shares a domain with a unit of another mirror and the same generation. The
+// rule allows that, but it lowers the fault tolerance.
+bool has_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+// True if colocated blobs may move to the target.
+bool accepts_colocated_blobs(const TargetInfo& target);
+// Returns the colocated blobs, as far as unused domains accept them.
 std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
 }  // namespace ridge

@@ -212,7 +212,7 @@ void plan_rearrangement(const FileLayout& layout, const Chunk& chunk, ResyncPlan
 
 bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
   return is_chunk_stale(layout, chunk) || !plan_copies(layout, chunk, map, {}).empty() ||
-         !find_misplaced_blobs(chunk, {}, map).empty() || !find_colocated_blobs(layout, chunk, map).empty();
+         !find_misplaced_blobs(chunk, {}, map).empty();
 }
 
 // Sets the disk space that resync will add, with the padding of a fold and the overhead of each blob.
@@ -312,6 +312,8 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
     if (is_current_in_chunk(chunk, mirror)) flags.current_mirror_ids.push_back(mirror.id);
   }
   flags.needs_resync = needs_resync(layout, chunk, map);
+  flags.is_colocated = has_colocated_blobs(layout, chunk, map);
+  flags.needs_separation = flags.is_colocated && !find_colocated_blobs(layout, chunk, map).empty();
   flags.is_degraded = has_lost_current_blob(chunk, map);
   flags.is_lost = flags.is_degraded && !find_lost_ranges(chunk, map).empty();
   ResyncPlan repair_plan;

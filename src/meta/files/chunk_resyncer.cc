@@ -162,7 +162,8 @@ std::optional<ChunkFailure> ChunkResyncer::explain_empty_plan(const ChunkAssignm
                         make_error(ErrorCode::kDataUnavailable,
                                    "chunk {} has lost bytes; see 'ridge lost list'", task.index)};
   }
-  if (!is_whole_scope(task.scope) || !(chunk->flags.needs_resync || chunk->flags.needs_repair))
+  if (!is_whole_scope(task.scope) ||
+      !(chunk->flags.needs_resync || chunk->flags.needs_repair || chunk->flags.needs_separation))
     return std::nullopt;
   return make_retry(make_error(ErrorCode::kDataUnavailable, "chunk {} cannot be improved now", task.index));
 }

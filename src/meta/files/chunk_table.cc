@@ -15,6 +15,8 @@ bool has_later_chunks(const Inode& inode) {
 
 bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.needs_work(); }
 
+bool is_colocated(const Chunk* chunk) { return chunk != nullptr && chunk->flags.is_colocated; }
+
 bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimable_bytes(*chunk); }
 
 }  // namespace
@@ -176,6 +178,10 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
     transaction.put(make_key(FileKey::kFoldableChunk, inode_id, index), {});
     ++foldable_sequence_;
   }
+  if (is_colocated(old_chunk) && !is_colocated(new_chunk))
+    transaction.erase(make_key(FileKey::kColocatedChunk, inode_id, index));
+  if (!is_colocated(old_chunk) && is_colocated(new_chunk))
+    transaction.put(make_key(FileKey::kColocatedChunk, inode_id, index), {});
   if (index == 0) return;
 
   if (new_chunk != nullptr) {

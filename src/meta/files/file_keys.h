@@ -20,6 +20,7 @@ enum class FileKey : uint8_t {
   kTotals = 'K',
   kFullChunk = 'L',
   kTargetMarks = 'M',
+  kColocatedChunk = 'N',
   kOpenGrant = 'O',
   kQueueEntry = 'Q',
   kTruncatedFile = 'S',

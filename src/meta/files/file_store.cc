@@ -3,6 +3,7 @@
 #include "cluster/rebalancing.h"
 #include "meta/change_log/change_logger.h"
 #include "meta/files/admin_service.h"
+#include "meta/files/colocation_scanner.h"
 #include "meta/files/content_service.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/health_scanner.h"
@@ -30,6 +31,7 @@ class FileStore::Implementation {
   ResyncScheduler scheduler{*state, pass_runner};
   HealthScanner health_scanner{*state};
   FoldScanner fold_scanner{*state};
+  ColocationScanner colocation_scanner{*state};
   SpaceReporter space_reporter{state->shard.get_id(), state->totals, fold_scanner, state->connection};
   SpaceReclaimer space_reclaimer{*state, space_reporter};
   ContentService content_service{*state, pass_runner, scheduler, space_reporter};

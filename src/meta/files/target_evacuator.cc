@@ -89,7 +89,7 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
       if (moving_chunks_.contains({file.inode.id, chunk.index})) continue;
       const std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(file.inode.id, chunk.index);
       if (!snapshot) continue;
-      // A domain has become usable since the chunk was stored. Any other move would leave it needing resync.
+      // A domain has become usable since the chunk was stored. Any other move would leave it colocated.
       if (!find_colocated_blobs(snapshot->layout, snapshot->chunk, state_.shard.get_map()).empty()) {
         tasks.spawn(
             move_chunk({.inode_id = file.inode.id, .index = chunk.index, .is_pausable = true}, 0, progress));

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Policy kWideParity{.geometry = {4, 2}};
 constexpr size_t kProtectedSize = 2'000'000;
+constexpr std::array kFailedServerNames{"storage-3", "storage-4", "storage-5"};
 
 class Redundancy : public FileCluster {
  public:
@@ -16,6 +17,24 @@ class Redundancy : public FileCluster {
                           .storage_count = storage_count,
                           .shard_count = 2,
                           .meta = {.root = {.failure_delay = 10h}, .files = {.max_layer_count = 8}}});
+  }
+
+  Task<TestFile> put_colocated_file() {
+    co_await start_cluster({.meta_count = 1,
+                            .storage_count = 6,
+                            .shard_count = 1,
+                            .meta = {.files = {.rebalance_interval = 0s}}});
+    for (const char* name : kFailedServerNames) co_await change_server(name, ServerAction::kFail);
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+    TestFile file = co_await put_protected_file("file", 200'000, kTwoMirrorsWithParity);
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    EXPECT_LT((co_await describe_layout(file)).fault_tolerance, 3);
+    co_return file;
+  }
+
+  Task<> return_servers() {
+    for (const char* name : kFailedServerNames) co_await change_server(name, ServerAction::kEnable);
+    EXPECT_OK(co_await cluster->wait_until_ready());
   }
 
   Task<> append_records(TestFile& file, int record_count) {
@@ -101,7 +120,8 @@ SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterAnOutage) {
 // Six units must use every domain. After a move that leaves one unused, resync would have to move another.
 SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
   co_await start_cluster({.meta_count = 1, .storage_count = 4, .shard_count = 1});
-  const TestFile moved_file = co_await put_protected_file("moved", 100'000, kTwoMirrorsWithParity);
+  const std::vector<TestFile> files = co_await put_files(20, 100'000, kTwoMirrorsWithParity);
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   cluster->start_node("storage-4");
   CO_ASSERT_OK(co_await cluster->wait_until_ready());
   co_await sleep_for(3s);
@@ -113,9 +133,31 @@ SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
     CO_ASSERT_ASSIGN(const EvacuateTargetReply reply,
                      co_await get_connection().call_shard(ShardId{1}, request));
     moved_bytes += reply.moved_bytes;
-    EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected) << "target " << id;
+    for (const TestFile& moved_file : files)
+      EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected) << "target " << id;
   }
   EXPECT_GT(moved_bytes, 0);
+}
+
+// Six units share three domains, and nothing is left to do while the other servers are failed.
+SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterFailedServersReturn) {
+  const TestFile file = co_await put_colocated_file();
+  co_await return_servers();
+  co_await sleep_for(10s);
+  EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 3);
+  co_await expect_clean_check();
+}
+
+// The restart of a server makes the shard derive the flags of its chunks again.
+SIMULATION_TEST_F(Redundancy, FileStaysProtectedWhenFailedServersReturn) {
+  const TestFile file = co_await put_colocated_file();
+  co_await set_paused(true);
+  co_await return_servers();
+  cluster->get_host("storage-0").kill();
+  co_await restart_servers();
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  EXPECT_TRUE((co_await describe_layout(file)).is_protected);
+  EXPECT_EQ((co_await get_status()).counts.unprotected_file_count, 0);
 }
 
 }  // namespace

@@ -246,5 +246,34 @@ TEST(Restore, OfManyChunksStoresFewInOneStep) {
   EXPECT_EQ(file.read_mirror(MirrorId{2}), old_cells);
 }
 
+TEST(Restore, StoresFewChunksInOneStepIfThePrimaryMirrorIsNewer) {
+  FakeDisks disks(4, 1);
+  FakeFile file(disks, {.data_mirror_count = 2});
+  Cells old_cells;
+  Cells new_cells;
+  for (ChunkIndex index = 0; index < 500; ++index) {
+    old_cells[index * kChunkSize / kCellSize] = 1;
+    new_cells[index * kChunkSize / kCellSize] = 2;
+  }
+  ASSERT_TRUE(file.write(old_cells));
+  file.resync();
+  file.edit().set_truncating_session(SessionId{1});
+  ASSERT_TRUE(file.write(new_cells));
+  ASSERT_TRUE(file.edit().add_data_mirrors(1, {}));
+  file.resync();
+  ASSERT_TRUE(file.edit().set_mirror_flags(MirrorId{3}, {.is_preferred = true}));
+  ASSERT_TRUE(file.write(new_cells));
+  ASSERT_EQ(get_primary_mirror(file.layout).id, MirrorId{3});
+  const Chunk last_chunk = file.store.chunks.rbegin()->second;
+  ASSERT_TRUE(file.edit().restore_retained_snapshot());
+  EXPECT_TRUE(file.store.chunks.rbegin()->second == last_chunk);
+  EXPECT_EQ(file.read_mirror(get_primary_mirror(file.layout).id), old_cells);
+  old_cells.rbegin()->second = 3;
+  ASSERT_TRUE(file.write({*old_cells.rbegin()}));
+  file.resync();
+  EXPECT_TRUE(is_file_protected(file.layout));
+  EXPECT_EQ(file.read_mirror(MirrorId{3}), old_cells);
+}
+
 }  // namespace
 }  // namespace ridge
