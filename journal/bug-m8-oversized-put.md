@@ -7,16 +7,15 @@ contents, and a symbolic link was replaced.
 
 **Cause:** one commit holds at most 4,096 chunks, so a larger put publishes an unnamed file.
 
-**Fix:** `cp` counts only chunks with data, so a sparse source keeps the inode. Otherwise the new inode gets the old
-one's mirrors, parity, sync mode, owner, mode and extended attributes, and write permission is checked. A put that would
-lose hard links, mirror flags, mixed parity or the owner fails with `EFBIG` before it stores anything.
+**Fix:** `cp` counts only chunks with data, so a sparse source is one commit. A larger put over an existing file writes an unnamed staging file on that file's shard, with the same mirrors.
+One transaction then truncates the file, deletes the staging file, and starts a [transfer](../docs/formats/file-metadata.md#transfers) of its chunks,
+as [a split](bug-h7-restore-and-split-of-large-files.md) does. The old contents stay the retained snapshot until the new ones are protected.
 
-Open descriptors kept the old inode, and their later saves were lost with it. So the transaction that replaces the name also refuses
-if the file may be open. The put repeats it for 15 s, because a shard learns of a close late.
+**Earlier attempt:** the new inode got the old one's mirrors, owner, mode and extended attributes, and the put failed with `EFBIG` if the file was open or had hard links,
+mirror flags or mixed parity. That lost nothing, but refused ordinary puts.
 
-**Still open:** such a put changes the inode number, and there is no retained snapshot. Chunks are keyed by inode, so keeping it needs
-a commit that spans transactions, which was not attempted (`known_issue_oversized_put_of_linked_file`).
+**Tests:** `WholeFile.OversizedPut*`, `ChunkTransfers.*Put*`, `OversizedPut.*`, `UnfinishedTransfer.RestoreFinishesAPut` and `test_huge_sparse_upload_keeps_inode`.
+The layout model has such replacements, and in the simulation every put above four chunks is one.
 
-**Test:** `WholeFile.OversizedPutKeepsLayoutAndMetadata`, `OversizedPutDoesNotReplaceAnOpenFile`, and `test_huge_sparse_upload_keeps_inode`.
-
-**Cost:** those puts are refused.
+**Cost:** reads and saves of the file wait during the transfer. The put waits for the shard's rechecks of targets. If the name changes during the upload, the upload is repeated.
+With immediate sync, the other mirrors count as stale until the put returns.

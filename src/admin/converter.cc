@@ -8,10 +8,9 @@ namespace ridge {
 namespace {
 
 constexpr Duration kFirstWriteHoldTime = 2s;
-constexpr int kConsecutiveHoldCount = 6;
-// A removal fails after this many holds that have not lowered the number of stale chunks,
-constexpr int kMaxStalledHoldCount = 10 * kConsecutiveHoldCount;
-// or after this many during which one open with O_TRUNC has lasted.
+// Longer than the interval at which clients retry kBusy, so that no save waits for two holds.
+constexpr Duration kWriteHoldInterval = 1s;
+// A removal fails after this many holds during which one open with O_TRUNC has lasted.
 constexpr int kMaxUnclosedHoldCount = 3;
 // An undisturbed conversion takes at most half as many.
 constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
@@ -108,24 +107,27 @@ class Converter {
   Task<Status> apply_removal(MirrorChange removal) {
     RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
     Result<ChangeMirrorsReply> reply = co_await admin_.change_mirrors(inode_id_, removal);
-    uint64_t min_stale_count = UINT64_MAX;
+    uint64_t last_stale_count = UINT64_MAX;  // After the previous hold of kMaxWriteHoldTime.
     std::optional<Generation> truncation_generation;
-    int stalled_count = 0;
     int unclosed_count = 0;
-    // Each hold lets resync gain on the writers. Only the first and every few later ones follow a resync
-    // without a hold, which reports why a file cannot be resynced, but lets the writers get ahead again.
-    for (int hold_count = 0; reply.has_error_code(ErrorCode::kConflict); ++hold_count) {
+    // A hold ends as soon as the file is synchronized, so only a hold that was too short is doubled. The
+    // longest one is repeated while resync gains on the writers.
+    while (reply.has_error_code(ErrorCode::kConflict)) {
       RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
       if (get_mirror_set(layout) != removal.expected_mirrors) break;
-      stalled_count = layout.chunk_counts.needing_resync < min_stale_count ? 0 : stalled_count + 1;
-      min_stale_count = std::min(min_stale_count, layout.chunk_counts.needing_resync);
+      const uint64_t stale_count = layout.chunk_counts.needing_resync;
+      const bool is_stalled = removal.write_hold_time == kMaxWriteHoldTime &&
+                              stale_count >= std::exchange(last_stale_count, stale_count);
       const bool is_same_open =
           std::exchange(truncation_generation, layout.truncation_generation) == layout.truncation_generation;
       unclosed_count =
           is_same_open && !check_retained_redundancy(layout, removal.mirror_id) ? unclosed_count + 1 : 0;
-      if (stalled_count == kMaxStalledHoldCount || unclosed_count == kMaxUnclosedHoldCount)
+      // A hold does not report why a file cannot be resynced.
+      if (is_stalled || removal.write_hold_time == 0s)
+        RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+      if (is_stalled || unclosed_count == kMaxUnclosedHoldCount)
         co_return Error{ErrorCode::kRefused, reply.error().message};
-      if (hold_count % kConsecutiveHoldCount == 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+      if (removal.write_hold_time > 0s) co_await sleep_for(kWriteHoldInterval);
       removal.write_hold_time =
           std::clamp(2 * removal.write_hold_time, kFirstWriteHoldTime, kMaxWriteHoldTime);
       reply = co_await admin_.change_mirrors(inode_id_, removal);

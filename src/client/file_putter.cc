@@ -2,11 +2,13 @@
 
 #include <numeric>
 
+#include "base/simulation_hooks.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
 namespace {
 
+constexpr size_t kMaxPutChunkCount = 2 * size_t{RIDGE_STEP_SIZE(kMaxCommitChunkCount / 2)};
 constexpr size_t kMaxHintCount = 8192;
 // Bounds the number of small puts in flight, by charging each at least this much of the budget.
 constexpr uint64_t kMinChargedBytes = 16 * kKiB;
@@ -48,7 +50,7 @@ uint64_t get_max_commit_size(const FileLayout& layout) {
   uint64_t blob_count = 0;
   for (const Mirror& mirror : layout.mirrors)
     blob_count += 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
-  return std::min<uint64_t>(kMaxCommitChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
+  return std::min<uint64_t>(kMaxPutChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
 }
 
 std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {

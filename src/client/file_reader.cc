@@ -50,7 +50,8 @@ FileReader::FileReader(ClientContext& context, Credentials credentials, InodeRep
       read_ahead_(context.read_ahead_budget, context.options.cache_bytes,
                   std::bind_front(&FileReader::prefetch_range, this)) {
   ChunkIndex end_index = reply.chunks.empty() ? 0 : reply.chunks.back().index + 1;
-  if (reply.chunks.size() == reply.layout->chunk_counts.total) end_index = UINT64_MAX;
+  if (reply.chunks.size() == reply.layout->chunk_counts.total && !reply.layout->is_receiving_chunks)
+    end_index = UINT64_MAX;
   cached_view_ = std::make_shared<LayoutView>(std::move(*reply.layout));
   cached_view_->add_chunks(0, end_index, std::move(reply.chunks));
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "layout/blob_receipt.h"
+#include "layout/chunk_transfer.h"
 #include "layout/cluster_map.h"
 #include "layout/file_layout.h"
 #include "layout/resync_plan.h"
@@ -76,9 +77,6 @@ struct MirrorFlagChange {
   std::optional<bool> is_preferred;
 };
 
-// The most stored chunks that one transaction changes.
-inline constexpr uint64_t kMaxAtomicChunkCount = 131072;
-
 // Changes one file inside one transaction. A method that returns an error has changed nothing. Every method
 // leaves the file with an in-sync, writable data mirror, and keeps its counters and flags exact.
 class LayoutEditor {
@@ -145,12 +143,17 @@ class LayoutEditor {
   // has asked about every blob of every other data mirror, whatever its state.
   Status check_mirror_removal(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
   Status delete_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids);
-  // Returns the error that split_mirror() would return.
+  // A split is a delete_mirror() during a ChunkTransfer to a file with make_split_layout().
   Status check_mirror_split(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
-  // Moves a data mirror and its parity to the empty `new_store`, and returns the new file's layout. A blob
-  // leaves this store before it enters the other, so blob accounting must span the transaction.
-  Result<FileLayout> split_mirror(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids,
-                                  ChunkStore& new_store);
+
+  // The destination of a ChunkTransfer. The caller must refuse reads, and changes of contents or mirrors,
+  // until its end.
+
+  // Starts a generation of `size` bytes that has only the chunks which it receives.
+  Status begin_replacement(uint64_t size);
+  // `source_chunks` are stored records that have left the source, so blob accounting must span the
+  // transaction.
+  void receive_chunks(const ChunkTransfer& transfer, std::vector<Chunk> source_chunks, bool is_last);
 
  private:
   std::optional<Chunk> load_chunk(ChunkIndex index, Chunk& normalized_chunk);
@@ -170,6 +173,8 @@ class LayoutEditor {
   void assign_parity_mirror(MirrorId mirror_id, Layer& layer) const;
   void attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer);
   void finish_content_change();
+
+  void receive_replacement_chunk(const Chunk& source);
 
   void take_snapshot();
   void record_changed_range(ByteRange range);

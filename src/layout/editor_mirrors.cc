@@ -23,15 +23,6 @@ void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometr
                 {.kind = MirrorKind::kParity, .source_mirror_id = source_mirror_id, .geometry = geometry});
 }
 
-// Returns the chunk of a split-off file, in which the data mirror has id 1 and its parity id 2.
-Chunk make_split_chunk(ChunkIndex index, ChunkCopy copy) {
-  copy.mirror_id = MirrorId{1};
-  for (Layer& layer : copy.layers) {
-    if (layer.parity) layer.parity->mirror_id = MirrorId{2};
-  }
-  return {.index = index, .generation = copy.generation, .copies = {std::move(copy)}};
-}
-
 // A data mirror without parity is not striped, so it cannot share its domain with the other mirrors.
 Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
   const uint32_t old_required_count = get_required_domain_count(layout);
@@ -236,40 +227,7 @@ Status LayoutEditor::check_mirror_split(MirrorId mirror_id,
         "mirror {} does not hold one complete generation; run 'ridge mirror resync' first, or delete it",
         mirror_id);
   }
-  if (layout_.chunk_counts.total > kMaxAtomicChunkCount) {
-    return make_error(
-        ErrorCode::kRefused,
-        "the file has {} chunks and a split may move at most {}; copy it with 'ridge mirror read'",
-        layout_.chunk_counts.total, kMaxAtomicChunkCount);
-  }
   return {};
-}
-
-Result<FileLayout> LayoutEditor::split_mirror(MirrorId mirror_id,
-                                              std::span<const MirrorId> unconfirmed_mirror_ids,
-                                              ChunkStore& new_store) {
-  RIDGE_TRY(check_mirror_split(mirror_id, unconfirmed_mirror_ids));
-  FileLayout new_layout =
-      make_file_layout({.geometry = get_mirror_geometry(layout_, mirror_id), .sync_mode = layout_.sync_mode});
-  new_layout.mirrors.front().generation = new_layout.data_generation = get_mirror(mirror_id).generation;
-  new_layout.mirrors.front().size = new_layout.size = get_mirror(mirror_id).size;
-  LayoutEditor new_editor(new_layout, new_store, map_);
-
-  remove_candidate_snapshot();
-  const FileLayout old_layout = layout_;
-  erase_mirror(mirror_id);
-  for (const Chunk& old_chunk : store_.scan_chunks(0, kMaxFileSize / kChunkSize, kMaxAtomicChunkCount)) {
-    Chunk chunk = old_chunk;
-    normalize_chunk(old_layout, chunk);
-    const ChunkCopy* copy = find_copy(chunk, mirror_id);
-    Chunk split_chunk = make_split_chunk(chunk.index, copy == nullptr ? ChunkCopy() : *copy);
-    normalize_chunk(layout_, chunk);
-    store_chunk(&old_chunk, std::move(chunk));
-    new_editor.store_chunk(nullptr, std::move(split_chunk));
-  }
-  finish_edit();
-  new_editor.advance_current_mirrors({});
-  return new_layout;
 }
 
 }  // namespace ridge

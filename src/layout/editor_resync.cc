@@ -101,7 +101,8 @@ void LayoutEditor::record_mirror_progress(const FileLayout& snapshot, MirrorId m
   // The present generation is left to advance_current_mirrors().
   const Mirror* snapshot_mirror = find_mirror(snapshot, mirror.id);
   if (snapshot_mirror != nullptr && snapshot_mirror->current_chunk_count + 1 == snapshot.chunk_counts.total &&
-      snapshot.sweeps.empty() && snapshot.data_generation < layout_.data_generation &&
+      snapshot.sweeps.empty() && !snapshot.is_receiving_chunks &&
+      snapshot.data_generation < layout_.data_generation &&
       snapshot.data_generation >= std::max(mirror.generation, mirror.newest_chunk_generation)) {
     mirror.generation = snapshot.data_generation;
     mirror.size = snapshot.size;

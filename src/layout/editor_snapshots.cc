@@ -12,9 +12,6 @@ namespace {
 
 constexpr size_t kMaxChangedRangeCount = 16;
 
-// restore_chunk() uses at most one generation for each layer and copy of a record.
-constexpr Generation kMaxRestoredGenerationCount = Generation{1} << 20;
-
 }  // namespace
 
 // Keeps the present contents through the change that follows.

@@ -197,6 +197,7 @@ std::optional<QueueClass> get_queue_class(const FileLayout& layout) {
 }
 
 uint64_t get_allocated_bytes(const FileLayout& layout) {
+  if (layout.is_receiving_chunks) return layout.size;
   const ChunkCounts& counts = layout.chunk_counts;
   return std::min(layout.size, counts.total * kChunkSize - counts.hole_block_count * kAllocationBlockSize);
 }

@@ -95,6 +95,8 @@ struct FileLayout {
   std::optional<RetainedSnapshot> candidate_snapshot;
   uint64_t unprotected_candidate_chunk_count = 0;
   Generation truncation_generation = 0;  // Of the last change that reduced the size.
+  // A ChunkTransfer has not yet stored all chunks of the present contents, so they cannot be read or changed.
+  bool is_receiving_chunks = false;
 
   bool operator==(const FileLayout&) const = default;
 };
@@ -164,9 +166,10 @@ uint32_t get_required_domain_count(const FileLayout& layout, uint64_t byte_count
 uint64_t get_allocated_bytes(const FileLayout& layout);
 
 bool has_sweep(const FileLayout& layout, Sweep::Kind kind);
-// True if a pending sweep changes contents, which the counters do not include yet.
+// True if a pending sweep or transfer changes contents, which the counters do not include yet.
 inline bool has_content_sweep(const FileLayout& layout) {
-  return has_sweep(layout, Sweep::Kind::kZero) || has_sweep(layout, Sweep::Kind::kRestore);
+  return has_sweep(layout, Sweep::Kind::kZero) || has_sweep(layout, Sweep::Kind::kRestore) ||
+         layout.is_receiving_chunks;
 }
 
 // Moves `chunk` to `generation`, and saves its copies first if a snapshot still needs them.

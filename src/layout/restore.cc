@@ -40,27 +40,32 @@ Status check_retained_chunk(Generation snapshot_generation, std::span<const Mirr
                     snapshot_generation, format_ranges(lost_ranges), chunk.index);
 }
 
-// Returns `chunk` with the retained copies of `mirror_ids` as its current contents. Their generations become
-// new ones from `first_generation` on, so that no copy of the discarded contents counts as a source of their
-// bytes. Each keeps its order, because a layer states what its ranges held at its generation.
 Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation first_generation) {
-  absl::btree_map<Generation, Generation> new_generations;
+  std::vector<ChunkCopy> copies;
   for (const MirrorId mirror_id : mirror_ids) {
     const auto retained_copy = std::ranges::find(chunk.retained_copies, mirror_id, &ChunkCopy::mirror_id);
-    ChunkCopy& copy = get_or_add_copy(chunk, mirror_id);
-    copy = retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id} : *retained_copy;
+    copies.push_back(retained_copy == chunk.retained_copies.end() ? ChunkCopy{.mirror_id = mirror_id}
+                                                                  : *retained_copy);
+  }
+  replace_copies(chunk, std::move(copies), first_generation);
+  return chunk;
+}
+
+void replace_copies(Chunk& chunk, std::vector<ChunkCopy> copies, Generation first_generation) {
+  absl::btree_map<Generation, Generation> new_generations;
+  for (const ChunkCopy& copy : copies) {
     new_generations.try_emplace(copy.generation);
     for (const Layer& layer : copy.layers) new_generations.try_emplace(layer.generation);
   }
   for (auto& [old_generation, new_generation] : new_generations) new_generation = first_generation++;
   chunk.generation = new_generations.rbegin()->second;
   if (chunk.padded_generation != 0) chunk.padded_generation = chunk.generation;
-  for (const MirrorId mirror_id : mirror_ids) {
-    ChunkCopy& copy = *find_copy(chunk, mirror_id);
+  for (ChunkCopy& copy : copies) {
     copy.generation = chunk.generation;
     for (Layer& layer : copy.layers) layer.generation = new_generations.at(layer.generation);
+    ChunkCopy& old_copy = get_or_add_copy(chunk, copy.mirror_id);
+    old_copy = std::move(copy);
   }
-  return chunk;
 }
 
 }  // namespace ridge

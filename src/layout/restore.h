@@ -22,4 +22,12 @@ Status check_retained_chunk(Generation snapshot_generation, std::span<const Mirr
 // bytes. Each keeps its order, because a layer states what its ranges held at its generation.
 Chunk restore_chunk(Chunk chunk, std::span<const MirrorId> mirror_ids, Generation first_generation);
 
+// replace_copies() uses at most one generation for each layer and copy of a record.
+inline constexpr Generation kMaxRestoredGenerationCount = Generation{1} << 20;
+
+// Makes `copies`, which have the same contents, the current ones of `chunk`. Their generations become new
+// ones from `first_generation` on, so that no copy of the discarded contents counts as a source of their
+// bytes. Each keeps its order, because a layer states what its ranges held at its generation.
+void replace_copies(Chunk& chunk, std::vector<ChunkCopy> copies, Generation first_generation);
+
 }  // namespace ridge

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/shard.h"
+#include "protocol/namespace_messages.h"
 
 namespace ridge {
 
@@ -17,6 +18,14 @@ class InodeCreator {
   // kPermissionDenied if the caller may not add to the directory. Returns the encoded reply.
   virtual Task<Result<std::string>> create_named_file(const Identity& identity, const RequestHeader& header,
                                                       InodeId subject_id, const Link& link, Body body) = 0;
+
+  // Creates and opens a file that only the caller can access, and that counts for the quotas of
+  // `directory_id`.
+  virtual Result<InodeReply> create_unnamed_file(RequestContext& context, InodeId directory_id,
+                                                 const OpenOptions& open,
+                                                 absl::FunctionRef<void(Inode&)> set_contents) = 0;
+  // Deletes the file even if it is open.
+  virtual void erase_unnamed_file(Transaction& transaction, Inode& inode) = 0;
 };
 
 }  // namespace ridge

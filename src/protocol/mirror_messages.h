@@ -22,7 +22,8 @@ enum class MirrorAction : uint8_t {
   kSetSyncMode,
 };
 
-inline constexpr Duration kMaxWriteHoldTime = 8s;
+// A third of the default ConnectionOptions::shard_timeout, after which a delayed save would fail.
+inline constexpr Duration kMaxWriteHoldTime = 20s;
 
 // A file's mirrors. An id is never reused, and the kind and geometry of its mirror never change.
 struct MirrorSet {

@@ -7,7 +7,6 @@ import pytest
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="Known issue: one transaction visits all chunks", strict=False)
 def test_command_on_a_large_file_causes_no_election(start_cluster):
     cluster = start_cluster("--cache", "8M", meta_count=3)
     cluster.run("policy", "set", "ridge:/", "-N", 4, "--ec", "8+4")

@@ -4,6 +4,7 @@
 #include "layout/health.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/files/transfer_runner.h"
 
 namespace ridge {
 namespace {
@@ -31,7 +32,7 @@ bool is_successor(const LayoutChange& change, const InodeContents& contents) {
 }
 
 bool has_all_chunks(const LayoutChange& change) {
-  return change.chunks.size() == change.layout.chunk_counts.total;
+  return change.chunks.size() == change.layout.chunk_counts.total && !change.layout.is_receiving_chunks;
 }
 
 void replace_layout(FileEdit& edit, InodeContents& contents, LayoutChange change) {
@@ -56,8 +57,7 @@ void replace_layout(FileEdit& edit, InodeContents& contents, LayoutChange change
 // The counters of change.layout do not describe the file's other chunks, so the editor derives them.
 void merge_chunks(FileEdit& edit, InodeContents& contents, const LayoutChange& change) {
   edit.get_editor().merge_layout(change.layout, change.chunks);
-  contents.layout.layout_version = change.layout.layout_version;
-  contents.layout_change_id = get_runtime().get_random()() | 1;  // No logged change is its successor.
+  diverge_from_change_log(contents, change.layout.layout_version);
 }
 
 void apply_change(FileState& state, LayoutChange change) {
@@ -82,6 +82,7 @@ void apply_change(FileState& state, LayoutChange change) {
     replace_layout(edit, inode->contents, std::move(change));
   else
     merge_chunks(edit, inode->contents, change);
+  edit.send_released_chunks();
   // They are left to garbage collection, because a newer backup may have them in a split-off file.
   std::vector<BlobId> dropped_ids;
   for (const DroppedBlob& blob : state.chunks.take_dropped_blobs()) dropped_ids.push_back(blob.blob_id);
@@ -112,9 +113,15 @@ Task<absl::btree_set<ChunkIndex>> find_unreadable_chunks(FileState& state, std::
 }  // namespace
 
 Task<> replay_layout_change(FileState& state, LayoutChange change) {
-  const std::optional<Inode> inode =
-      state.find_file(*BackgroundTransaction(state.leadership), change.inode_id);
+  std::optional<Inode> inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id);
   if (!inode || !is_applicable(change, inode->contents)) co_return;
+  // After another restore, the file may have kept the mirror that this backup is splitting off.
+  const ChunkTransfer* transfer = state.transfers.find_transfer(change.inode_id);
+  if (transfer != nullptr && find_mirror(change.layout, transfer->split_mirror_id) != nullptr) co_return;
+  if (inode->contents.layout.is_receiving_chunks) {
+    co_await finish_transfer(state, change.inode_id);
+    inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id).value();
+  }
   if (!is_successor(change, inode->contents)) {
     // It may be from an earlier restore that could not read the whole log, and so name blobs that are long
     // deleted.

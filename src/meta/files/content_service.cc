@@ -101,13 +101,16 @@ WallTime select_write_time(Shard& shard, const RequestContext& context, const Co
 
 }  // namespace
 
-void ContentService::add_handlers(RpcService& service) {
+void ContentService::add_handlers(RpcService& service, InodeCreator& inode_creator) {
+  inode_creator_ = &inode_creator;
   service.add_handler(this, &ContentService::acquire_grant);
   service.add_handler(this, &ContentService::renew_grants);
   service.add_handler(this, &ContentService::get_grant_states);
   service.add_handler(this, &ContentService::commit_write);
   service.add_handler(this, &ContentService::punch_hole);
   service.add_handler(this, &ContentService::mark_unsaved);
+  service.add_handler(this, &ContentService::create_staging_file);
+  service.add_handler(this, &ContentService::replace_contents);
   service.add_handler(this, &ContentService::get_layout);
   service.add_handler(this, &ContentService::resync_file);
 }
@@ -144,6 +147,11 @@ Status ContentService::check_targets(Transaction& transaction, std::span<const B
                       blob.blob_id, blob.target_id);
   }
   return {};
+}
+
+Status ContentService::check_writable(const Inode& inode, bool is_truncating_open) const {
+  RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
+  return state_.write_holds.check_write(inode, is_truncating_open);
 }
 
 Status ContentService::check_backpressure(const Inode& inode, const FileWrite& write) {
@@ -192,7 +200,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
-  RIDGE_TRY(state_.write_holds.check_write(inode, options.should_keep_snapshot));
+  RIDGE_TRY(check_writable(inode, options.should_keep_snapshot));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;
     return status;
@@ -240,7 +248,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
 
 Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                                      SessionId truncating_session_id) {
-  RIDGE_TRY(state_.write_holds.check_write(inode, truncating_session_id != SessionId{}));
+  RIDGE_TRY(check_writable(inode, truncating_session_id != SessionId{}));
   if (size <= kMaxFileSize) RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, size));
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
@@ -313,13 +321,16 @@ Task<Result<GetGrantStatesReply>> ContentService::get_grant_states(const Identit
   co_return reply;
 }
 
+Status ContentService::check_has_link(const Inode& inode, const Link& link) {
+  if (std::ranges::count(inode.links, link) > 0) return {};
+  return make_error(ErrorCode::kStaleHandle, "{} was renamed or removed during the put",
+                    quote_name(link.name));
+}
+
 Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context,
                                                          CommitWriteRequest& request) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
-  if (request.required_link && std::ranges::count(inode.links, *request.required_link) == 0) {
-    return make_error(ErrorCode::kStaleHandle, "{} was renamed or removed during the put",
-                      quote_name(request.required_link->name));
-  }
+  if (request.required_link) RIDGE_TRY(check_has_link(inode, *request.required_link));
   const FileLayout& layout = inode.contents.layout;
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;
@@ -357,7 +368,7 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
 Result<ChangeContentsReply> ContentService::apply_change(
     RequestContext& context, InodeId inode_id, absl::FunctionRef<Status(LayoutEditor&, Inode&)> change) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
-  RIDGE_TRY(state_.write_holds.check_write(inode));
+  RIDGE_TRY(check_writable(inode));
   FileEdit edit(state_, context.transaction, inode);
   RIDGE_TRY(change(edit.get_editor(), inode));
   edit.finish(get_write_queue_update(inode));
@@ -444,6 +455,7 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
         RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
         // Chunks come with the capabilities to read their blobs.
         if (request.chunk_limit > 0) RIDGE_TRY(check_content_access(context.caller, inode, kReadAccess));
+        if (request.chunk_limit > 0) RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
         state_.shard.get_file_reads().record_read(inode.id, context.session_id);
         GetLayoutReply reply{get_attributes(inode), state_.map_tracker.get_required_epoch()};
         if (request.should_lease && !state_.shard.get_intent_locks().is_inode_locked(inode.id)) {

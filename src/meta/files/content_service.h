@@ -5,19 +5,22 @@
 #include "meta/files/save_tracker.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/write_verifier.h"
+#include "meta/inode_creator.h"
 #include "protocol/file_messages.h"
+#include "protocol/replacement_messages.h"
 #include "rpc/server.h"
 
 namespace ridge {
 
-// Changes and reads the contents of files: the requests of file_messages.h and collection_messages.h.
+// Changes and reads the contents of files: the requests of file_messages.h, replacement_messages.h and
+// collection_messages.h.
 class ContentService {
  public:
   ContentService(FileState& state, PassRunner& pass_runner, ResyncScheduler& scheduler,
                  SpaceReporter& space_reporter)
       : state_(state), pass_runner_(pass_runner), scheduler_(scheduler), space_reporter_(space_reporter) {}
 
-  void add_handlers(RpcService& service);
+  void add_handlers(RpcService& service, InodeCreator& inode_creator);
 
   struct WriteOptions {
     const Policy* new_file_policy = nullptr;  // Set for an inode without a layout.
@@ -32,6 +35,8 @@ class ContentService {
                        SessionId truncating_session_id);
 
  private:
+  static Status check_has_link(const Inode& inode, const Link& link);
+  Status check_writable(const Inode& inode, bool is_truncating_open = false) const;
   Status check_backpressure(const Inode& inode, const FileWrite& write);
   Status check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent);
   // Removes background redundancy that does not match, and so leaves it to resync.
@@ -42,6 +47,8 @@ class ContentService {
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
   Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
+  Result<ReplaceContentsReply> begin_replacement(RequestContext& context,
+                                                 const ReplaceContentsRequest& request);
   // Runs a change of contents that commits no blobs.
   Result<ChangeContentsReply> apply_change(RequestContext& context, InodeId inode_id,
                                            absl::FunctionRef<Status(LayoutEditor&, Inode&)> change);
@@ -52,6 +59,9 @@ class ContentService {
   Task<Result<ChangeContentsReply>> commit_write(const Identity& identity, CommitWriteRequest request);
   Task<Result<ChangeContentsReply>> punch_hole(const Identity& identity, PunchHoleRequest request);
   Task<Result<ChangeContentsReply>> mark_unsaved(const Identity& identity, MarkUnsavedRequest request);
+  Task<Result<InodeReply>> create_staging_file(const Identity& identity, CreateStagingFileRequest request);
+  Task<Result<ReplaceContentsReply>> replace_contents(const Identity& identity,
+                                                      ReplaceContentsRequest request);
   Task<Result<GetLayoutReply>> get_layout(const Identity& identity, GetLayoutRequest request);
   Task<Result<ResyncFileReply>> resync_file(const Identity& identity, ResyncFileRequest request);
 
@@ -59,6 +69,7 @@ class ContentService {
   PassRunner& pass_runner_;
   ResyncScheduler& scheduler_;
   SpaceReporter& space_reporter_;
+  InodeCreator* inode_creator_ = nullptr;
   WriteVerifier verifier_{state_.shard.get_receipts()};
   AppendReservations append_reservations_;
   SaveTracker save_tracker_{state_.shard.get_opens()};

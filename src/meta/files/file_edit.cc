@@ -22,6 +22,11 @@ void record_duration(DurationHistogram& histogram, Duration duration) {
 
 }  // namespace
 
+void diverge_from_change_log(InodeContents& contents, uint64_t layout_version) {
+  contents.layout.layout_version = layout_version;
+  contents.layout_change_id = get_runtime().get_random()() | 1;
+}
+
 FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
     : state_(state),
       transaction_(transaction),
@@ -48,6 +53,9 @@ std::vector<Chunk> FileEdit::scan_chunks(ChunkIndex first_index, ChunkIndex end_
 
 void FileEdit::replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) {
   state_.chunks.replace_chunk(transaction_, inode_.id, old_chunk, new_chunk);
+  const ChunkTransfer* transfer = state_.transfers.find_transfer(inode_.id);
+  if (transfer != nullptr && old_chunk != nullptr && transfer->releases_copy(*old_chunk, new_chunk))
+    released_chunks_.push_back(*old_chunk);
   if (new_chunk != nullptr) {
     for (auto [entry, end] = state_.blob_recorders.equal_range(inode_.id); entry != end; ++entry)
       entry->second->add_chunk(*new_chunk);
@@ -144,16 +152,48 @@ bool FileEdit::finish(const QueueUpdate& update) {
     if (*snapshot && (*snapshot)->generation >= old_data_generation_)
       (*snapshot)->end_time = get_runtime().get_wall_time();
   }
+  // The removal of a mirror has visited every record once no such sweep is left.
+  send_released_chunks(/*is_last=*/!has_sweep(contents.layout, Sweep::Kind::kRecheck));
+  state_.drop_blobs(transaction_, log_change(),
+                    contents.layout.data_generation < state_.totals.get().minimum_version);
+  return update_queue_and_counts(update) || has_changed_layout();
+}
+
+bool FileEdit::update_queue_and_counts(const QueueUpdate& update) {
+  InodeContents& contents = inode_.contents;
   const std::optional<QueueEntry> old_entry = contents.queue_entry;
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
   const FileCounts counts = count_file(contents, !inode_.links.empty());
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_exposure(state_.queue.get_age(old_entry->pending_since));
   }
-  state_.drop_blobs(transaction_, log_change(),
-                    contents.layout.data_generation < state_.totals.get().minimum_version);
   update_derived_state(counts, contents.layout.truncating_session_id);
-  return has_changed_layout() || contents.queue_entry != old_entry;
+  return contents.queue_entry != old_entry;
+}
+
+void FileEdit::send_released_chunks(bool is_last) {
+  send_chunks(state_, transaction_, inode_.id, std::exchange(released_chunks_, {}), is_last);
+}
+
+void FileEdit::send_chunks(FileState& state, Transaction& transaction, InodeId source_id,
+                           std::vector<Chunk> chunks, bool is_last) {
+  const ChunkTransfer* transfer = state.transfers.find_transfer(source_id);
+  if (transfer == nullptr) return;
+  std::erase_if(chunks, [&](const Chunk& chunk) { return !transfer->releases_copy(chunk, nullptr); });
+  if (chunks.empty() && !is_last) return;
+  // If the destination was deleted, the blobs are dropped.
+  if (std::optional<Inode> destination = state.find_file(transaction, transfer->destination_id)) {
+    FileEdit edit(state, transaction, *destination);
+    edit.editor_.receive_chunks(*transfer, std::move(chunks), is_last);
+    // A restored shard repeats the transfer, so the change log does not need this edit.
+    edit.update_queue_and_counts({});
+    if (state.changes.get_state().needs_replay)
+      diverge_from_change_log(destination->contents, edit.old_layout_version_);
+    state.shard.get_inodes().store_layout(transaction, *destination);
+    // The blobs may have moved to a group that the present pass has already visited.
+    state.map_tracker.repeat_verification(transaction, state.map_tracker.get_pass().verified_target_ids);
+  }
+  if (is_last) state.transfers.end_transfer(transaction, source_id);
 }
 
 void FileEdit::finish_and_store(const QueueUpdate& update) {
@@ -170,11 +210,13 @@ bool FileEdit::erase_file() {
           .scan_chunks(transaction_, inode_, 0, kEndChunkIndex, kInlineErasedChunkCount, kStepRecordBytes)
           .chunks;
   for (const Chunk& chunk : chunks) replace_chunk(&chunk, nullptr);
+  const bool is_last = chunks.size() == inode_.contents.layout.chunk_counts.total;
+  send_released_chunks(is_last);
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
   const bool is_automatic = inode_.is_linkable || inode_.contents.is_deletion_restored;
   state_.drop_blobs(transaction_, 0, is_automatic);
   update_derived_state({}, SessionId{});
-  if (chunks.size() == inode_.contents.layout.chunk_counts.total) return true;
+  if (is_last) return true;
   if (is_automatic) transaction_.put(make_key(FileKey::kDeletedFile, inode_.id), kNeverNamedValue);
   return false;
 }

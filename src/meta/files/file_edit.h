@@ -18,6 +18,10 @@ struct QueueUpdate {
   bool should_move_to_end = false;
 };
 
+// Follows an edit during a replay that the change log does not have. The logged changes above
+// `layout_version` still apply, but none as its successor.
+void diverge_from_change_log(InodeContents& contents, uint64_t layout_version);
+
 // One change of one file inside a transaction: the editor's ChunkStore, and everything that follows from the
 // change. If the editor refused, drop it without finish(). It does not store the inode.
 class FileEdit final : public ChunkStore {
@@ -38,12 +42,22 @@ class FileEdit final : public ChunkStore {
   // Returns false if more chunks remain under their own keys.
   bool erase_file();
 
+  // Gives the destination of the file's ChunkTransfer, if it has one, the copies that the edit has released.
+  // finish() and erase_file() call it.
+  void send_released_chunks(bool is_last = false);
+  // The same for records that the transaction has removed without a FileEdit. Call it before
+  // FileState::drop_blobs().
+  static void send_chunks(FileState& state, Transaction& transaction, InodeId source_id,
+                          std::vector<Chunk> chunks, bool is_last);
+
   std::optional<Chunk> load_chunk(ChunkIndex index) override;
   std::vector<Chunk> scan_chunks(ChunkIndex first_index, ChunkIndex end_index, size_t limit) override;
   void replace_chunk(const Chunk* old_chunk, const Chunk* new_chunk) override;
 
  private:
   std::optional<QueueEntry> make_queue_entry(const QueueUpdate& update);
+  // Returns true if the queue entry changed.
+  bool update_queue_and_counts(const QueueUpdate& update);
   // Returns DroppedBlob::change_sequence for the blobs that the edit dropped.
   uint64_t log_change();
   void update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id);
@@ -57,6 +71,7 @@ class FileEdit final : public ChunkStore {
   Generation old_data_generation_;
   SessionId old_truncating_session_id_;
   absl::btree_set<ChunkIndex> logged_chunk_indexes_;
+  std::vector<Chunk> released_chunks_;
 };
 
 }  // namespace ridge

@@ -22,6 +22,7 @@ enum class FileKey : uint8_t {
   kTargetMarks = 'M',
   kColocatedChunk = 'N',
   kOpenGrant = 'O',
+  kTransfer = 'P',
   kQueueEntry = 'Q',
   kTruncatedFile = 'S',
   kGroupOfTarget = 'T',

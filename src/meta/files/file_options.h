@@ -12,6 +12,8 @@ struct FileOptions {
   Duration grant_lifetime = 20s;
   // A blob is deleted this long after its last reference was dropped, so that reads in progress finish.
   Duration deletion_grace_period = 4s;
+  // The pause between the steps of a large split or put, during which a test can act.
+  Duration transfer_step_interval{};
   // The targets keep the change log for this much of the shard's running time.
   Duration change_log_retention = 30 * 24h;
   // How often the first shard checks whether the targets are evenly filled. Zero turns background rebalancing

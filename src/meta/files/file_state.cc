@@ -99,6 +99,7 @@ FileState::FileState(Shard& owner, Transaction& transaction, const FileOptions& 
       deletions(totals),
       target_index(transaction),
       chunks(totals, target_index, deletions, options),
+      transfers(transaction),
       map_tracker(transaction, connection, grants),
       queue(totals) {
   chunks.load_full_chunks(transaction);

@@ -13,6 +13,7 @@
 #include "meta/files/resync_claims.h"
 #include "meta/files/resync_pacer.h"
 #include "meta/files/resync_queue.h"
+#include "meta/files/transfer_table.h"
 #include "meta/files/write_holds.h"
 #include "meta/shard.h"
 
@@ -63,6 +64,7 @@ struct FileState {
   DeletionQueue deletions;
   TargetIndex target_index;
   ChunkTable chunks;
+  TransferTable transfers;
   MapTracker map_tracker;
   ResyncQueue queue;
   ResyncClaims claims{options.claim_timeout, queue.get_work_condition()};

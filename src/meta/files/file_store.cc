@@ -12,6 +12,7 @@
 #include "meta/files/space_reclaimer.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/target_report.h"
+#include "meta/files/transfer_runner.h"
 #include "meta/files/wait_service.h"
 #include "meta/files/writer_resync_service.h"
 
@@ -22,6 +23,7 @@ class FileStore::Implementation {
  public:
   Implementation(Shard& shard, const FileOptions& options) : state(load_state(shard, options)) {
     tasks.spawn(report_target_counts(*state));
+    tasks.spawn(run_transfers(*state));
   }
 
   std::unique_ptr<FileState> state;
@@ -62,7 +64,7 @@ FileStore::FileStore(Shard& shard, const FileOptions& options)
 FileStore::~FileStore() = default;
 
 void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
-  implementation_->content_service.add_handlers(service);
+  implementation_->content_service.add_handlers(service, inode_creator);
   implementation_->writer_resync_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
@@ -106,6 +108,7 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
 }
 
 std::vector<Chunk> FileStore::list_chunks(Transaction& transaction, const Inode& inode, size_t limit) {
+  if (inode.contents.layout.is_receiving_chunks) return {};
   const size_t page_size = std::min<size_t>(limit, kMaxChunkPageSize);
   return implementation_->state->chunks.read_chunks(transaction, inode, 0, kEndChunkIndex, page_size).chunks;
 }

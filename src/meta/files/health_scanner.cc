@@ -113,6 +113,11 @@ Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
     const BackgroundTransaction transaction(state_.leadership);
     recheck_chunks(*transaction, checks);
     state_.map_tracker.repeat_verification(*transaction, blob_check.unreachable_target_ids);
+    // The pass has not seen the blobs that a transfer has yet to move.
+    if (cursor.empty() && !state_.transfers.get_transfers().empty()) {
+      state_.map_tracker.repeat_verification(*transaction, pass.verified_target_ids);
+      is_complete = false;
+    }
     transaction->put(make_key(FileKey::kScanCursor), cursor);
     if (cursor.empty()) state_.map_tracker.end_pass(*transaction);
   } while (!cursor.empty());

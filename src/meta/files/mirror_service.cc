@@ -256,19 +256,23 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
                                  std::span<const MirrorId> unconfirmed_mirror_ids, Inode& new_inode) {
   RIDGE_TRY(check_split_quota(transaction, inode, mirror_id, new_inode));
   FileEdit edit(state_, transaction, inode);
-  FileEdit new_edit(state_, transaction, new_inode);
-  RIDGE_ASSIGN(new_inode.contents.layout,
-               edit.get_editor().split_mirror(mirror_id, unconfirmed_mirror_ids, new_edit));
+  RIDGE_TRY(edit.get_editor().check_mirror_split(mirror_id, unconfirmed_mirror_ids));
   RIDGE_RECORD_BRANCH("mirror split off");
-  edit.finish_and_store();
-  new_edit.finish();
   new_inode.mode = inode.mode;
   new_inode.user_id = inode.user_id;
   new_inode.group_id = inode.group_id;
   new_inode.access_time = inode.access_time;
   new_inode.modification_time = inode.modification_time;
-  // The blobs may have moved to a group that the present pass has already visited.
-  state_.map_tracker.repeat_verification(transaction, state_.map_tracker.get_pass().verified_target_ids);
+  FileEdit new_edit(state_, transaction, new_inode);
+  new_inode.contents.layout = make_split_layout(inode.contents.layout, mirror_id);
+  new_edit.finish();
+  state_.shard.get_inodes().store(transaction, new_inode);
+
+  state_.transfers.begin_transfer(transaction, inode.id, {new_inode.id, inode.contents.layout, mirror_id});
+  const Status status = edit.get_editor().delete_mirror(mirror_id, unconfirmed_mirror_ids);
+  RIDGE_ASSERT(status.has_value());
+  edit.finish_and_store();
+  new_inode = state_.find_file(transaction, new_inode.id).value();  // It has received the first chunks.
   return {};
 }
 
@@ -277,6 +281,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
                                                         const Confirmation& confirmation, Inode* new_inode) {
   const MirrorChange& change = request.change;
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+  RIDGE_TRY(state_.transfers.check_no_transfer(inode.id));
   if (confirmation.cached_inode) inode = *confirmation.cached_inode;
   std::vector<MirrorId> unconfirmed_mirror_ids;
   if (removes_mirror(change)) {
@@ -346,6 +351,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
                                                                ChangeMirrorsRequest request) {
   const MirrorChange& change = request.change;
   const AuditScope audit_scope(state_.shard, identity, request);
+  if (!co_await state_.transfers.wait_for_transfer(request.inode_id))
+    co_return ChangeMirrorsReply{.is_pending = true};
   Confirmation confirmation;
   std::optional<WriteHolds::Hold> hold;
   if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
@@ -359,7 +366,9 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
     hold.emplace(state_.write_holds, request.inode_id,
                  WriteHolds::Entry{deadline, is_close_required(request)});
     while (get_time() < deadline && is_close_required(request)) co_await sleep_for(kClosePollInterval);
-    co_await synchronize_file(request.inode_id, deadline);
+    // The chunks that are at workers at `deadline` may finish, but the reply must precede the client's
+    // timeout.
+    co_await with_timeout(2 * kMaxWriteHoldTime, synchronize_file(request.inode_id, deadline));
   }
   if (change.action == MirrorAction::kSplit && change.is_dry_run)
     RIDGE_CO_TRY(co_await check_split_destination(identity, request));
@@ -375,6 +384,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
   RIDGE_CO_ASSIGN(const std::string reply,
                   co_await inode_creator_->create_named_file(identity, request.header, request.inode_id,
                                                              change.new_link, split_mirror));
+  if (!co_await state_.transfers.wait_for_transfer(request.inode_id))
+    co_return ChangeMirrorsReply{.is_pending = true};
   co_return decode<ChangeMirrorsReply>(reply);
 }
 

@@ -118,6 +118,7 @@ Task<MirrorService::RestoreCheck> MirrorService::check_restore(Caller caller, In
 Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, const RestoreFileRequest& request,
                                                    RestoreCheck check) {
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+  RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
   FileEdit edit(state_, context.transaction, inode);
   const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();
   const ChunkTable::Page page =

@@ -30,17 +30,22 @@ bool DeferralRule::should_defer(const FileLayout& layout, const Chunk& chunk,
          copy.layers.size() < kMaxDeferredLayerCount;
 }
 
+std::optional<Inode> advance_sweeps(FileState& state, InodeId inode_id) {
+  const BackgroundTransaction transaction(state.leadership);
+  std::optional<Inode> inode = state.find_file(*transaction, inode_id);
+  if (!inode || inode->contents.layout.sweeps.empty()) return inode;
+  FileEdit edit(state, *transaction, *inode);
+  edit.get_editor().run_sweeps(kSweepStepChunkCount);
+  edit.finish_and_store();
+  return inode;
+}
+
 Task<std::optional<Inode>> PassRunner::finish_sweeps(InodeId inode_id) {
   while (true) {
-    {
-      const BackgroundTransaction transaction(state_.leadership);
-      std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
-      if (!inode || inode->contents.layout.sweeps.empty()) co_return inode;
-      FileEdit edit(state_, *transaction, *inode);
-      const bool is_finished = edit.get_editor().run_sweeps(kSweepStepChunkCount);
-      edit.finish_and_store();
-      if (is_finished) co_return inode;
-    }
+    // run_transfers() advances the sweeps of a source.
+    if (!co_await state_.transfers.wait_for_transfer(inode_id)) continue;
+    std::optional<Inode> inode = advance_sweeps(state_, inode_id);
+    if (!inode || inode->contents.layout.sweeps.empty()) co_return inode;
     co_await state_.leadership.yield_to_requests();
     co_await state_.leadership.wait_for_capacity();
   }

@@ -61,4 +61,7 @@ class PassRunner {
   Semaphore chunk_slots_;
 };
 
+// Runs one step of the file's sweeps, if it has any. Returns the file, unless it was deleted.
+std::optional<Inode> advance_sweeps(FileState& state, InodeId inode_id);
+
 }  // namespace ridge

@@ -40,17 +40,19 @@ void SpaceReclaimer::add_deleted_file(Transaction& transaction, InodeId inode_id
   file_deleted_.notify_all();
 }
 
-bool SpaceReclaimer::reclaim_chunks(InodeId inode_id, ChunkIndex& next_index) {
-  const BackgroundTransaction transaction(state_.leadership);
-  const ChunkTable::Page page = state_.chunks.scan_later_chunks(
-      *transaction, inode_id, next_index, kEndChunkIndex, kReclaimStepChunkCount, kStepRecordBytes);
-  for (const Chunk& chunk : page.chunks) state_.chunks.replace_chunk(*transaction, inode_id, &chunk, nullptr);
-  state_.drop_blobs(*transaction, 0,
-                    transaction->get(make_key(FileKey::kDeletedFile, inode_id)) == kNeverNamedValue);
+bool reclaim_chunks(FileState& state, InodeId inode_id, ChunkIndex& next_index) {
+  const BackgroundTransaction transaction(state.leadership);
+  const std::optional<std::string> record = transaction->get(make_key(FileKey::kDeletedFile, inode_id));
+  if (!record) return false;
+  ChunkTable::Page page = state.chunks.scan_later_chunks(*transaction, inode_id, next_index, kEndChunkIndex,
+                                                         kReclaimStepChunkCount, kStepRecordBytes);
+  for (const Chunk& chunk : page.chunks) state.chunks.replace_chunk(*transaction, inode_id, &chunk, nullptr);
   next_index = page.end_index;
+  FileEdit::send_chunks(state, *transaction, inode_id, std::move(page.chunks), next_index == kEndChunkIndex);
+  state.drop_blobs(*transaction, 0, record == kNeverNamedValue);
   if (next_index != kEndChunkIndex) return true;
   transaction->erase(make_key(FileKey::kDeletedFile, inode_id));
-  state_.totals.add_counts(inode_id, {.reclaiming_file_count = UINT64_MAX});
+  state.totals.add_counts(inode_id, {.reclaiming_file_count = UINT64_MAX});
   return false;
 }
 
@@ -64,11 +66,14 @@ Task<> SpaceReclaimer::reclaim_deleted_files() {
                         cursor = take_key_component<InodeId>(key);
                         return false;
                       });
+    // run_transfers() reclaims the source of a transfer.
+    while (state_.transfers.find_transfer(cursor) != nullptr)
+      co_await state_.transfers.wait_for_transfer(cursor);
     ChunkIndex next_index = 0;
     do {
       co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
-    } while (cursor != InodeId{} && reclaim_chunks(cursor, next_index));
+    } while (cursor != InodeId{} && reclaim_chunks(state_, cursor, next_index));
   }
 }
 

@@ -7,6 +7,9 @@
 
 namespace ridge {
 
+// Removes the next few chunks of a deleted file. Returns false once it has none.
+bool reclaim_chunks(FileState& state, InodeId inode_id, ChunkIndex& next_index);
+
 // Returns space in the background, in bounded steps: closes expired grants, drops the chunks of deleted
 // files, releases the snapshots that ended sessions retained, and deletes dropped blobs on their targets.
 class SpaceReclaimer {
@@ -21,8 +24,6 @@ class SpaceReclaimer {
   Task<> close_expired_grants();
 
   Task<> reclaim_deleted_files();
-  // Returns false once the file has no chunks.
-  bool reclaim_chunks(InodeId inode_id, ChunkIndex& next_index);
 
   Task<> release_truncated_files();
   // Advances `cursor`, which is empty at the end.

@@ -60,8 +60,9 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   const bool has_parked_files = reply.unplaceable_file_count + get_length(QueueSection::kLost) > 0;
   reply.is_finished =
       reply.pending_file_count == 0 && (!has_parked_files || scheduler_.is_retry_finished()) &&
-      (!request.is_repair_only || (state_.map_tracker.count_unchecked_targets() == 0 &&
-                                   !has_pages_to_repair(state_.changes, state_.shard.get_map())));
+      (!request.is_repair_only ||
+       (state_.map_tracker.count_unchecked_targets() == 0 && state_.transfers.get_transfers().empty() &&
+        !has_pages_to_repair(state_.changes, state_.shard.get_map())));
   return reply;
 }
 

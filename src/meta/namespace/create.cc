@@ -253,4 +253,21 @@ Task<Result<std::string>> Namespace::create_named_file(const Identity& identity,
       [&](Plan& plan) { return plan_named_file(*this, plan, link, header.session_id, inode_id); }, decide);
 }
 
+Result<InodeReply> Namespace::create_unnamed_file(RequestContext& context, InodeId directory_id,
+                                                  const OpenOptions& open,
+                                                  absl::FunctionRef<void(Inode&)> set_contents) {
+  RIDGE_TRY(check_metadata_space(shard));
+  RIDGE_TRY(lifetime.register_session(context));
+  Inode inode = make_inode(allocator.allocate_id(context.transaction, context.session_id), FileType::kRegular,
+                           context.now);
+  set_initial_ownership(context.caller, {}, 0600, inode);
+  inode.is_linkable = true;
+  inode.former_directory_id = directory_id;
+  set_contents(inode);
+  InodeReply reply = open_inode(*this, context, inode, open);
+  reply.is_created = true;
+  lifetime.release_unlinked(context.transaction, inode);
+  return reply;
+}
+
 }  // namespace ridge

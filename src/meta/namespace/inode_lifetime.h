@@ -40,6 +40,8 @@ class InodeLifetime {
 
   // Erases an inode that has no name, or stores it as an orphan.
   void release_unlinked(Transaction& transaction, Inode& inode);
+  // Erases an inode that has no name, even if it is open.
+  void erase_inode(Transaction& transaction, Inode& inode);
   // An orphan got its first name. The caller stores it.
   void adopt_orphan(Transaction& transaction, Inode& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
@@ -59,7 +61,6 @@ class InodeLifetime {
   Task<> end_retentions();
   // Ends the retention if it is due, and otherwise stores its remaining time.
   void advance_retention(SessionId session_id);
-  void erase_inode(Transaction& transaction, Inode& inode);
   Task<> reclaim_orphans();
   // Returns false if it must be tried again later.
   bool reclaim_orphan(InodeId inode_id);

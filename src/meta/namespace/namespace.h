@@ -24,6 +24,12 @@ struct Namespace final : InodeCreator {
 
   Task<Result<std::string>> create_named_file(const Identity& identity, const RequestHeader& header,
                                               InodeId subject_id, const Link& link, Body body) override;
+  Result<InodeReply> create_unnamed_file(RequestContext& context, InodeId directory_id,
+                                         const OpenOptions& open,
+                                         absl::FunctionRef<void(Inode&)> set_contents) override;
+  void erase_unnamed_file(Transaction& transaction, Inode& inode) override {
+    lifetime.erase_inode(transaction, inode);
+  }
 
   Shard& shard;
   FileStore& files;

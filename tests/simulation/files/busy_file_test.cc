@@ -22,6 +22,29 @@ class BusyFile : public FileCluster {
     }
   }
 
+  void set_disk_latency(Duration latency) {
+    for (const std::string& name : cluster->get_storage_names())
+      cluster->get_host(name).get_disk().set_conditions({.latency = {latency, latency}});
+  }
+
+  Task<> slow_down_disks_later() {
+    co_await sleep_for(50ms);
+    set_disk_latency(kMaxWriteHoldTime);
+  }
+
+  // A hole needs no storage server, so only a hold delays it.
+  Task<> slow_down_disks_during_holds(std::string name) {
+    const std::unique_ptr<Client> writer = co_await connect_client();
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await writer->open_file({}, Link{kRootInode, name}, O_WRONLY));
+    for (uint64_t offset = 1000; !is_stopping; ++offset) {
+      set_disk_latency(200ms);
+      co_await sleep_for(50ms);
+      TaskGroup timer;
+      timer.spawn(slow_down_disks_later());
+      CO_ASSERT_OK(co_await handle.punch_hole({offset, offset + 1}));
+    }
+  }
+
   std::vector<TimePoint> save_times;  // By generation.
   bool is_stopping = false;
 };
@@ -70,6 +93,24 @@ SIMULATION_TEST_F(BusyFile, ConversionEndsAlthoughEachResyncTakesSeconds) {
   EXPECT_OK(co_await admin->convert_mirrors(file.id, {.geometry = {3, 1}}));
   is_stopping = true;
   co_await writers.join();
+  EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
+}
+
+SIMULATION_TEST_F(BusyFile, ConversionFailsIfEachResyncOutlastsTheLongestHold) {
+  write_shape.resync_buffer_bytes = 0;
+  co_await start_cluster({.meta_count = 1, .storage_count = 6});
+  const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
+  TaskGroup writers;
+  std::vector<std::unique_ptr<Client>> clients(4);
+  for (auto& writer : clients) writer = co_await connect_client();
+  writers.spawn(slow_down_disks_during_holds(file.name));
+  for (const auto& writer : clients) writers.spawn(save_continuously(*writer, file.name));
+  const Result<bool> result = co_await admin->convert_mirrors(file.id, kParityPolicy);
+  is_stopping = true;
+  co_await writers.join();
+  CO_ASSERT_TRUE(result.has_error());
+  EXPECT_EQ(result.error().code, ErrorCode::kRefused);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("faster than resync"));
   EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
 }
 

@@ -80,5 +80,18 @@ SIMULATION_TEST_F(Conversion, KeepsItsParityIfAnOldMirrorIsUnreadable) {
   EXPECT_EQ(co_await get_states(file), "in-sync in-sync in-sync");
 }
 
+// Zero is the `source_mirror_id` of every data mirror.
+SIMULATION_TEST_F(Conversion, RemovalOfMirrorZeroIsRefused) {
+  co_await start_cluster();
+  file = co_await put_protected_file("file", 100'000, kParityPolicy);
+  for (const Duration hold_time : {0s, 1s}) {
+    EXPECT_ERROR(co_await admin->change_mirrors(file.id, {.action = MirrorAction::kDelete,
+                                                          .should_require_synchronized = true,
+                                                          .write_hold_time = hold_time}),
+                 ErrorCode::kRefused);
+  }
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
+}
+
 }  // namespace
 }  // namespace ridge

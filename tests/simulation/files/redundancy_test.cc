@@ -120,7 +120,8 @@ SIMULATION_TEST_F(Redundancy, MirrorsAreSeparatedAfterAnOutage) {
 // Six units must use every domain. After a move that leaves one unused, resync would have to move another.
 SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
   co_await start_cluster({.meta_count = 1, .storage_count = 4, .shard_count = 1});
-  const std::vector<TestFile> files = co_await put_files(20, 100'000, kTwoMirrorsWithParity);
+  const TestFile moved_file = co_await put_protected_file("moved", 100'000, kTwoMirrorsWithParity);
+  co_await put_protected_file("movable", 100'000, kTwoMirrors);
   CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   cluster->start_node("storage-4");
   CO_ASSERT_OK(co_await cluster->wait_until_ready());
@@ -133,8 +134,9 @@ SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
     CO_ASSERT_ASSIGN(const EvacuateTargetReply reply,
                      co_await get_connection().call_shard(ShardId{1}, request));
     moved_bytes += reply.moved_bytes;
-    for (const TestFile& moved_file : files)
-      EXPECT_TRUE((co_await describe_layout(moved_file)).is_protected) << "target " << id;
+    const LayoutReport report = co_await describe_layout(moved_file);
+    EXPECT_TRUE(report.is_protected) << "target " << id;
+    EXPECT_FALSE(get_queue_class(report.layout)) << "target " << id;
   }
   EXPECT_GT(moved_bytes, 0);
 }

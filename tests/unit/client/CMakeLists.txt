@@ -5,11 +5,6 @@ add_test(NAME known_issue_frozen_lease_holder
          COMMAND client_test --gtest_also_run_disabled_tests --gtest_filter=Leases.DISABLED_EndWhenTheHostWasFrozen)
 set_tests_properties(known_issue_frozen_lease_holder PROPERTIES
                      PASS_REGULAR_EXPRESSION "an expired lease answered a lookup")
-add_test(NAME known_issue_oversized_put_of_linked_file
-         COMMAND client_test --gtest_also_run_disabled_tests
-                 --gtest_filter=WholeFile.DISABLED_OversizedPutKeepsHardLinks)
-set_tests_properties(known_issue_oversized_put_of_linked_file PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the put failed with EFBIG")
 add_test(NAME known_issue_lost_lock_fails_other_writer
          COMMAND client_test --gtest_also_run_disabled_tests
                  --gtest_filter=LockFencing.DISABLED_SavesTheWritesOfAHandleWithoutTheLock)

@@ -230,34 +230,33 @@ SIMULATION_TEST_F(WholeFile, OversizedPutKeepsLayoutAndMetadata) {
   CO_ASSERT_ASSIGN(const InodeReply reply,
                    co_await names.get_inode(root_user, file.inode_id, {.access = kReadAccess}));
   EXPECT_EQ(reply.layout->mirrors.size(), 4);
-
-  CO_ASSERT_OK(co_await names.link(root_user, file.inode_id, kRootInode, "b"));
-  EXPECT_ERROR(co_await client->put_file(root_user, in_root("a"), source), ErrorCode::kTooLarge);
+  EXPECT_EQ(file.inode_id, old_file.inode_id);
 }
 
-SIMULATION_TEST_F(WholeFile, OversizedPutDoesNotReplaceAnOpenFile) {
+SIMULATION_TEST_F(WholeFile, OversizedPutKeepsOpenDescriptors) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
   const FileSource source{33 * kGiB + 100, std::bind_front(read_sparse_source, 33 * kGiB + 100)};
-  {
-    CO_ASSERT_ASSIGN(OpenFile file, co_await other_client->open_file(root_user, in_root("a"), O_RDWR));
-    EXPECT_ERROR(co_await client->put_file(root_user, in_root("a"), source), ErrorCode::kTooLarge);
-    CO_ASSERT_OK(co_await file.write(0, to_chain("new")));
-    CO_ASSERT_OK(co_await file.close());
-  }
+  CO_ASSERT_ASSIGN(OpenFile file, co_await other_client->open_file(root_user, in_root("a"), O_RDWR));
+  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), source));
+  CO_ASSERT_ASSIGN(const ByteChain tail, co_await file.read(33 * kGiB, 1000));
+  EXPECT_EQ(tail.size(), 100);
+  CO_ASSERT_OK(co_await file.write(0, to_chain("new")));
+  CO_ASSERT_OK(co_await file.close());
   EXPECT_TRUE(has_bytes(co_await client->get_file(root_user, in_root("a"), {0, 3}), "new"));
-  EXPECT_OK(co_await client->put_file(root_user, in_root("a"), source));
 }
 
-SIMULATION_TEST_F(WholeFile, DISABLED_OversizedPutKeepsHardLinks) {
+SIMULATION_TEST_F(WholeFile, OversizedPutKeepsHardLinks) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_ASSIGN(const Attributes file,
                    co_await client->put_file(root_user, in_root("a"), to_chain("old")));
   CO_ASSERT_OK(co_await client->get_namespace().link(root_user, file.inode_id, kRootInode, "b"));
   const FileSource source{33 * kGiB + 100, std::bind_front(read_sparse_source, 33 * kGiB + 100)};
-  const Result<Attributes> result = co_await client->put_file(root_user, in_root("a"), source);
-  EXPECT_FALSE(result.has_error_code(ErrorCode::kTooLarge)) << "the put failed with EFBIG";
-  EXPECT_TRUE(result && result->inode_id == file.inode_id);
+  CO_ASSERT_ASSIGN(const Attributes result, co_await client->put_file(root_user, in_root("a"), source));
+  EXPECT_EQ(result.inode_id, file.inode_id);
+  CO_ASSERT_ASSIGN(const FileContents contents,
+                   co_await other_client->get_file(root_user, in_root("b"), {0, 3}));
+  EXPECT_EQ(contents.attributes.size, source.size);
 }
 
 SIMULATION_TEST_F(WholeFile, CountsOptionalRedundancyAgainstTheBlobLimitOfACommit) {

@@ -49,7 +49,8 @@ class ModelRun {
     for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
       const FileLayout old_layout = file_.layout;
       run_step();
-      check_immediate_sync(old_layout);
+      // The client resyncs an immediate file after a replacement.
+      if (!std::exchange(has_replaced_contents_, false)) check_immediate_sync(old_layout);
       history_[file_.layout.data_generation] = current_;
       check_file();
     }
@@ -65,6 +66,7 @@ class ModelRun {
     file_.is_resync_running = draw_index(2) == 0;
     const uint32_t choice = draw_index(100);
     if (choice < 4) return write_tiles();
+    if (choice < 6) return replace_contents();
     if (choice < 22) return write_cells();
     if (choice < 28) return truncate_file();
     if (choice < 34) return punch_hole();
@@ -165,16 +167,48 @@ class ModelRun {
   }
 
   void split_mirror() {
+    const MirrorId mirror_id = draw_mirror_id();
+    if (!file_.edit().check_mirror_split(mirror_id, {})) return;
     FakeFile new_file(disks_, {});
-    const Result<FileLayout> new_layout = file_.edit().split_mirror(draw_mirror_id(), {}, new_file.store);
-    if (!new_layout) return;
-    new_file.layout = *new_layout;
-    const Version& expected = history_.at(new_layout->data_generation);
+    new_file.layout = make_split_layout(file_.layout, mirror_id);
+    const ChunkTransfer transfer{.source_layout = file_.layout, .split_mirror_id = mirror_id};
+    std::vector<Chunk> chunks = file_.store.scan_chunks(0, UINT64_MAX, SIZE_MAX);
+    std::erase_if(chunks, [&](const Chunk& chunk) { return !transfer.releases_copy(chunk, nullptr); });
+    ASSERT_TRUE(file_.edit().delete_mirror(mirror_id, {}));
+    while (has_sweep(file_.layout, Sweep::Kind::kRecheck)) file_.edit().run_sweeps(SIZE_MAX);
+    new_file.edit().receive_chunks(transfer, std::move(chunks), /*is_last=*/true);
+    const Version& expected = history_.at(new_file.layout.data_generation);
     EXPECT_EQ(new_file.read_mirror(MirrorId{1}), expected.cells);
-    EXPECT_EQ(new_layout->size, expected.size);
+    EXPECT_EQ(new_file.layout.size, expected.size);
     check_structure(new_file);
     const std::set<BlobId> kept_blob_ids = list_blob_ids(file_);
     for (const BlobId blob_id : list_blob_ids(new_file)) EXPECT_FALSE(kept_blob_ids.contains(blob_id));
+  }
+
+  // Background work goes on between the steps of the transfer.
+  void replace_contents() {
+    FakeFile staging_file(disks_, {});
+    staging_file.layout = make_staging_layout(file_.layout);
+    Cells cells;
+    for (uint32_t count = draw_index(cell_count_); count > 0; --count) {
+      const uint32_t cell = draw_index(cell_count_);
+      cells[cell] = ++last_value_;
+      if (!staging_file.write({{cell, last_value_}}, false, file_.layout.sync_mode == SyncMode::kImmediate))
+        return;
+      if (draw_index(cell_count_) < 2) staging_file.resync();
+    }
+    if (draw_index(2) == 0) change_mirrors();
+    ASSERT_TRUE(file_.edit().begin_replacement(staging_file.layout.size));
+    current_ = {cells, staging_file.layout.size};
+    const ChunkTransfer transfer{.source_layout = staging_file.layout};
+    for (const auto& [index, chunk] : staging_file.store.chunks) {
+      if (draw_index(4) == 0) start_resync();
+      if (draw_index(4) == 0) commit_resync();
+      if (draw_index(4) == 0) file_.edit().run_sweeps(1 + draw_index(4));
+      file_.edit().receive_chunks(transfer, {chunk}, /*is_last=*/false);
+    }
+    file_.edit().receive_chunks(transfer, {}, /*is_last=*/true);
+    has_replaced_contents_ = true;
   }
 
   void restore_snapshot() {
@@ -279,6 +313,7 @@ class ModelRun {
   uint32_t cell_count_;
   uint32_t last_value_ = 0;
   Version current_;
+  bool has_replaced_contents_ = false;
   std::map<Generation, Version> history_{{0, {}}};
   std::vector<PendingResync> pending_;
   std::set<BlobId> seen_blob_ids_;

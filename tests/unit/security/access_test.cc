@@ -5,6 +5,7 @@
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/relay_messages.h"
+#include "protocol/replacement_messages.h"
 #include "protocol/resync_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
@@ -274,6 +275,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                RenewGrantsRequest::kMethod,
                                                CommitWriteRequest::kMethod,
                                                PunchHoleRequest::kMethod,
+                                               CreateStagingFileRequest::kMethod,
+                                               ReplaceContentsRequest::kMethod,
                                                MarkUnsavedRequest::kMethod,
                                                GetLayoutRequest::kMethod,
                                                ResyncFileRequest::kMethod,

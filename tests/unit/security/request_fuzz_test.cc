@@ -12,6 +12,7 @@
 #include "protocol/mirror_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
+#include "protocol/replacement_messages.h"
 #include "protocol/root_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
@@ -67,6 +68,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<MarkUnsavedRequest>,
                                 &RequestFuzzer::send_to_shard<PollRecallsRequest>,
                                 &RequestFuzzer::send_to_shard<PunchHoleRequest>,
+                                &RequestFuzzer::send_to_shard<CreateStagingFileRequest>,
+                                &RequestFuzzer::send_to_shard<ReplaceContentsRequest>,
                                 &RequestFuzzer::send_to_shard<ReadAuditLogRequest>,
                                 &RequestFuzzer::send_to_shard<ReadDirectoryRequest>,
                                 &RequestFuzzer::send_to_shard<RemoveRequest>,
