@@ -7,9 +7,9 @@ Found by a model that did not write the code.
 **Cause.** The placement rule lets units of different mirrors share a domain if they hold different bytes or parity. Such a chunk
 counted as finished, so nothing moved it later.
 
-**Fix.** `find_colocated_blobs()` lists such units, as far as an unused, usable domain with space exists. The chunk needs resync until
+**Fix.** `find_colocated_blobs()` lists such units, as far as an unused, usable domain with space exists. The chunk is queued until
 they have moved, and each replacement must take an unused domain.
 
 **Test.** `Redundancy.MirrorsAreSeparatedAfterAnOutage`.
 
-**Cost.** Such a file stays queued during the outage, and its blobs move once more. Not measured.
+**Cost.** The blobs move once more. Not measured. The first version counted such a file as [unprotected](bug-unprotected-after-the-waits.md).

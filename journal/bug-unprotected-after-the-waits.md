@@ -1,6 +1,6 @@
 # A file was not protected just after both waits had returned
 
-**Found by:** the simulation, seed 20043807 on 487dd19.
+**Found by:** the simulation, seed 20043807 on 487dd19. A model that did not write the code also found the lower tolerance, after the replacement of a failed server.
 
 **Symptom:** two of four servers are failed and return. 0.5 s after the faults, `repair wait` and `resync wait` have returned, and
 the final check finds `files-1/file-2` not protected. It has no stale mirror, but two chunks need resync.

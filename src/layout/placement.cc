@@ -183,7 +183,7 @@ bool has_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const Clu
 }
 
 bool accepts_colocated_blobs(const TargetInfo& target) {
-  return is_target_usable(target) && !is_target_nearly_full(target);
+  return is_target_writable(target) && !is_target_nearly_full(target);
 }
 
 std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& chunk,

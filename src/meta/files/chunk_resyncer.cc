@@ -332,9 +332,11 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
                                               task.index, attempt_count));
       break;
     }
+    // The chunk is protected without a separation, which the scheduler retries.
+    const bool is_optional = plan.requires_unused_domains && !task.is_pausable;
     Attempt attempt = co_await run_plan(task, std::move(*snapshot), std::move(plan), outcome);
     ++(attempt.failure ? state_.statistics.failed_task_count : state_.statistics.completed_task_count);
-    if (outcome.is_file_dequeued && !attempt.failure) break;
+    if (attempt.failure ? is_optional : outcome.is_file_dequeued) break;
     // An attempt can fail without a suspension, and each plan visits all ranges of the chunk.
     if (attempt.failure) co_await yield_now();
     snapshot = read_snapshot(task.inode_id, task.index);

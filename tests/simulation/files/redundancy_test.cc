@@ -162,5 +162,18 @@ SIMULATION_TEST_F(Redundancy, FileStaysProtectedWhenFailedServersReturn) {
   EXPECT_EQ((co_await get_status()).counts.unprotected_file_count, 0);
 }
 
+SIMULATION_TEST_F(Redundancy, ImmediateFileIsProtectedWhileTheOnlyUnusedDomainIsDown) {
+  co_await start_servers(6);
+  TestFile file = co_await put_file(
+      "file", 200'000, {.data_mirror_count = 2, .geometry = {2, 1}, .sync_mode = SyncMode::kImmediate});
+  cluster->get_host("storage-0").kill();
+  co_await sleep_for(10s);
+  co_await overwrite_file(file, 200'000);
+  CO_ASSERT_OK(co_await admin->resync_mirrors(file.id));
+  co_await truncate_file(file, 199'999);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  EXPECT_TRUE((co_await describe_layout(file)).is_protected);
+}
+
 }  // namespace
 }  // namespace ridge
