@@ -18,4 +18,5 @@ mirror flags or mixed parity. That lost nothing, but refused ordinary puts.
 The layout model has such replacements, and in the simulation every put above four chunks is one.
 
 **Cost:** reads and saves of the file wait during the transfer. The put waits for the shard's rechecks of targets. If the name changes during the upload, the upload is repeated.
-With immediate sync, the other mirrors count as stale until the put returns.
+
+**Failed attempt:** the first version made the other mirrors of a file with immediate sync stale until the client had resynced them. One of 3,000 simulated runs found that.

@@ -9,7 +9,6 @@
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
 #include "client/oversized_put.h"
-#include "protocol/replacement_messages.h"
 
 namespace ridge {
 namespace {
@@ -167,7 +166,7 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
   RIDGE_CO_ASSIGN(const std::optional<Attributes> attributes,
                   co_await implementation_->putter.put_file(credentials, link, source, options));
   if (attributes) co_return *attributes;
-  co_return co_await put_oversized_file(*this, implementation_->context, credentials, link, source, options);
+  co_return co_await put_oversized_file(*this, credentials, link, source, options);
 }
 
 Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, FileSource source,
@@ -267,13 +266,6 @@ Task<Result<OpenFile>> Client::create_unnamed_file(Credentials credentials, Link
                   co_await implementation_->create_handle(credentials, open, false, std::move(reply)));
   handle->destination = std::move(link);
   handle->put_options = options;
-  co_return OpenFile(std::move(handle));
-}
-
-Task<Result<OpenFile>> Client::create_staging_file(Credentials credentials, InodeId inode_id) {
-  Result<InodeReply> reply = co_await get_namespace().create_staging_file(credentials, inode_id);
-  RIDGE_CO_ASSIGN(auto handle, co_await implementation_->create_handle(credentials, kStagingOpenOptions,
-                                                                       false, std::move(reply)));
   co_return OpenFile(std::move(handle));
 }
 

@@ -41,7 +41,8 @@ class Client {
                                     PutOptions options = {});
   Task<Result<Attributes>> put_file(Credentials credentials, std::string path, ByteChain data,
                                     PutOptions options = {});
-  // The same for contents of any size, in bounded memory.
+  // The same for contents of any size, in bounded memory. A file that is too large for one commit (32 GiB, or
+  // less with wide immediate parity) always becomes a new inode.
   Task<Result<Attributes>> put_file(Credentials credentials, Link link, FileSource source,
                                     PutOptions options = {});
   Task<Result<Attributes>> put_file(Credentials credentials, std::string path, FileSource source,
@@ -72,8 +73,6 @@ class Client {
   // Starts a streaming put of unknown size: a readable and writable file that OpenFile::publish() names
   // atomically, and that disappears if it is not published.
   Task<Result<OpenFile>> create_unnamed_file(Credentials credentials, Link link, PutOptions options = {});
-  // See CreateStagingFileRequest.
-  Task<Result<OpenFile>> create_staging_file(Credentials credentials, InodeId inode_id);
 
   // Opens a new file with O_WRONLY and O_CREAT, and sends nothing. The create follows with the file's first
   // commit, before any request that would see it, or within a second. Returns nullopt without an exclusive

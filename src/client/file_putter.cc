@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/simulation_hooks.h"
+#include "client/oversized_put.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -144,7 +145,8 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
   }
   const uint64_t data_size =
       source.data_chunk_indexes ? source.data_chunk_indexes->size() * kChunkSize : source.size;
-  if (data_size > get_max_commit_size(*layout)) co_return std::optional<Attributes>();
+  if (data_size > get_max_commit_size(*layout))
+    co_return co_await overwrite_with_oversized_source(context_, credentials, link, source, options);
 
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await store_and_commit(credentials, link, source, options, *layout));

@@ -15,7 +15,7 @@ class FilePutter {
  public:
   explicit FilePutter(ClientContext& context) : context_(context) {}
 
-  // Returns nullopt, without reading `source`, if it is too large for one commit.
+  // Returns nullopt, without reading `source`, if it is too large for one commit and needs a new inode.
   Task<Result<std::optional<Attributes>>> put_file(const Credentials& credentials, const Link& link,
                                                    const FileSource& source, const PutOptions& options);
   void add_policy_hint(const Attributes& directory);

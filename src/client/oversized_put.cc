@@ -1,5 +1,6 @@
 #include "client/oversized_put.h"
 
+#include "client/open_file_handle.h"
 #include "protocol/replacement_messages.h"
 
 namespace ridge {
@@ -18,58 +19,71 @@ Task<Status> copy_source(OpenFile& file, const FileSource& source) {
   co_return co_await file.sync();
 }
 
-struct OversizedPut {
-  Task<Result<Attributes>> create_file() {
-    RIDGE_CO_ASSIGN(OpenFile file, co_await client.create_unnamed_file(credentials, link, options));
-    RIDGE_CO_TRY(co_await copy_source(file, source));
-    const bool should_replace = options.create_mode == CreateMode::kReplace;
-    co_return co_await file.publish(should_replace ? CreateMode::kReplace : CreateMode::kExclusive);
-  }
+Task<Result<OpenFile>> create_staging_file(ClientContext& context, const Credentials& credentials,
+                                           InodeId inode_id) {
+  CreateStagingFileRequest request{{credentials}, inode_id};
+  ShardCaller::PendingOpen pending_open = context.caller.begin_open(get_shard_id(inode_id));
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await context.caller.send_mutation(get_shard_id(inode_id), request,
+                                                                          /*is_fenced=*/true, &pending_open));
+  if (!reply.layout) co_return Error{ErrorCode::kProtocol, "the staging file has no layout"};
+  context.caller.add_open_reference(reply.attributes.inode_id);
+  context.caller.record_capabilities(reply);
+  co_return OpenFile(
+      std::make_unique<OpenFile::Handle>(context, credentials, kStagingOpenOptions.access, std::move(reply)));
+}
 
-  Task<Result<Attributes>> replace_contents(InodeId inode_id) {
-    RIDGE_CO_ASSIGN(OpenFile file, co_await client.create_staging_file(credentials, inode_id));
-    RIDGE_CO_TRY(co_await copy_source(file, source));
-    ReplaceContentsRequest request{
-        {credentials}, inode_id, file.get_inode_id(), link, options.modification_time};
-    RIDGE_CO_ASSIGN(const ReplaceContentsReply reply,
-                    co_await context.caller.send_mutation(get_shard_id(inode_id), request));
-    if (reply.sync_mode == SyncMode::kImmediate)
-      RIDGE_CO_TRY(co_await context.resync_file(credentials, inode_id));
-    co_return reply.attributes;
-  }
-
-  Task<Result<Attributes>> create_or_replace_contents() {
-    const Result<InodeReply> reply =
-        co_await context.names.lookup(credentials, link.directory_id, link.name, {.access = kWriteAccess});
-    if (reply.has_error_code(ErrorCode::kNotFound)) co_return co_await create_file();
-    RIDGE_CO_TRY(reply);
-    RIDGE_CO_TRY(require_regular_file(reply->attributes));
-    co_return co_await replace_contents(reply->attributes.inode_id);
-  }
-
-  Client& client;
-  ClientContext& context;
-  const Credentials& credentials;
-  const Link& link;
-  const FileSource& source;
-  const PutOptions& options;
-};
+Task<Result<Attributes>> replace_contents(ClientContext& context, ReplaceContentsRequest request,
+                                          const FileSource& source) {
+  const Credentials credentials = request.header.credentials;
+  RIDGE_CO_ASSIGN(OpenFile file, co_await create_staging_file(context, credentials, request.inode_id));
+  RIDGE_CO_TRY(co_await copy_source(file, source));
+  request.staging_inode_id = file.get_inode_id();
+  RIDGE_CO_ASSIGN(const ReplaceContentsReply reply,
+                  co_await context.caller.send_mutation(get_shard_id(request.inode_id), request));
+  if (reply.needs_resync) RIDGE_CO_TRY(co_await context.resync_file(credentials, request.inode_id));
+  co_return reply.attributes;
+}
 
 }  // namespace
 
-Task<Result<Attributes>> put_oversized_file(Client& client, ClientContext& context,
-                                            const Credentials& credentials, const Link& link,
-                                            const FileSource& source, PutOptions options) {
-  OversizedPut put{client, context, credentials, link, source, options};
-  if (options.create_mode != CreateMode::kOpenExisting) co_return co_await put.create_file();
+Task<Result<std::optional<Attributes>>> overwrite_with_oversized_source(ClientContext& context,
+                                                                        const Credentials& credentials,
+                                                                        const Link& link,
+                                                                        const FileSource& source,
+                                                                        const PutOptions& options) {
+  if (options.create_mode != CreateMode::kOpenExisting) co_return std::optional<Attributes>();
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<Attributes> attributes = co_await put.create_or_replace_contents();
-    const bool has_name_changed = attributes.has_error_code(ErrorCode::kAlreadyExists) ||
-                                  attributes.has_error_code(ErrorCode::kStaleHandle);
+    const Result<InodeReply> reply =
+        co_await context.names.lookup(credentials, link.directory_id, link.name, {.access = kWriteAccess});
+    if (reply.has_error_code(ErrorCode::kNotFound)) co_return std::optional<Attributes>();
+    RIDGE_CO_TRY(reply);
+    RIDGE_CO_TRY(require_regular_file(reply->attributes));
+    const Result<Attributes> attributes =
+        co_await replace_contents(context,
+                                  {.header = {credentials},
+                                   .inode_id = reply->attributes.inode_id,
+                                   .required_link = link,
+                                   .modification_time = options.modification_time},
+                                  source);
+    if (attributes) co_return std::optional(*attributes);
+    const ErrorCode code = attributes.error().code;
     if (attempt_count == kMaxCommitAttemptCount ||
-        !(has_name_changed || attributes.has_error_code(ErrorCode::kConflict)))
-      co_return attributes;
+        (code != ErrorCode::kStaleHandle && code != ErrorCode::kConflict))
+      co_return attributes.error();
   }
+}
+
+Task<Result<Attributes>> put_oversized_file(Client& client, const Credentials& credentials, const Link& link,
+                                            const FileSource& source, PutOptions options) {
+  {
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client.create_unnamed_file(credentials, link, options));
+    RIDGE_CO_TRY(co_await copy_source(file, source));
+    if (options.create_mode != CreateMode::kOpenExisting) co_return co_await file.publish();
+    Result<Attributes> attributes = co_await file.publish(CreateMode::kExclusive);
+    if (!attributes.has_error_code(ErrorCode::kAlreadyExists)) co_return attributes;
+  }
+  // Another client has created the file, which must keep its inode.
+  co_return co_await client.put_file(credentials, link, source, options);
 }
 
 }  // namespace ridge

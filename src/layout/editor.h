@@ -149,8 +149,9 @@ class LayoutEditor {
   // The destination of a ChunkTransfer. The caller must refuse reads, and changes of contents or mirrors,
   // until its end.
 
-  // Starts a generation of `size` bytes that has only the chunks which it receives.
-  Status begin_replacement(uint64_t size);
+  // Starts a generation that has only the chunks which it receives from a file with `staging_layout`. Returns
+  // kConflict if those have lost bytes, or lack the redundancy of immediate sync.
+  Status begin_replacement(const FileLayout& staging_layout);
   // `source_chunks` are stored records that have left the source, so blob accounting must span the
   // transaction.
   void receive_chunks(const ChunkTransfer& transfer, std::vector<Chunk> source_chunks, bool is_last);

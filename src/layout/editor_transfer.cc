@@ -17,6 +17,24 @@ Chunk make_split_chunk(ChunkIndex index, ChunkCopy copy) {
   return {.index = index, .generation = copy.generation, .copies = {std::move(copy)}};
 }
 
+Status check_staged_contents(const FileLayout& staging_layout, const FileLayout& layout) {
+  const bool has_same_mirrors =
+      make_staging_layout(staging_layout).mirrors == make_staging_layout(layout).mirrors;
+  const ChunkCounts& counts = staging_layout.chunk_counts;
+  // Other mirrors may not take the copies and parity that a degraded chunk needs.
+  if (counts.lost > 0 || (counts.degraded > 0 && !has_same_mirrors)) {
+    return make_error(ErrorCode::kConflict, "{} chunks of the new contents lost blobs during the put",
+                      counts.degraded);
+  }
+  if (layout.sync_mode == SyncMode::kImmediate && (!has_same_mirrors || has_stale_mirror(staging_layout))) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the file has immediate sync, but the new contents lack the copies or parity of layout version {}",
+        layout.layout_version);
+  }
+  return {};
+}
+
 }  // namespace
 
 FileLayout make_split_layout(const FileLayout& layout, MirrorId mirror_id) {
@@ -43,18 +61,16 @@ FileLayout make_staging_layout(const FileLayout& layout) {
   return new_layout;
 }
 
-Status LayoutEditor::begin_replacement(uint64_t size) {
+Status LayoutEditor::begin_replacement(const FileLayout& staging_layout) {
+  RIDGE_TRY(check_staged_contents(staging_layout, layout_));
   RIDGE_TRY(check_sweep_limit());
-  const uint64_t old_size = layout_.size;
-  // Even with immediate sync, the other mirrors hold the generation only once they are known to have every
-  // chunk.
-  begin_generation(size, SyncMode::kDelayed);
-  record_changed_range({0, std::max(old_size, size)});
-  const MirrorId primary_id = get_primary_mirror(layout_).id;
+  zero_range({0, kMaxFileSize}, staging_layout.size);
+  record_changed_range({0, staging_layout.size});
   layout_.truncation_generation = layout_.data_generation;
-  start_sweep({Sweep::Kind::kZero, {0, old_size}, layout_.truncation_generation, primary_id});
   layout_.data_generation += kMaxRestoredGenerationCount;
-  get_mirror(primary_id).generation = layout_.data_generation;
+  for (Mirror& mirror : layout_.mirrors) {
+    if (mirror.generation == layout_.truncation_generation) mirror.generation = layout_.data_generation;
+  }
   layout_.is_receiving_chunks = true;
   finish_edit();
   return {};

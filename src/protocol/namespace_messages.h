@@ -42,8 +42,7 @@ struct OpenOptions {
 struct InodeReply {
   Attributes attributes;
   std::optional<FileLayout> layout;
-  // Normalized. They are all the stored chunks if there are `layout->chunk_counts.total` of them. There are
-  // none while `layout->is_receiving_chunks` is set.
+  // Normalized. They are all the stored chunks if there are `layout->chunk_counts.total` of them.
   std::vector<Chunk> chunks;
   std::string symlink_target;
   bool is_created = false;  // CreateRequest only.

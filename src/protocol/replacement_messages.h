@@ -23,13 +23,13 @@ struct CreateStagingFileRequest {
 
 struct ReplaceContentsReply {
   Attributes attributes;
-  SyncMode sync_mode = SyncMode::kDelayed;
-  bool is_pending = false;  // Nothing else is set. Send the same request again.
+  bool needs_resync = false;  // The file has immediate sync, and had a stale mirror before the put.
+  bool is_pending = false;    // Nothing else is set. Send the same request again.
 };
 
 // Replaces the contents atomically, and deletes the staging file.
-// Errors: kStaleHandle unless the inode still has `required_link`; kConflict if a server's loss left the
-// staging file without usable contents.
+// Errors: kStaleHandle unless the inode still has `required_link`; those of
+// LayoutEditor::begin_replacement().
 struct ReplaceContentsRequest {
   static constexpr MethodId kMethod = 507;
   static constexpr Role kMinimumRole = Role::kUser;

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/replacement_messages.h"
-
 namespace ridge {
 namespace {
 
@@ -167,15 +165,6 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
       co_return reply;
     }
   }
-}
-
-Task<Result<InodeReply>> NamespaceClient::create_staging_file(Credentials credentials, InodeId inode_id) {
-  CreateStagingFileRequest request{{std::move(credentials)}, inode_id};
-  ShardCaller::PendingOpen pending_open = caller_.begin_open(get_shard_id(inode_id));
-  Result<InodeReply> reply =
-      co_await caller_.send_mutation(get_shard_id(inode_id), request, /*is_fenced=*/true, &pending_open);
-  finish_open(reply, kStagingOpenOptions);
-  co_return reply;
 }
 
 std::optional<InodeId> NamespaceClient::take_reserved_id(const Link& link) {

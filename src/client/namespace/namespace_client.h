@@ -50,8 +50,6 @@ class NamespaceClient {
   // existing symbolic link, special file or file on another shard, and nothing was changed.
   // `is_deferred` is for the owner of the name's entry in DeferredCreates.
   Task<Result<InodeReply>> create(CreateRequest request, bool is_deferred = false);
-  // See CreateStagingFileRequest.
-  Task<Result<InodeReply>> create_staging_file(Credentials credentials, InodeId inode_id);
   // Returns a value for CreateRequest::reserved_id. If there is none, the next create on that shard reserves
   // some.
   std::optional<InodeId> take_reserved_id(const Link& link);

@@ -7,19 +7,6 @@
 #include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
-namespace {
-
-// Other mirrors than the staging file's may not take the copies and parity that a degraded chunk needs.
-Status check_staged_contents(const FileLayout& staging_layout, const FileLayout& layout) {
-  const ChunkCounts& counts = staging_layout.chunk_counts;
-  if (counts.lost == 0 && (counts.degraded == 0 || make_staging_layout(staging_layout).mirrors ==
-                                                       make_staging_layout(layout).mirrors))
-    return {};
-  return make_error(ErrorCode::kConflict, "{} chunks of the new contents lost blobs during the put",
-                    counts.degraded);
-}
-
-}  // namespace
 
 Task<Result<InodeReply>> ContentService::create_staging_file(const Identity& identity,
                                                              CreateStagingFileRequest request) {
@@ -55,12 +42,11 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
     return make_error(ErrorCode::kBusy, "the health of staging file {} is not known yet", staging_inode.id);
   const FileLayout& layout = inode.contents.layout;
   const FileLayout& staging_layout = staging_inode.contents.layout;
-  RIDGE_TRY(check_staged_contents(staging_layout, layout));
   RIDGE_TRY(state_.shard.get_quotas().check_growth(
       transaction, get_parent_id(inode),
       {.byte_count = staging_layout.size - std::min(staging_layout.size, layout.size)},
       {get_parent_id(staging_inode)}));
-  RIDGE_TRY(edit.get_editor().begin_replacement(staging_layout.size));
+  RIDGE_TRY(edit.get_editor().begin_replacement(staging_layout));
 
   RIDGE_RECORD_BRANCH("contents replaced from a staging file");
   // A removal of a mirror that is in progress has not read the new blobs, which may be hours old.
@@ -75,7 +61,8 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
   state_.shard.get_inodes().store(transaction, inode);
   state_.transfers.begin_transfer(transaction, staging_inode.id, {inode.id, staging_layout});
   inode_creator_->erase_unnamed_file(transaction, staging_inode);
-  return ReplaceContentsReply{get_attributes(inode), layout.sync_mode};
+  return ReplaceContentsReply{get_attributes(inode),
+                              layout.sync_mode == SyncMode::kImmediate && has_stale_mirror(layout)};
 }
 
 Task<Result<ReplaceContentsReply>> ContentService::replace_contents(const Identity& identity,

@@ -110,7 +110,11 @@ SIMULATION_TEST_F(ChunkTransfers, WriteDuringAPutFollowsIt) {
 SIMULATION_TEST_F(ChunkTransfers, PutLeavesAnImmediateFileInSync) {
   co_await create_large_file({.data_mirror_count = 2, .sync_mode = SyncMode::kImmediate});
   co_await set_paused(true);
-  co_await run_put();
+  co_await start_put();
+  CO_ASSERT_ASSIGN(const InodeReply reply,
+                   co_await client->get_namespace().get_inode({}, file.id, {.access = kReadAccess}));
+  EXPECT_FALSE(has_stale_mirror(*reply.layout));
+  co_await command.join();
   EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
 }
 

@@ -49,8 +49,7 @@ class ModelRun {
     for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
       const FileLayout old_layout = file_.layout;
       run_step();
-      // The client resyncs an immediate file after a replacement.
-      if (!std::exchange(has_replaced_contents_, false)) check_immediate_sync(old_layout);
+      check_immediate_sync(old_layout);
       history_[file_.layout.data_generation] = current_;
       check_file();
     }
@@ -197,8 +196,12 @@ class ModelRun {
         return;
       if (draw_index(cell_count_) < 2) staging_file.resync();
     }
-    if (draw_index(2) == 0) change_mirrors();
-    ASSERT_TRUE(file_.edit().begin_replacement(staging_file.layout.size));
+    if (file_.layout.sync_mode == SyncMode::kDelayed && draw_index(2) == 0) change_mirrors();
+    const Status status = file_.edit().begin_replacement(staging_file.layout);
+    if (file_.layout.sync_mode != staging_file.layout.sync_mode &&
+        status.has_error_code(ErrorCode::kConflict))
+      return;
+    ASSERT_TRUE(status);
     current_ = {cells, staging_file.layout.size};
     const ChunkTransfer transfer{.source_layout = staging_file.layout};
     for (const auto& [index, chunk] : staging_file.store.chunks) {
@@ -208,7 +211,6 @@ class ModelRun {
       file_.edit().receive_chunks(transfer, {chunk}, /*is_last=*/false);
     }
     file_.edit().receive_chunks(transfer, {}, /*is_last=*/true);
-    has_replaced_contents_ = true;
   }
 
   void restore_snapshot() {
@@ -313,7 +315,6 @@ class ModelRun {
   uint32_t cell_count_;
   uint32_t last_value_ = 0;
   Version current_;
-  bool has_replaced_contents_ = false;
   std::map<Generation, Version> history_{{0, {}}};
   std::vector<PendingResync> pending_;
   std::set<BlobId> seen_blob_ids_;
