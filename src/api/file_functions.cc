@@ -119,8 +119,7 @@ int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ri
 
 int ridge_publish(ridge_file* file) {
   return call_with_object(file, [&] {
-    const Result<Attributes> attributes =
-        call_method(*file, &OpenFile::publish, CreateMode::kReplace, /*should_keep_open_file=*/false);
+    const Result<Attributes> attributes = call_method(*file, &OpenFile::publish, CreateMode::kReplace);
     return attributes ? 0 : report_failure(attributes.error());
   });
 }

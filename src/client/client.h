@@ -41,8 +41,7 @@ class Client {
                                     PutOptions options = {});
   Task<Result<Attributes>> put_file(Credentials credentials, std::string path, ByteChain data,
                                     PutOptions options = {});
-  // The same for contents of any size, in bounded memory. A file that is too large for one commit (32 GiB, or
-  // less with wide immediate parity) always becomes a new inode.
+  // The same for contents of any size, in bounded memory.
   Task<Result<Attributes>> put_file(Credentials credentials, Link link, FileSource source,
                                     PutOptions options = {});
   Task<Result<Attributes>> put_file(Credentials credentials, std::string path, FileSource source,

@@ -313,8 +313,7 @@ Task<Status> OpenFile::close() {
   co_return status;
 }
 
-Task<Result<Attributes>> OpenFile::publish(std::optional<CreateMode> create_mode,
-                                           bool should_keep_open_file) {
+Task<Result<Attributes>> OpenFile::publish(std::optional<CreateMode> create_mode) {
   Handle& handle = *handle_;
   if (!handle.destination) co_return Error{ErrorCode::kInvalidArgument, "the file already has a name"};
   RIDGE_CO_TRY(co_await sync());
@@ -327,7 +326,7 @@ Task<Result<Attributes>> OpenFile::publish(std::optional<CreateMode> create_mode
   const Link link = *handle.destination;
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await handle.context.names.link(credentials, get_inode_id(), link.directory_id,
-                                                     link.name, should_replace, should_keep_open_file));
+                                                     link.name, should_replace));
   handle.destination.reset();
   co_return reply.attributes;
 }

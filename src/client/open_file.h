@@ -107,9 +107,8 @@ class OpenFile {
 
   // Syncs a file from Client::create_unnamed_file() and gives it its name, with the options that it was
   // created with. Unless they say kExclusive, it replaces the inode that has the name.
-  // `create_mode` overrides that of its PutOptions. `should_keep_open_file` is as in LinkRequest.
-  Task<Result<Attributes>> publish(std::optional<CreateMode> create_mode = {},
-                                   bool should_keep_open_file = false);
+  // `create_mode` overrides that of its PutOptions.
+  Task<Result<Attributes>> publish(std::optional<CreateMode> create_mode = {});
 
  private:
   Task<Result<ByteChain>> read_unfenced(uint64_t offset, uint64_t size);

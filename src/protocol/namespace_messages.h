@@ -42,7 +42,8 @@ struct OpenOptions {
 struct InodeReply {
   Attributes attributes;
   std::optional<FileLayout> layout;
-  // Normalized. They are all the stored chunks if there are `layout->chunk_counts.total` of them.
+  // Normalized. They are all the stored chunks if there are `layout->chunk_counts.total` of them. There are
+  // none while `layout->is_receiving_chunks` is set.
   std::vector<Chunk> chunks;
   std::string symlink_target;
   bool is_created = false;  // CreateRequest only.
@@ -161,8 +162,6 @@ struct LinkRequest {
   std::string name;
   InodeId target_id{};
   bool should_replace = false;  // Replaces any inode but a directory.
-  bool should_keep_open_file =
-      false;  // Replacing a file that may be open is kTooLarge, for a put in several commits.
 };
 
 enum class RenameMode : uint8_t { kReplace = 0, kNoReplace };

@@ -202,10 +202,8 @@ Task<Result<InodeReply>> NamespaceClient::make_symlink(Credentials credentials, 
 }
 
 Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId inode_id,
-                                               InodeId directory_id, std::string name, bool should_replace,
-                                               bool should_keep_open_file) {
-  LinkRequest request{{std::move(credentials)}, directory_id,         std::move(name), inode_id,
-                      should_replace,           should_keep_open_file};
+                                               InodeId directory_id, std::string name, bool should_replace) {
+  LinkRequest request{{std::move(credentials)}, directory_id, std::move(name), inode_id, should_replace};
   co_return co_await mutate_name(request);
 }
 

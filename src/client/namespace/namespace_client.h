@@ -59,8 +59,7 @@ class NamespaceClient {
                                         std::string target);
   // Also names a file from CreateMode::kUnnamed.
   Task<Result<InodeReply>> link(Credentials credentials, InodeId inode_id, InodeId directory_id,
-                                std::string name, bool should_replace = false,
-                                bool should_keep_open_file = false);
+                                std::string name, bool should_replace = false);
   Task<Status> unlink(Credentials credentials, InodeId directory_id, std::string name);
   Task<Status> remove_directory(Credentials credentials, InodeId directory_id, std::string name);
   Task<Status> rename(Credentials credentials, Link source, Link destination,

@@ -70,15 +70,6 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
   if (!change.removed_link) return check_new_hard_link(*inode);
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
-  if (change.should_keep_open_file) {
-    // This adds the opens under a lease to the OpenTable.
-    services.shard.get_leases().recall_leases({inode->id, LeaseKind::kInode});
-    if (services.lifetime.may_be_open(inode->id)) {
-      return Error{ErrorCode::kTooLarge,
-                   "the contents are too large for one commit, and the file is open, so it cannot get a new "
-                   "inode; remove the file first, or open it and write in place"};
-    }
-  }
   const bool changes_parent = inode->directory && change.added_link &&
                               change.added_link->directory_id != change.removed_link->directory_id;
   return changes_parent ? check_access(context.caller, *inode, kWriteAccess) : Status{};

@@ -41,8 +41,6 @@ Task<Status> plan_link(Namespace& services, Plan& plan, const LinkRequest& reque
   plan.changes[get_shard_id(target.inode_id)].link_changes.push_back(
       {.inode_id = target.inode_id, .added_link = link});
   RIDGE_CO_TRY(co_await plan_unlinking(services, plan, link, inspection));
-  if (request.should_keep_open_file && inspection.entry.exists())
-    plan.changes[get_shard_id(inspection.entry.inode_id)].link_changes.back().should_keep_open_file = true;
   co_return {};
 }
 

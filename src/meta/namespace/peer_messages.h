@@ -39,7 +39,7 @@ struct LinkChange {
   std::optional<Link> removed_link;
   std::optional<Link> added_link;
   bool requires_ownership = false;     // `removed_link` is in a sticky directory of another user.
-  bool should_keep_open_file = false;  // As in LinkRequest.
+  bool should_keep_open_file = false;  // Unused. Stored records may have it.
 };
 
 struct ReservedName {
