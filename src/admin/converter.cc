@@ -65,7 +65,12 @@ class Converter {
       const Status status = co_await step;
       if (status.has_error_code(ErrorCode::kConflict)) continue;
       RIDGE_CO_TRY(status);
-      if (is_removal && change_count == 1) co_return true;
+      if (is_removal) rollback_.reset();
+      if (!is_removal || change_count > 1) continue;
+      // The domains of the removed mirrors are now free for colocated blobs.
+      if (policy.data_mirror_count > 1 && policy.geometry.has_parity())
+        RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
+      co_return true;
     }
     co_return make_error(
         ErrorCode::kConflict,
@@ -78,13 +83,15 @@ class Converter {
     for (MirrorChange& addition : plan.additions) {
       addition.is_dry_run = true;
       RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply, co_await admin_.change_mirrors(inode_id_, addition));
-      // The removals depend only on the number of added mirrors.
+      // The removals depend only on the number of added mirrors: parity is removed only if none is added.
       for (size_t count = reply.added_mirror_ids.size(); count > 0; --count)
         layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++}});
     }
     for (const MirrorChange& removal : plan.removals) {
       if (const Status status = check_retained_redundancy(layout, removal.mirror_id); !status)
         co_return Error{ErrorCode::kRefused, status.error().message};
+      if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
+        RIDGE_CO_TRY(check_placement_without_parity(layout, mirror, *fetcher_.get_connection().get_map()));
       remove_mirror(layout, removal.mirror_id);
     }
     co_return {};

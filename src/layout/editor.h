@@ -212,6 +212,9 @@ class LayoutEditor {
 // Removes a mirror and its parity from `layout`, without a check, and changes no chunk.
 void remove_mirror(FileLayout& layout, MirrorId mirror_id);
 
+// A data mirror without parity is not striped, so it cannot share its domain with the other mirrors.
+Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map);
+
 // Returns kConflict if a conversion cannot remove the mirror until a writer that opened the file with O_TRUNC
 // has closed it. Resync does not give new mirrors the earlier contents, so those need the old ones.
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id);

@@ -23,20 +23,6 @@ void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometr
                 {.kind = MirrorKind::kParity, .source_mirror_id = source_mirror_id, .geometry = geometry});
 }
 
-// A data mirror without parity is not striped, so it cannot share its domain with the other mirrors.
-Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
-  const uint32_t old_required_count = get_required_domain_count(layout);
-  std::erase(layout.mirrors, parity);
-  const uint32_t required_count = get_required_domain_count(layout);
-  if (required_count <= old_required_count) return {};
-  const uint32_t domain_count = count_usable_domains(map);
-  if (required_count <= domain_count) return {};
-  return make_error(ErrorCode::kRefused,
-                    "without parity mirror {} the layout cannot be placed: it needs {} failure domains, and "
-                    "the cluster has {}; delete its data mirror {} instead",
-                    parity.id, required_count, domain_count, parity.source_mirror_id);
-}
-
 // Refuses the removal of a mirror that holds or protects the contents from before an open with O_TRUNC, if
 // fewer than `min_copy_count` data mirrors would hold them.
 Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, size_t min_copy_count) {
@@ -56,6 +42,19 @@ Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, s
 }
 
 }  // namespace
+
+Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
+  const uint32_t old_required_count = get_required_domain_count(layout);
+  std::erase(layout.mirrors, parity);
+  const uint32_t required_count = get_required_domain_count(layout);
+  if (required_count <= old_required_count) return {};
+  const uint32_t domain_count = count_usable_domains(map);
+  if (required_count <= domain_count) return {};
+  return make_error(ErrorCode::kRefused,
+                    "without parity mirror {} the layout cannot be placed: it needs {} failure domains, and "
+                    "the cluster has {}; delete its data mirror {} instead",
+                    parity.id, required_count, domain_count, parity.source_mirror_id);
+}
 
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id) {
   if (find_mirror(layout, mirror_id) == nullptr) return {};

@@ -137,12 +137,21 @@ std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
                                 [&](const TargetInfo* target) { return !uses_domain(target->domain_id); });
   // The layers of a chunk may use every domain. Two stripes of the same bytes must still avoid each other, or
   // two losses can break both.
-  std::ranges::stable_partition(candidates, [&](const TargetInfo* target) {
-    return std::ranges::none_of(units_, [&](const PlacedUnit& unit) {
-      return unit.domain_id == target->domain_id && !slots.empty() &&
-             unit.slot.generation == slots.front().generation;
-    });
-  });
+  // If they cannot, they overlap the oldest mirrors, which are those that a conversion removes.
+  const auto get_newest_mirror_id = [&](const TargetInfo* target) {
+    MirrorId mirror_id{};
+    for (const PlacedUnit& unit : units_) {
+      if (unit.domain_id == target->domain_id && !slots.empty() &&
+          unit.slot.generation == slots.front().generation)
+        mirror_id = std::max(mirror_id, unit.slot.mirror_id);
+    }
+    return mirror_id;
+  };
+  std::ranges::stable_sort(candidates, {}, get_newest_mirror_id);
+  for (size_t count = slots.size(); count > 0 && count < candidates.size(); ++count) {
+    if (get_newest_mirror_id(candidates[count - 1]) == get_newest_mirror_id(candidates[count])) continue;
+    if (auto targets = Matcher(*this, slots, std::span(candidates).first(count)).match_all()) return targets;
+  }
   return Matcher(*this, slots, candidates).match_all();
 }
 

@@ -20,6 +20,26 @@ class Conversion : public FileCluster {
     while ((co_await describe_layout(file)).mirrors.size() == 2) co_await sleep_for(1ms);
   }
 
+  // Runs the steps of a conversion to kTwoMirrorsWithParity on six servers, and returns the number of files
+  // whose fault tolerance has fallen.
+  Task<int> count_weakened_files(Policy policy) {
+    co_await start_cluster({.storage_count = 6});
+    const std::vector<TestFile> files = co_await put_files(100, 400'000, policy);
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    co_await set_paused(true);
+    int file_count = 0;
+    for (const TestFile& converted_file : files) {
+      const uint32_t old_tolerance = (co_await describe_layout(converted_file)).fault_tolerance;
+      EXPECT_OK(co_await admin->change_mirrors(converted_file.id, {.count = 2, .geometry = {2, 1}}));
+      for (uint32_t mirror_id = 1; mirror_id <= policy.data_mirror_count; ++mirror_id) {
+        EXPECT_OK(co_await admin->resync_mirrors(converted_file.id));
+        EXPECT_OK(co_await delete_mirror(converted_file, mirror_id));
+      }
+      file_count += (co_await describe_layout(converted_file)).fault_tolerance < std::min(old_tolerance, 3U);
+    }
+    co_return file_count;
+  }
+
   TestFile file;
 };
 
@@ -91,6 +111,22 @@ SIMULATION_TEST_F(Conversion, RemovalOfMirrorZeroIsRefused) {
                  ErrorCode::kRefused);
   }
   EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
+}
+
+SIMULATION_TEST_F(Conversion, KeepsTheNewMirrorsApartIfTheOldOneUsesEveryDomain) {
+  EXPECT_EQ(co_await count_weakened_files({.geometry = {4, 2}}), 0);
+}
+
+SIMULATION_TEST_F(Conversion, KeepsTheNewMirrorsApartBesideTwoOldOnes) {
+  EXPECT_EQ(co_await count_weakened_files({.data_mirror_count = 2, .geometry = {2, 2}}), 0);
+}
+
+SIMULATION_TEST_F(Conversion, DryRunRefusesAParityRemovalThatCannotBePlaced) {
+  co_await start_cluster({.storage_count = 3});
+  file = co_await put_protected_file("file", 100'000, kTwoMirrorsWithParity);
+  for (const bool is_dry_run : {true, false})
+    EXPECT_ERROR(co_await admin->convert_mirrors(file.id, kThreeMirrors, {.is_dry_run = is_dry_run}),
+                 ErrorCode::kRefused);
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# A dry run accepted a conversion whose parity removal is refused
+
+Found by a model that did not write the code.
+
+**Symptom.** On three servers, `mirror convert -N 3 --dry-run` of a file with `-N 2 --ec 2+1` exited with 0, and the command itself with 3.
+
+**Cause.** The dry run did not check that a data mirror can be placed without its parity.
+
+**Fix.** It applies the shard's `check_placement_without_parity()` to each planned removal.
+
+**Test.** `Conversion.DryRunRefusesAParityRemovalThatCannotBePlaced`.
+
+**Cost.** None.
