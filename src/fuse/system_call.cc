@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -91,6 +92,15 @@ AccessMask get_open_access(uint64_t flags) {
   if ((flags & O_PATH) != 0) return kReadAccess | kWriteAccess;
   if ((flags & O_ACCMODE) == O_RDONLY) return kReadAccess;
   return (flags & O_ACCMODE) == O_WRONLY ? kWriteAccess : kReadAccess | kWriteAccess;
+}
+
+// The last field of proc_pid_stat(5) is set before an exiting thread closes its descriptors.
+bool has_exit_signal(pid_t thread_id, int signal_number) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
+  std::string last_field;
+  for (std::string field; file >> field;) last_field = field;
+  const auto status = static_cast<int>(std::strtol(last_field.c_str(), nullptr, 10));
+  return WIFSIGNALED(status) && WTERMSIG(status) == signal_number;
 }
 
 }  // namespace
@@ -243,6 +253,7 @@ bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
 Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads) {
   if (thread_id == 0) co_return CloseCall::kUnknown;
   if (co_await is_holding_exec_lock(thread_id, threads)) co_return CloseCall::kImplicit;
+  if (is_exiting(thread_id) && has_exit_signal(thread_id, SIGBUS)) co_return CloseCall::kExplicit;
   // A thread that was killed during its close may be gone.
   if (is_exiting(thread_id) || ::getpgid(thread_id) < 0) co_return CloseCall::kImplicit;
   const int64_t number = (co_await read_system_call(thread_id)).number;

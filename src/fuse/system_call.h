@@ -68,7 +68,7 @@ bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id);
 bool is_same_process(pid_t thread_id, pid_t other_thread_id);
 
 enum class CloseCall : uint8_t {
-  kExplicit,  // close(2).
+  kExplicit,  // close(2), or an exit by SIGBUS, which is how a page fault reports an error.
   kImplicit,  // The thread exits, or its call drops the result, as dup2(2) and execve(2) do.
   kUnknown,   // The mount may not inspect the thread.
 };

@@ -112,3 +112,12 @@ def test_database_of_a_killed_writer_opens(shared_cluster, store_directory, path
     output = run_script(QUERY_SCRIPT, path).stdout
     truncate_lost_files()
     check_outcome(output, "[(1,)]\n")
+
+
+def test_exit_by_sigbus_reports_the_failed_saves(path):
+    path.write_bytes(b"o" * 8192)
+    report = """log_descriptor = os.open(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
+    exceed_quota(log_descriptor)
+    fcntl.lockf(descriptor, fcntl.LOCK_UN)"""
+    assert run_script(STORE_SCRIPT.format(report=report), path).returncode == -signal.SIGBUS
+    assert path.with_suffix(".log").read_bytes() == b""
