@@ -43,9 +43,10 @@ Task<> unlock_in_background(LockTable& locks, InodeId inode_id, FileLock lock) {
 }
 
 // Returns the file's failed save instead of the error `status`, if there is one and the caller is waiting.
-Status report_save_failure(const Request& request, OpenFile& file, Status status) {
-  if (!status && !request.is_abandoned()) RIDGE_TRY(file.report_failure());
-  return status;
+Task<Status> report_save_failure(const Request& request, OpenFile& file, Status status) {
+  if (!status) co_await request.get_context().page_cache.wait_for_discarded_pages(file.get_inode_id());
+  if (!status && !request.is_abandoned()) RIDGE_CO_TRY(file.report_failure());
+  co_return status;
 }
 
 Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
@@ -59,7 +60,7 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
     co_return {};
   // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
   request.mark_as_lock_change(/*is_lock_wait=*/false);
-  co_return report_save_failure(request, file, co_await finish_guarded_changes(context, file));
+  co_return co_await report_save_failure(request, file, co_await finish_guarded_changes(context, file));
 }
 
 std::vector<pid_t> list_fenced_processes(const Request& request, const FileHandle& handle,
@@ -93,7 +94,7 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
       context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
     co_await context.page_cache.write_back_pages(handle->leased_inode_id);
   if (lock.mode == LockMode::kUnlocked) {
-    co_return report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
+    co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   }
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
   const std::vector<pid_t> process_ids = list_fenced_processes(request, *handle, lock);
