@@ -14,4 +14,4 @@ The shard's answer renews the session, and is used for a second.
 
 **Cost.** About one request a second for each shard with a lock. A lock holder's reads of other files wait while the lock's shard is down.
 
-**Limit.** A mapping of a file other than the locked one is not fenced: the kernel shares its pages between all processes.
+**Limit.** A cached page of a file other than the locked one is not fenced: the kernel shares it between all processes, without a request.

@@ -6,12 +6,16 @@ Found by a model that did not write the code.
 
 **Cause.** The fences were only in the old mount's memory, and the script's paths led to the new mount.
 
-**Fix.** Each lock has an empty file in `/dev/shm`, whose name has the mount point's hash and the inode. A new mount fences the processes that have such an
-inode open on a detached mount. Fencing every process with any descriptor of the old mount needs no record, but would stop jobs that never had a lock.
+**Fix.** Each lock has an empty file in `/dev/shm`, whose name has the mount point's hash, the inode and the device. A new mount fences the processes that have such a
+file open. Fencing every process with any descriptor of the old mount needs no record, but would stop jobs that never had a lock.
 
 **Open.** A mount in a container has a new `/dev/shm` and sees no outside descriptors. It could only fence all callers for ever, because it never
 learns of their close (`test_restart_fences_a_holder_outside_the_pid_namespace`).
 
-**Test.** `test_holder_is_fenced_after_restarts_of_its_mount`.
+An orphan without the descriptor is missed too, and so is a store into a cached page that is written back after the close of the old descriptor.
+
+Another such model found that the first fix missed a lock taken through a bind mount, because it looked for detached mounts, and a process with over 4,096 descriptors.
+
+**Test.** `test_restart_fences_a_holder_on_a_bind_mount` and `test_holder_is_fenced_after_restarts_of_its_mount`.
 
 **Cost.** Two system calls for each lock. While such a process exists, the mount searches /proc every 10 s.

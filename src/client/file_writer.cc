@@ -128,6 +128,11 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
                        {offset, offset + data.size()});
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
+  // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.
+  if (source == WriteSource::kMapping && !caller.credentials.lock_fences.empty()) {
+    change.fenced_generation =
+        std::min(change.fenced_generation, std::max(initial_generation_, written_generation_));
+  }
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
   for (const SessionFence& fence : caller.credentials.lock_fences)
     context_.fenced_write_sequences[{initial_inode_id_, fence}] = ++context_.fenced_write_count;

@@ -196,6 +196,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
   uint64_t flushed_sequence_ = 0;  // a flush() waits for.
 
+  const Generation initial_generation_ = attributes_.data_generation;
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.

@@ -110,9 +110,7 @@ Attributes OpenFile::get_cached_attributes() const {
 Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   RIDGE_CO_ASSIGN(ByteChain data, co_await read_unfenced(offset, size));
   // After the loss of a lock, `data` can be newer than what the holder has read before.
-  if (const SessionFence fence = handle_->context.names.get_lock_fence(get_inode_id());
-      fence.incarnation != 0)
-    RIDGE_CO_TRY(co_await handle_->context.caller.check_fences({fence}));
+  RIDGE_CO_TRY(co_await check_own_lock());
   co_return data;
 }
 
@@ -201,6 +199,12 @@ std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionF
     if (std::ranges::count(handle_fences, fence) == 0) handle_fences.push_back(fence);
   }
   return scope;
+}
+
+Task<Status> OpenFile::check_own_lock() {
+  const SessionFence fence = handle_->context.names.get_lock_fence(get_inode_id());
+  if (fence.incarnation == 0) co_return {};
+  co_return co_await handle_->context.caller.check_fences({fence});
 }
 
 Task<> OpenFile::save_fenced_files() {

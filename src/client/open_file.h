@@ -59,6 +59,8 @@ class OpenFile {
   // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
   // that a concurrent change by another process removes no fence.
   std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
+  // Returns kIo if this client has lost a lock on the file.
+  Task<Status> check_own_lock();
   // Saves the other files that were written with the fence of this file's locks. It reports no failure.
   Task<> save_fenced_files();
   // Returns kIo if one of the locks is lost. It skips the file's own fence, which reads and saves check.

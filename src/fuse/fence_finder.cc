@@ -126,7 +126,10 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
     const OpenFiles& files = get_open_files(process_id, is_caller ? thread_id : process_id);
     if (files.has_lost_lock) return {kLostFence};
     // A user's mount can never read the descriptors of init.
-    if (is_change && (files.is_incomplete || (files.is_denied && is_caller))) return all_fences;
+    if (is_change && (files.is_incomplete || (files.is_denied && is_caller))) {
+      if (files.is_incomplete && !lost_locks_.empty()) all_fences.push_back(kLostFence);
+      return all_fences;
+    }
     for (const InodeId inode_id : files.inode_ids) locks_.collect_file_fences(inode_id, fences);
   }
   return {fences.begin(), fences.end()};

@@ -12,10 +12,24 @@ namespace {
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
 // The messages of a larger file cost little beside its bytes.
 constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
+// Below the session timeout, which a check of the fences restarts.
+constexpr Duration kFenceValidityPeriod = 20s;
 constexpr Duration kInodeLockTimeout = 10s;
 
 std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
   return request.get_context().files.get(handle_id);
+}
+
+// The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
+Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range) {
+  MountContext& context = request.get_context();
+  const auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
+  while (true) {
+    const TimePoint deadline = get_time() + kFenceValidityPeriod;
+    if (!fences.empty()) RIDGE_CO_TRY(co_await file.check_lock_fences(fences));
+    Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
+    if (!data || fences.empty() || get_time() < deadline) co_return data;
+  }
 }
 
 Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t size) {
@@ -31,8 +45,7 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
     request.mark_as_direct_read();
   }
   auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
-                                   : request.get_context().page_cache.read_pages(
-                                         handle->file, {offset, offset + size}, request.get_thread_id());
+                                   : read_fenced_pages(request, handle->file, {offset, offset + size});
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   MountContext& context = request.get_context();
   if (info.lock_owner != 0 && context.fence_finder.has_fences()) {

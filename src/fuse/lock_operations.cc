@@ -11,11 +11,21 @@ namespace {
 // close(2) and munmap(2) return before the kernel tells the mount to release the locks of an open file
 // description. The RELEASE usually arrives within this time.
 constexpr Duration kReleaseDelay = 50ms;
+constexpr Duration kLockCheckTimeout = 2s;
 
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
   for (const auto changes = context.abandoned_changes; const auto& finished : changes)
     co_await finished->wait();
+  // The stores that were made under a lost lock must be written back before its fence ends.
+  if (!context.page_cache.get_mapped_inode_ids().empty()) {
+    const std::optional<Status> status = co_await with_timeout(kLockCheckTimeout, file.check_own_lock());
+    if (!status || status->has_error_code(ErrorCode::kIo)) {
+      for (const auto inode_ids = context.page_cache.get_mapped_inode_ids();
+           const InodeId inode_id : inode_ids)
+        co_await context.page_cache.write_back_pages(inode_id);
+    }
+  }
   co_await file.save_fenced_files();
   co_return co_await file.sync_without_report();
 }

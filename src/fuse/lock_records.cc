@@ -5,8 +5,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "fuse/system_call.h"
 #include "runtime/runtime.h"
 
@@ -19,15 +17,6 @@ template <typename Value>
 bool has_inode(const std::set<std::pair<InodeId, Value>>& entries, InodeId inode_id) {
   const auto entry = entries.lower_bound({inode_id, {}});
   return entry != entries.end() && entry->first == inode_id;
-}
-
-// The format is that of proc_pid_mountinfo(5).
-bool has_mount(const std::filesystem::path& process_path, uint64_t mount_id) {
-  std::ifstream file(process_path / "mountinfo");
-  for (std::string line; std::getline(file, line);) {
-    if (std::strtoull(line.c_str(), nullptr, 10) == mount_id) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -44,11 +33,15 @@ LockRecords::LockRecords(const std::string& mount_point)
   }
 }
 
+std::string LockRecords::get_record_prefix(MountedFile file) const {
+  return fmt::format("{}{}-{}-", path_prefix_, to_integer(file.first), file.second);
+}
+
 std::string LockRecords::create_record(InodeId inode_id) {
   // Another user must not be able to take the name first.
   uint64_t suffix = 0;
   get_runtime().fill_secure_random({reinterpret_cast<char*>(&suffix), sizeof(suffix)});
-  std::string path = fmt::format("{}{}-{:x}", path_prefix_, to_integer(inode_id), suffix);
+  std::string path = fmt::format("{}{:x}", get_record_prefix({inode_id, device_id_}), suffix);
   if (::mknod(path.c_str(), S_IFREG | S_IRUSR, 0) != 0 && !std::exchange(has_warned_, true)) {
     spdlog::warn("cannot create {}: {}; a restart of this mount will not fence its lock holders", path,
                  std::generic_category().message(errno));
@@ -64,8 +57,11 @@ std::set<MountedFile> LockRecords::find_lost_locks() const {
   for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
     for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
       const DescriptorInfo info = read_descriptor_info(info_path.string());
-      if (has_inode(records, info.inode_id) && !has_mount(process_path, info.mount_id))
-        files.emplace(info.inode_id, read_device_id(process_path / "fd" / info_path.filename()));
+      if (!has_inode(records, info.inode_id)) continue;
+      const MountedFile file{info.inode_id, read_device_id(process_path / "fd" / info_path.filename())};
+      const std::string prefix = get_record_prefix(file);
+      const auto record = records.lower_bound({info.inode_id, prefix});
+      if (record != records.end() && record->second.starts_with(prefix)) files.insert(file);
     }
   }
   for (const auto& [inode_id, path] : records) {

@@ -19,15 +19,19 @@ class LockRecords {
  public:
   explicit LockRecords(const std::string& mount_point);
 
+  void set_device_id(dev_t device_id) { device_id_ = device_id; }
   // Returns the record's path. The caller removes it when the lock is released.
   std::string create_record(InodeId inode_id);
-  // Returns the files that were locked on an earlier mount, and that a process still has open on a detached
-  // mount. It removes the other records of earlier mounts. It blocks.
+  // Returns the files that were locked on an earlier mount, and that a process still has open there. It
+  // removes the other records of earlier mounts. It blocks.
   std::set<MountedFile> find_lost_locks() const;
   bool has_earlier_records() const { return !earlier_records_.empty(); }
 
  private:
+  std::string get_record_prefix(MountedFile file) const;
+
   std::string path_prefix_;
+  dev_t device_id_ = 0;
   std::set<std::pair<InodeId, std::string>> earlier_records_;
   bool has_warned_ = false;
 };

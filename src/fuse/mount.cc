@@ -12,6 +12,7 @@
 #include "fuse/operations.h"
 #include "fuse/private_mount.h"
 #include "fuse/session.h"
+#include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -100,6 +101,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
   RIDGE_CO_TRY(session.mount(options, make_operations(), context));
+  context.lock_records.set_device_id(read_device_id(options.mount_point));
   tasks.spawn(hold_private_mount(context, options.mount_point));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();

@@ -82,19 +82,22 @@ def check_holders_are_fenced(cluster, mount_point, cases, has_second_mapping=Fal
                 (directory / name / file_name).write_bytes(b"init")
             holders[name] = stack.enter_context(start_python(HOLDER_SCRIPT, mount_point / name, *arguments))
             assert holders[name].stdout.readline() == "ready\n"
+        mappings = []
         for name in cases if has_second_mapping else ():
             descriptor = stack.enter_context(open_descriptor(mount_point / name / "data", os.O_RDWR))
-            assert stack.enter_context(mmap.mmap(descriptor, 4))[:] == b"init"
+            mappings.append(stack.enter_context(mmap.mmap(descriptor, 4)))
         with pause_processes(mount_process.pid):
             for name, arguments in cases.items():
                 with open_descriptor(directory / name / "lock", os.O_RDWR) as descriptor:
                     take_lock(descriptor, arguments[0])
                     os.write(descriptor, b"next")
                     (directory / name / "data").write_bytes(b"next")
+        # The holders then store into cached pages, without a request.
+        assert all(mapping[:] == b"next" for mapping in mappings)
         outputs = {name: holder.communicate("\n")[0] for name, holder in holders.items()}
         with contextlib.suppress(OSError):  # The second mapping shares the failed save.
             stack.close()
-    assert outputs == dict.fromkeys(cases, "EIO\n")
+    assert outputs == {name: "" if name == "exit" else "EIO\n" for name in cases}
     assert all((directory / name / "data").read_bytes() == b"next" for name in cases)
 
 
@@ -105,6 +108,7 @@ def test_every_holder_of_a_lost_lock_is_fenced(start_cluster, mount_point):
     shared_lock = "descriptor = open_lock_file(); fcntl.lockf(descriptor, fcntl.LOCK_SH)"
     cases["read"] = ("posix", shared_lock, "os.read(descriptor, 4)")
     cases["read-of-another-file"] = ("posix", shared_lock, "open('data').read()")
+    cases["sendfile"] = ("posix", shared_lock, "os.sendfile(1, os.open('data', os.O_RDONLY), 0, 4)")
     check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases)
 
 
@@ -113,7 +117,10 @@ def test_second_mapping_removes_no_fence(start_cluster, mount_point):
     cases = {"own": ("flock", f"{LOCK}; {MAP}", STORE),
              "thread-opens": ("flock", f"{LOCK}; continue_in_child(); {MAP_IN_THREAD}", STORE),
              "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", STORE),
-             "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", STORE)}
+             "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", STORE),
+             "exit": ("flock", f"{LOCK}; {MAP}", "mapping[:] = b'late'; os._exit(0)"),
+             "close": ("posix", f"{LOCK}; {MAP}",
+                       "mapping[:] = b'late'; os.closerange(descriptor, descriptor + 1); mapping.flush()")}
     check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases, has_second_mapping=True)
 
 
@@ -172,10 +179,10 @@ def test_daemon_is_fenced_if_its_parent_exits_during_the_pause(start_cluster, mo
     assert (output, (directory / "data").read_bytes()) == ("EIO\n", b"next")
 
 
-# Argument: the mount point.
+# Arguments: the mount point, and optionally another directory for the lock file.
 RESTART_SCRIPT = SCRIPT_PREFIX + """
 import subprocess
-descriptor = os.open(sys.argv[1] + "/lock", os.O_RDWR | os.O_CREAT)
+descriptor = os.open(sys.argv[-1] + "/lock", os.O_RDWR | os.O_CREAT)
 take_lock(descriptor, "flock")
 print("ready")
 input()
@@ -203,6 +210,23 @@ def test_holder_is_fenced_after_restarts_of_its_mount(start_cluster, mount_point
             (mount_point / "other-process").mkdir()
             assert holder.communicate("\n")[0] == "1\n"
     assert sorted(os.listdir(mount_point)) == ["lock", "other-process", "recovered"]
+
+
+@requires_root
+def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp_path):
+    cluster, bind_path = start_cluster(storage_count=1), tmp_path / "bind"
+    mount_process = mount_in_foreground(cluster, mount_point)
+    bind_path.mkdir()
+    run_program("mount", "--bind", mount_point, bind_path)
+    try:
+        with start_python(RESTART_SCRIPT, mount_point, bind_path) as holder:
+            assert holder.stdout.readline() == "ready\n"
+            mount_process.terminate()
+            mount_process.wait()
+            mount_in_foreground(cluster, mount_point)
+            assert holder.communicate("\n")[0] == "1\n"
+    finally:
+        run_program("umount", "--lazy", "--no-canonicalize", bind_path)
 
 
 @mark_known_issue("a restarted mount cannot see the descriptors of a process outside its PID namespace")

@@ -73,11 +73,12 @@ for _ in range(0 if sys.argv[3] == "sibling" else 2):
         os._exit(0)
     while os.getppid() == parent_id:
         time.sleep(0.01)
+if sys.argv[3] == "mapping":
+    mapping[:] = b"late"  # After the loss of the lock, this page fault would give SIGBUS.
 print("ready")
 input()
 try:
     if sys.argv[3] == "mapping":
-        mapping[:] = b"late"
         mapping.flush()
     else:
         with open(sys.argv[1], "w") as file:
