@@ -29,5 +29,5 @@ Giving all fences to every change needs no /proc at all. It was rejected again: 
 **Test.** That test, `test_daemon_that_lost_an_inherited_lock_is_fenced` and `test_every_daemon_of_a_threaded_parent_is_fenced`.
 All 4,000 daemons of 20 runs of the last were fenced, with five runs and four busy loops at a time on two CPUs.
 
-**Cost.** A process that only has the locked file open is fenced too. While another process has a lock, the mount reads the descriptors of each caller and its ancestors once a second.
+**Cost.** A process that has inherited or duplicated any descriptor of the locked file is fenced too. While another process has a lock, the mount reads the descriptors of each caller and its ancestors once a second.
 On a shared host, a one-byte write and read took 41 to 51 µs without such a lock, and 34 to 63 µs with one (three runs each).

@@ -6,7 +6,7 @@ Found by a model that did not write the code.
 
 **Cause.** Only changes were fenced. [Journal 161](161-lock-fencing.md) assumed that a reader checks the result of its unlock.
 
-**Fix.** After each read, also of pages, the client checks the session of its lock on that file. A `read` call also checks the locks of its process on other files.
+**Fix.** Each read checks the sessions of its process's locks. A page read also checks that of the mount's lock on the file.
 The shard's answer renews the session, and is used for a second.
 
 **Test.** The two read cases of `test_every_holder_of_a_lost_lock_is_fenced`. `test_unlinked_file_outlasts_the_session` and

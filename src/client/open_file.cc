@@ -108,13 +108,6 @@ Attributes OpenFile::get_cached_attributes() const {
 }
 
 Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
-  RIDGE_CO_ASSIGN(ByteChain data, co_await read_unfenced(offset, size));
-  // After the loss of a lock, `data` can be newer than what the holder has read before.
-  RIDGE_CO_TRY(co_await check_own_lock());
-  co_return data;
-}
-
-Task<Result<ByteChain>> OpenFile::read_unfenced(uint64_t offset, uint64_t size) {
   Handle& handle = *handle_;
   RIDGE_CO_TRY(handle.require_access(kReadAccess));
   if (size > kMaxReadSize) {
@@ -222,7 +215,6 @@ Task<> OpenFile::save_fenced_files() {
 }
 
 Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
-  std::erase(fences, handle_->context.names.get_lock_fence(get_inode_id()));
   return handle_->context.caller.check_fences(std::move(fences));
 }
 

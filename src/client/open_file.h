@@ -63,7 +63,7 @@ class OpenFile {
   Task<Status> check_own_lock();
   // Saves the other files that were written with the fence of this file's locks. It reports no failure.
   Task<> save_fenced_files();
-  // Returns kIo if one of the locks is lost. It skips the file's own fence, which reads and saves check.
+  // Returns kIo if one of the locks is lost.
   Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
@@ -113,8 +113,6 @@ class OpenFile {
   Task<Result<Attributes>> publish(std::optional<CreateMode> create_mode = {});
 
  private:
-  Task<Result<ByteChain>> read_unfenced(uint64_t offset, uint64_t size);
-
   std::unique_ptr<Handle> handle_;
 };
 

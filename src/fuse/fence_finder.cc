@@ -16,25 +16,37 @@ constexpr Duration kCacheTime = 1s;
 constexpr size_t kMaxDescriptorCount = 4096;
 constexpr Duration kPollInterval = 100ms;
 constexpr int kMaxPollCount = 10;
+// All reads together may block it for this burst, and then for a tenth of the time.
+constexpr Duration kMaxBurstTime = 1500ms;
+constexpr int kBudgetDivisor = 10;
 constexpr Duration kTimeoutCacheTime = 10s;
 constexpr Duration kLostLockSearchInterval = 10s;
 // No session has this incarnation.
 constexpr SessionFence kLostFence{get_shard_id(kRootInode), 1};
 
+}  // namespace
+
 // A read of /proc can wait for a call of that process, which waits for the event loop. Returns nullopt then.
 template <typename Value>
-std::optional<Value> run_proc_read(ThreadPool& threads, std::function<Value()> function) {
+std::optional<Value> FenceFinder::run_proc_read(std::function<Value()> function) {
+  const auto start_time = std::chrono::steady_clock::now();
   std::packaged_task<Value()> read(std::move(function));
   std::future<Value> result = read.get_future();
-  threads.run_detached(std::move(read));
+  threads_.run_detached(std::move(read));
+  std::optional<Value> value;
   // Unlike one timeout, the polls outlast a pause of the mount.
-  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    if (result.wait_for(kPollInterval) == std::future_status::ready) return result.get();
+  for (int poll_count = 0; !value && poll_count < kMaxPollCount; ++poll_count) {
+    if (result.wait_for(kPollInterval) == std::future_status::ready) value = result.get();
   }
-  return std::nullopt;
+  const auto blocked_time =
+      std::min<Duration>(std::chrono::steady_clock::now() - start_time, kMaxPollCount * kPollInterval);
+  budget_refill_time_ = std::max(budget_refill_time_, get_time()) + kBudgetDivisor * blocked_time;
+  return value;
 }
 
-}  // namespace
+bool FenceFinder::has_read_budget() const {
+  return budget_refill_time_ < get_time() + kBudgetDivisor * kMaxBurstTime;
+}
 
 Task<> FenceFinder::load_lost_locks(LockRecords records) {
   if (!records.has_earlier_records()) co_return;
@@ -75,7 +87,7 @@ FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
        !error && entry != end; entry.increment(error)) {
     if (++descriptor_count > kMaxDescriptorCount) return {.is_incomplete = true};
     const InodeId inode_id = read_descriptor_info(entry->path().string()).inode_id;
-    if (get_shard_id(inode_id) != kRootShard) files.inode_ids.push_back(inode_id);
+    if (get_shard_id(inode_id) != kRootShard) ++files.descriptor_counts[inode_id];
     if (const auto lock = lost_locks.lower_bound({inode_id, 0});
         lock != lost_locks.end() && lock->first == inode_id) {
       const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, entry->path().filename().string());
@@ -87,11 +99,11 @@ FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
 }
 
 const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_t thread_id) {
-  if (const OpenFiles* cached = open_files_.find(process_id);
-      cached != nullptr && get_time() < cached->expiry_time)
-    return *cached;
-  const auto result =
-      run_proc_read<OpenFiles>(threads_, std::bind_front(read_open_files, thread_id, lost_locks_));
+  static const OpenFiles unknown_files{.is_incomplete = true};
+  const OpenFiles* cached = open_files_.find(process_id);
+  if (cached != nullptr && get_time() < cached->expiry_time) return *cached;
+  if (!has_read_budget()) return cached != nullptr ? *cached : unknown_files;
+  const auto result = run_proc_read<OpenFiles>(std::bind_front(read_open_files, thread_id, lost_locks_));
   OpenFiles files = result.value_or(OpenFiles{.is_incomplete = true});
   files.expiry_time = get_time() + (result ? kCacheTime : kTimeoutCacheTime);
   // This mount does not see the close of a descriptor of an ended mount.
@@ -130,7 +142,13 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
       if (files.is_incomplete && !lost_locks_.empty()) all_fences.push_back(kLostFence);
       return all_fences;
     }
-    for (const InodeId inode_id : files.inode_ids) locks_.collect_file_fences(inode_id, fences);
+    for (const auto& [inode_id, descriptor_count] : files.descriptor_counts) {
+      absl::btree_set<SessionFence> file_fences;
+      locks_.collect_file_fences(inode_id, file_fences);
+      if (!std::ranges::includes(fences, file_fences) &&
+          descriptor_count > count_own_handles_(inode_id, process_id))
+        fences.merge(file_fences);
+    }
   }
   return {fences.begin(), fences.end()};
 }
@@ -139,8 +157,9 @@ bool FenceFinder::may_have_mapping(pid_t process_id, InodeId inode_id) {
   if (const auto* cached = mappings_.find({process_id, inode_id});
       cached != nullptr && get_time() < cached->expiry_time)
     return cached->may_exist;
+  if (!has_read_budget()) return false;
   const std::optional<bool> result = run_proc_read<bool>(
-      threads_, [process_id, inode_id] { return has_writable_shared_mapping(process_id, inode_id); });
+      [process_id, inode_id] { return has_writable_shared_mapping(process_id, inode_id); });
   mappings_.insert({process_id, inode_id},
                    {result.value_or(true), get_time() + (result ? kCacheTime : kTimeoutCacheTime)});
   return result.value_or(true);

@@ -9,10 +9,15 @@ namespace ridge {
 // Decides on which locks of this mount a thread's request may depend.
 //
 // FUSE reports neither fork(2) nor the passing of a descriptor, so holders are not tracked. A process counts
-// as a holder if it made the lock call or has the locked file open at its own request. So do its descendants.
+// as a holder if it made the lock call or may have the locked descriptor at its own request. So do its
+// descendants.
 class FenceFinder {
  public:
-  FenceFinder(const LockTable& locks, ThreadPool& threads) : locks_(locks), threads_(threads) {}
+  // Returns the number of handles of the file that the process has opened, and that have no lock.
+  using HandleCounter = std::function<size_t(InodeId, pid_t)>;
+
+  FenceFinder(const LockTable& locks, ThreadPool& threads, HandleCounter count_own_handles)
+      : locks_(locks), threads_(threads), count_own_handles_(std::move(count_own_handles)) {}
 
   // Also fences the processes that have a file open on an ended mount on which that file was locked.
   Task<> load_lost_locks(LockRecords records);
@@ -36,7 +41,7 @@ class FenceFinder {
     TimePoint expiry_time;
   };
   struct OpenFiles {
-    std::vector<InodeId> inode_ids;
+    absl::btree_map<InodeId, size_t> descriptor_counts;
     bool has_lost_lock = false;  // One of the files is in `lost_locks_`.
     bool is_denied = false;
     bool is_incomplete = false;
@@ -47,6 +52,9 @@ class FenceFinder {
     TimePoint expiry_time;
   };
 
+  template <typename Value>
+  std::optional<Value> run_proc_read(std::function<Value()> function);
+  bool has_read_budget() const;
   bool may_have_mapping(pid_t process_id, InodeId inode_id);
   Lineage get_lineage(pid_t thread_id);
   const OpenFiles& get_open_files(pid_t process_id, pid_t thread_id);
@@ -55,6 +63,8 @@ class FenceFinder {
 
   const LockTable& locks_;
   ThreadPool& threads_;
+  HandleCounter count_own_handles_;
+  TimePoint budget_refill_time_ = TimePoint::min();
   BoundedCache<pid_t, Lineage> lineages_;
   BoundedCache<pid_t, OpenFiles> open_files_;
   BoundedCache<std::pair<pid_t, InodeId>, Mapping> mappings_;

@@ -23,7 +23,11 @@ std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_i
 // The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
 Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range) {
   MountContext& context = request.get_context();
-  const auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
+  auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
+  // The holder's mapping of a locked file shows the pages that any process reads.
+  if (const SessionFence fence = request.get_namespace().get_lock_fence(file.get_inode_id());
+      fence.incarnation != 0)
+    fences.push_back(fence);
   while (true) {
     const TimePoint deadline = get_time() + kFenceValidityPeriod;
     if (!fences.empty()) RIDGE_CO_TRY(co_await file.check_lock_fences(fences));
@@ -72,7 +76,11 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
 Task<Status> prepare_change(Request& request, OpenFile& file) {
   const std::vector<SessionFence> fences =
       request.get_context().fence_finder.list_fences(request.get_thread_id(), /*is_change=*/true);
-  if (!fences.empty()) RIDGE_CO_TRY(co_await request.run_until_abandoned(file.check_lock_fences(fences)));
+  // The save checks the file's own fence.
+  std::vector<SessionFence> other_fences = fences;
+  std::erase(other_fences, request.get_namespace().get_lock_fence(file.get_inode_id()));
+  if (!other_fences.empty())
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(file.check_lock_fences(other_fences)));
   request.attach_lock_fences(file, fences);
   co_return co_await clear_set_id_bits(request, file);
 }

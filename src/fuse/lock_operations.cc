@@ -94,6 +94,17 @@ Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thr
     co_await context.client.get_namespace().announce_close(inode_id, /*is_finished=*/true);
 }
 
+// The first writes of a process that has received a locked descriptor can lack the lock's fence.
+Task<> save_writes_of_receiver(const Request& request, const FileHandle& handle) {
+  MountContext& context = request.get_context();
+  if (request.get_thread_id() == handle.opening_thread_id ||
+      context.locks.list_fences(read_lineage(request.get_thread_id()))
+          .contains(request.get_namespace().get_lock_fence(handle.file.get_inode_id())))
+    co_return;
+  for (const auto handles = context.unflushed_handles; const auto& [owner_id, references] : handles)
+    co_await save_unflushed_handles(context, owner_id);
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -103,6 +114,9 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   if (lock.mode != LockMode::kExclusive &&
       context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
     co_await context.page_cache.write_back_pages(handle->leased_inode_id);
+  if (lock.mode != LockMode::kExclusive &&
+      context.locks.get_held_mode(file.get_inode_id(), lock) != LockMode::kUnlocked)
+    co_await save_writes_of_receiver(request, *handle);
   if (lock.mode == LockMode::kUnlocked) {
     co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   }
@@ -137,6 +151,14 @@ Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
 
 Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
+}
+
+size_t count_own_handles(const MountContext& context, InodeId inode_id, pid_t process_id) {
+  return std::ranges::count_if(context.files.get_entries(), [&](const auto& entry) {
+    return entry.second->leased_inode_id == inode_id &&
+           !context.locks.has_other_holder(inode_id, entry.first, kUnknownOwnerId) &&
+           is_same_process(process_id, entry.second->opening_thread_id);
+  });
 }
 
 void forget_closed_descriptor(const Request& request, InodeId inode_id) {

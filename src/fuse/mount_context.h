@@ -95,6 +95,10 @@ struct RecentLookups {
   Lookup last;
 };
 
+struct MountContext;
+// A FenceFinder::HandleCounter.
+size_t count_own_handles(const MountContext& context, InodeId inode_id, pid_t process_id);
+
 // The state of a mount.
 struct MountContext {
   Client& client;
@@ -125,7 +129,7 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace(), lock_records};
-  FenceFinder fence_finder{locks, notification_threads};
+  FenceFinder fence_finder{locks, notification_threads, std::bind_front(count_own_handles, std::cref(*this))};
   // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
   // kUnknownOwnerId stay until their release has saved them.
   absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;

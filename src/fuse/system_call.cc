@@ -154,7 +154,6 @@ DescriptorInfo read_descriptor_info(const std::string& info_path) {
   DescriptorInfo info;
   for (std::string word; file >> word;) {
     if (word == "pos:") file >> info.position;
-    if (word == "mnt_id:") file >> info.mount_id;
     if (word == "flags:") file >> std::oct >> info.flags >> std::dec;
     if (uint64_t number = 0; word == "ino:" && file >> number) {
       info.inode_id = InodeId{number};

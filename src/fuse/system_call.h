@@ -35,7 +35,6 @@ Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time = Durat
 struct DescriptorInfo {
   uint64_t position = 0;
   int flags = 0;
-  uint64_t mount_id = 0;
   InodeId inode_id{};
 };
 DescriptorInfo read_descriptor_info(const std::string& info_path);

@@ -16,10 +16,12 @@ from mount_support import (kill_mount, mount_in_foreground, mount_in_pid_namespa
 
 # Arguments: the directory, the kind of lock, the statements that take it, and those that follow its loss.
 HOLDER_SCRIPT = SCRIPT_PREFIX + """
-import errno, fcntl, mmap, socket, time
+import errno, faulthandler, fcntl, mmap, resource, socket, time
 from concurrent.futures import ThreadPoolExecutor
 os.chdir(sys.argv[1])
 os.setsid()
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+faulthandler.enable(sys.stdout)
 def open_lock_file():
     return os.open("lock", os.O_RDWR)
 def lock_file(descriptor):
@@ -97,7 +99,10 @@ def check_holders_are_fenced(cluster, mount_point, cases, has_second_mapping=Fal
         outputs = {name: holder.communicate("\n")[0] for name, holder in holders.items()}
         with contextlib.suppress(OSError):  # The second mapping shares the failed save.
             stack.close()
-    assert outputs == {name: "" if name == "exit" else "EIO\n" for name in cases}
+    for name, output in outputs.items():
+        # The mount can drop a cached page at any time, and then refuses the holder's page fault.
+        if not (has_second_mapping and output.startswith("Fatal Python error: Bus error")):
+            assert output == ("" if name == "exit" else "EIO\n"), name
     assert all((directory / name / "data").read_bytes() == b"next" for name in cases)
 
 
@@ -139,6 +144,37 @@ def test_lost_lock_spares_the_mappings_of_other_processes(start_cluster, mount_p
             with start_python(HOLDER_SCRIPT, mount_point, "", *sources) as writer:
                 assert writer.communicate("\n")[0] == "ready\n"
             assert (directory / "data").read_bytes() == b"late"
+
+
+@pytest.mark.slow
+def test_lost_lock_spares_a_process_with_its_own_open(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    (directory / "lock").write_bytes(b"init")
+    with (start_python(HOLDER_SCRIPT, mount_point, "flock", LOCK, "") as holder,
+          open(mount_point / "lock", "rb") as reader):
+        assert holder.stdout.readline() == "ready\n"
+        with pause_processes(mount_process.pid), open(directory / "lock") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        (mount_point / "copy").write_bytes(reader.read())
+    assert (directory / "copy").read_bytes() == b"init"
+
+
+def test_unlock_saves_the_writes_of_a_new_receiver(directories):
+    for name in ("lock", "data"):
+        (directories[0] / name).write_bytes(b"init")
+    source = f"""
+sender, receiver = socket.socketpair()
+run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]))
+writer = os.open("data", os.O_WRONLY)
+os.pwrite(writer, b"init", 0)
+descriptor = socket.recv_fds(receiver, 1, 1)[1][0]
+os.pwrite(writer, b"next", 0)
+fcntl.flock(descriptor, fcntl.LOCK_UN)
+print(open({str(directories[1] / "data")!r}).read())
+"""
+    with start_python(HOLDER_SCRIPT, directories[0], "flock", source, "") as holder:
+        assert holder.communicate("\n")[0] == "next\nready\n"
 
 
 # The child is reparented before its parent's close, as after the exit of a parent with several threads.
