@@ -302,6 +302,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     // Stream libraries call fstat(2) before their first write.
     if (const auto attributes = get_context(request).client.find_deferred_attributes(InodeId{node})) {
+      // Only the reply to the create has given the kernel this inode, so that reply has been applied.
+      get_context(request).page_cache.get_forced_sizes().record_locked_request(InodeId{node});
       const struct stat status = to_stat(*attributes);
       fuse_reply_attr(request, &status, kCacheTimeoutS);
       return;

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import stat
+import subprocess
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -65,6 +66,29 @@ def test_deferred_file_is_visible(deferring_mount: Path, shared_mounts: Director
         status = os.fstat(descriptor)
         assert sees_file(remote_path if is_remote else path)
     assert remote_path.read_bytes() == b"first" and remote_path.stat()[:2] == status[:2]
+
+
+def test_fstat_of_an_unwritten_file_does_not_block_its_lookup(deferring_mount: Path) -> None:
+    """A blocked lookup takes 10 s, so 30 of them exceed the timeout of the program."""
+    source = """
+import os, sys, tempfile
+deferred_count = 0
+directory = tempfile.mkdtemp(dir=sys.argv[1])
+for index in range(3000):
+    modification_time = os.stat(directory).st_mtime_ns
+    with open(f"{directory}/{index}", "w") as file:
+        inode_id = os.fstat(file.fileno()).st_ino
+        if os.stat(directory).st_mtime_ns == modification_time:
+            if os.fork() == 0:
+                os._exit(os.stat(file.name).st_ino != inode_id)
+            assert os.wait()[1] == 0
+            deferred_count += 1
+            directory = tempfile.mkdtemp(dir=sys.argv[1])
+    if deferred_count == 30:
+        break
+assert deferred_count == 30
+"""
+    subprocess.run([PYTHON, "-c", source, deferring_mount], check=True, timeout=90)
 
 
 def test_calls_on_the_descriptor_send_the_create(deferring_mount: Path, shared_mounts: Directories) -> None:
