@@ -10,6 +10,15 @@ A model found it by reading the code.
 
 **Fix.** Only a signal that ends the process ends a page read, unless the mount sees that the call is a splice.
 
-**Test.** `test_handled_signal_does_not_fail_a_page_fault`.
+**Regression.** A model that did not write the fix found that SIGKILL no longer ended a page fault or `sendfile` outside the mount's PID namespace, where the mount
+[cannot tell signals apart](bug-sidecar-mount-ignores-fatal-signal.md). The fix is undone for those callers: any signal ends their page read after 10 s.
+A load in user mode then runs the handler and faults again; one survived a 65 s outage with ten signals a second.
 
-**Cost.** The mount cannot see the signals of a caller outside its PID namespace. In an outage, SIGKILL ends its page fault only at the read's timeout, instead of after 10 s.
+**Open.** Such a caller's system call fails if its buffer is the mapping, after three page reads and 30 s.
+
+**Rejected.** Letting the third read wait: a process that handles SIGTERM would then ignore a later SIGKILL until the timeout.
+
+**Test.** `test_handled_signal_does_not_fail_a_page_fault` and `test_only_a_fatal_signal_ends_a_page_read_outside_the_pid_namespace`.
+`test_handled_signal_fails_no_write_from_a_mapping_outside_the_pid_namespace` is expected to fail.
+
+**Cost.** None known.

@@ -31,12 +31,13 @@ struct PendingSignals {
   bool is_fatal = false;
   bool is_terminating = false;  // Also during the exit, when the added SIGKILL is no longer pending.
   bool has_sigint = false;
-  bool has_handler = false;  // Also if the mount cannot see the thread.
+  bool has_handler = false;
+  bool is_unknown = false;  // The mount cannot see the thread, so its signal may be fatal.
 };
 
 PendingSignals read_pending_signals(pid_t thread_id) {
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  if (!status) return {.has_handler = true};
+  if (!status) return {.is_unknown = true};
   uint64_t pending_mask = 0;
   uint64_t caught_mask = 0;
   for (std::string line; std::getline(status, line);) {
@@ -244,6 +245,8 @@ Task<> Request::abandon_after_interrupt() {
     if (is_abandoned_ || signals.is_fatal) return true;
     if (signals.is_terminating && elapsed_time >= kExitGraceTime) return true;
     if (kind_ == Kind::kLockWait) return elapsed_time >= kLockRequestGraceTime;
+    if (signals.is_unknown && (kind_ == Kind::kRepeatable || kind_ == Kind::kPageFault))
+      return elapsed_time >= kInterruptGraceTime;
     return kind_ == Kind::kRepeatable &&
            (signals.has_sigint || (signals.has_handler && elapsed_time >= kInterruptGraceTime));
   };

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import select
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -56,3 +57,54 @@ def test_fatal_signal_ends_a_change_outside_the_pid_namespace(start_cluster, tmp
         has_exited = caller.poll() is not None
         cluster.run_local("resume", "meta-0")
     check_outcome(has_exited, True)
+
+
+@contextlib.contextmanager
+def block_page_reads(cluster, mount_point: Path, *statements: str):
+    """Yields a process for each of `statements`, which waits for the stopped storage server."""
+    source = """
+import mmap, os, signal, sys
+signal.signal(signal.SIGUSR1, lambda *_: None)
+descriptor, output = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("output")
+mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+print()
+input()
+"""
+    with contextlib.ExitStack() as stack:
+        readers = []
+        with mount_in_pid_namespace(cluster, mount_point, "--unavailable-timeout", "10m"):
+            for index, statement in enumerate(statements):
+                cluster.write_file(f"/{index}", b"data" * 100_000)
+                reader = stack.enter_context(start_python(source + statement, mount_point / str(index)))
+                reader.stdout.readline()
+                readers.append(reader)
+            cluster.run_local("kill", "storage-0")
+            for reader in readers:
+                print(file=reader.stdin, flush=True)
+                wait_for_blocked_request(reader)
+            time.sleep(0.2)  # The kernel would drop a request that the mount has not read.
+            yield readers
+
+
+def test_only_a_fatal_signal_ends_a_page_read_outside_the_pid_namespace(start_cluster, tmp_path: Path):
+    cluster = start_cluster(storage_count=1)
+    statements = "mapping[0]", "mapping[0]", "os.sendfile(output, descriptor, 0, 4096)"
+    with block_page_reads(cluster, tmp_path / "mount", *statements) as (signalled_reader, *killed_readers):
+        signalled_reader.send_signal(signal.SIGUSR1)
+        for reader in killed_readers:
+            reader.kill()
+        assert [reader.wait(60) for reader in killed_readers] == [-signal.SIGKILL] * 2
+        cluster.run_local("start", "storage-0")
+        assert signalled_reader.wait(60) == 0
+
+
+@pytest.mark.slow
+@mark_known_issue("the mount cannot see the signals of a caller outside its PID namespace")
+def test_handled_signal_fails_no_write_from_a_mapping_outside_the_pid_namespace(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    with block_page_reads(cluster, tmp_path / "mount", "os.write(output, mapping)") as (reader,):
+        reader.send_signal(signal.SIGUSR1)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            reader.wait(90)
+        exit_code = reader.poll()
+    check_outcome(exit_code, None)
