@@ -7,4 +7,8 @@ Found by a review of the journal and the code.
 - **Fix.** The target lists its damaged records in the file `damaged`, and marks them again when it opens. It then reads them for up to 5 s, because `test_corrupt_file_stays_lost_after_a_restart` showed that a healed blob must count at once. Scrub saves its position only after that file.
 - **Test.** `test_detected_corruption_survives_a_restart` and `DamageRestart.BlobStaysDamagedAcrossRestartsUntilItIsWrittenAgain`.
 - **Cost.** The file is rewritten after each change, at up to 1 MB/s.
-- **Limit.** It is written in the background, because a sync for each blob would make the scrub of a dying disk endless. A crash during that write, or a disk that takes no writes, still forgets (`known_issue_corruption_on_unwritable_disk`).
+- **Second fix.** That file is written in the background, and a disk may take no writes. While it is out of date, each probe carries up to 1,024 damaged blobs. The root group stores them, and returns
+  them when the target opens again. A full list also starts a scrub. So the damage is recorded by the time that a scrub is reported as finished.
+  Tests: `Repair.DamageThatOnlyTheRootGroupRecordedSurvivesARestart` and `DamageRestart.IncompleteListOfUnrecordedBlobsStartsAScrub`.
+- **Limit.** A restart before both the write and the next probe still forgets (`known_issue_corruption_on_unwritable_disk`). Every disk then holds what it would hold
+  after a restart just before the read, so only a scrub after each restart could find the blob.

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/simulation_hooks.h"
 #include "meta/change_log/page_store.h"
 
 namespace ridge {
@@ -20,6 +21,7 @@ struct PageRange {
 // The restores and overrides of a shard.
 struct RestoreHistory {
   Task<> visit_page(BlobId /*blob_id*/, Result<ChangeLogPage> page) {
+    if (page) missing_page_blob_ids.insert(page->missing_page_blob_id);
     if (page && page->follows_restore && page->restored_content_sequence)
       restored_content_sequences[page->first_sequence + 1] = *page->restored_content_sequence;
     co_return;
@@ -32,11 +34,12 @@ struct RestoreHistory {
          entry != restored_content_sequences.rend() && entry->first > sequence + 1; ++entry) {
       if (entry->first <= ancestor_sequence) ancestor_sequence = entry->second;
     }
-    return sequence + 1 >= ancestor_sequence;
+    return sequence + 1 >= ancestor_sequence && !RIDGE_IS_BUG_PLANTED("diff-counts-undone-removal");
   }
 
   // By the first content sequence of each incarnation.
   std::map<uint64_t, uint64_t> restored_content_sequences;
+  std::set<BlobId> missing_page_blob_ids;  // The reader erases those that it finds.
 };
 
 struct ChangeLogReader {
@@ -45,6 +48,7 @@ struct ChangeLogReader {
       is_sealed = false;
       co_return;
     }
+    history.missing_page_blob_ids.erase(blob_id);
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       if (sequence >= first_sequence) {
@@ -71,7 +75,7 @@ struct ChangeLogReader {
     return std::prev(includes_backup_by_sequence.upper_bound(content_sequence))->second;
   }
 
-  Status check_completeness(uint64_t end_sequence) {
+  Status check_completeness(BlobId first_blob_id, uint64_t end_sequence) {
     ranges.insert({end_sequence, end_sequence, end_sequence});
     uint64_t next_sequence = first_sequence;
     for (const PageRange& range : ranges) {
@@ -84,12 +88,21 @@ struct ChangeLogReader {
       next_sequence = std::max(next_sequence, range.end_sequence);
     }
     // The log has the values after each change, and so cannot tell what its reversal did.
-    if (!includes_backup(UINT64_MAX)) {
+    if (!includes_backup(UINT64_MAX) && !RIDGE_IS_BUG_PLANTED("diff-ignores-older-restore")) {
       return make_error(
           ErrorCode::kDataUnavailable,
           "a restore or an override took shard {} back to before this backup, and the change log "
           "does not record what that undid; create a new backup and compare the two backups",
           shard_id);
+    }
+    if (const auto blob_id = history.missing_page_blob_ids.lower_bound(first_blob_id);
+        blob_id != history.missing_page_blob_ids.end()) {
+      return make_error(
+          ErrorCode::kDataUnavailable,
+          "the change log of shard {} continued to blob {} before a restore, but no target has that page; "
+          "if disks were replaced by older images, attach the newer ones, or check the files that changed "
+          "after those images",
+          shard_id, *blob_id);
     }
     if (!has_lost_tail) return {};
     return make_error(
@@ -129,7 +142,7 @@ Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, Ch
   std::vector<TargetId> unread_ids;
   std::ranges::set_intersection(reader.unread_target_ids, lister.get_unread_target_ids(),
                                 std::back_inserter(unread_ids));
-  if (unread_ids.empty()) co_return reader.check_completeness(seal->end_sequence);
+  if (unread_ids.empty()) co_return reader.check_completeness(first_blob_id, seal->end_sequence);
   co_return make_error(
       ErrorCode::kDataUnavailable,
       "the change log of shard {} may continue on {}; start them if they still exist, or check "

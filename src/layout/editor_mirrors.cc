@@ -26,6 +26,7 @@ void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometr
 // Refuses the removal of a mirror that holds or protects the contents from before an open with O_TRUNC, if
 // fewer than `min_copy_count` data mirrors would hold them.
 Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, size_t min_copy_count) {
+  if (RIDGE_IS_BUG_PLANTED("removal-drops-retained-contents")) return {};
   const Mirror* mirror = find_mirror(layout, mirror_id);
   if (mirror == nullptr || !layout.retained_snapshot || layout.truncating_session_id == SessionId{})
     return {};

@@ -28,7 +28,7 @@ const std::string& get_domain_name(const StorageServerOptions& options) {
 // A disk that is not mounted gives kPermissionDenied, because root owns its mount point.
 bool is_disk_failure(ErrorCode code) {
   return code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kNoSpace || code == ErrorCode::kBusy;
+         code == ErrorCode::kNoSpace || code == ErrorCode::kBusy || code == ErrorCode::kNotFound;
 }
 
 class StorageThread {
@@ -131,6 +131,7 @@ class StorageThread {
     }
     while (!co_await connection_->require_map_epoch(reply.epoch)) co_await sleep_for(1s);
     RIDGE_CO_TRY(co_await target.assign_id(reply.target_ids.front()));
+    co_await target.restore_damage(reply.unrecorded_blob_ids);
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));  // A copy may have started meanwhile.
     target_revocations_->add_target(target);
     target.start(server_, *connection_);

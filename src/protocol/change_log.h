@@ -67,6 +67,8 @@ struct ChangeLogPage {
   // With `follows_restore`: ChangeLogState::end_sequence of the restored state plus one, or zero if that
   // state had no log.
   std::optional<uint64_t> restored_content_sequence;
+  // With `follows_restore`: a later page than the restore found, whose id a target had recorded. Or zero.
+  BlobId missing_page_blob_id{};
 };
 
 // A shard stores it from the first backup on.
@@ -106,6 +108,7 @@ struct ChangeLogState {
   // After an override of a shard without a log: only `newer_blob_retention` is in use.
   bool is_disabled = false;
   std::optional<uint64_t> restored_content_sequence;  // For the next page.
+  BlobId missing_page_blob_id{};                      // For the next page.
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.

@@ -54,7 +54,8 @@ struct TargetRegistration {
 
 struct RegisterTargetsReply {
   uint64_t epoch = 0;
-  std::vector<TargetId> target_ids;  // In the order of the request.
+  std::vector<TargetId> target_ids;         // In the order of the request.
+  std::vector<BlobId> unrecorded_blob_ids;  // From the last TargetStatus of each of those targets.
 };
 
 // Registers the targets of one thread of a storage server, and makes the root group probe it at once. A

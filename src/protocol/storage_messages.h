@@ -110,6 +110,8 @@ struct ListedBlob {
 
 struct ListBlobsReply {
   std::vector<ListedBlob> blobs;  // Sorted by id. Empty at the end of the listing.
+  // The highest id of a RecordLogPositionRequest for the shard of `first_blob_id`, or zero.
+  BlobId last_page_blob_id{};
 };
 
 inline constexpr uint32_t kMaxListedBlobCount = 65536;
@@ -122,6 +124,16 @@ struct ListBlobsRequest {
 
   BlobId first_blob_id{};
   uint32_t max_count = 0;  // 0, or a value above kMaxListedBlobCount, means kMaxListedBlobCount.
+};
+
+// Tells a target that others have stored a page of a change log. It records that in the background. Safe to
+// retry.
+struct RecordLogPositionRequest {
+  static constexpr MethodId kMethod = 311;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  BlobId page_blob_id{};
 };
 
 // How long a write took, and how many bytes its disk wrote in that time.
@@ -142,6 +154,8 @@ struct GetTargetLoadRequest {
   static constexpr Role kMinimumRole = Role::kUser;
   using Reply = GetTargetLoadReply;
 };
+
+inline constexpr size_t kMaxUnrecordedBlobCount = 1024;
 
 // What a heartbeat reports about a target.
 struct TargetStatus {
@@ -165,6 +179,8 @@ struct TargetStatus {
 
   Duration oldest_io_age{};           // Of the oldest disk operation in progress, or 0 if there is none.
   uint64_t resync_reserve_bytes = 0;  // See TargetInfo.
+  // The first kMaxUnrecordedBlobCount damaged blobs, while the list on the disk is out of date.
+  std::vector<BlobId> unrecorded_blob_ids;
 };
 
 }  // namespace ridge

@@ -63,6 +63,7 @@ struct TargetRecord {
   uint64_t command_epoch = 0;  // Of the last accepted ChangeServerRequest.
   bool is_removed = false;     // By ServerAction::kRemove. It implies kFailed.
   uint64_t drain_epoch = 0;    // From which `is_drained_by_operator` has been set without a break.
+  std::vector<BlobId> unrecorded_blob_ids;  // Of the last probe. The target's next opening gets them back.
 };
 
 }  // namespace ridge

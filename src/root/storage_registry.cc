@@ -58,6 +58,9 @@ Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Ident
     co_return status.error();
   }
   RegisterTargetsReply reply{.target_ids = apply_registration(request)};
+  for (const TargetId id : reply.target_ids)
+    std::ranges::copy(state_.get_target(id).unrecorded_blob_ids,
+                      std::back_inserter(reply.unrecorded_blob_ids));
   reply.epoch = co_await state_.commit();
   co_return reply;
 }

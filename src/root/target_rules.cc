@@ -22,6 +22,7 @@ void update_draining(TargetRecord& target) {
 
 void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const TargetStatus& status) {
   const bool has_restarted = incarnation != target.incarnation;
+  target.unrecorded_blob_ids = status.unrecorded_blob_ids;
   if (target.is_held_failed && !has_restarted) return;
   TargetInfo& info = target.info;
   // A target that was only unreachable has lost nothing, and the shards have kept its deletions.

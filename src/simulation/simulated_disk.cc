@@ -131,6 +131,15 @@ Task<Result<std::unique_ptr<DiskFile>>> SimulatedDisk::open(std::string path, Di
   co_return std::make_unique<OpenFile>(*this, path, inode, options);
 }
 
+// A simulated directory cannot be renamed or covered by a mount, so its path identifies it.
+Task<Result<std::pair<uint64_t, uint64_t>>> SimulatedDisk::get_identity(std::string path) {
+  path = normalize_path(path);
+  if (const auto file = visible_files_.find(path); file != visible_files_.end())
+    co_return std::pair<uint64_t, uint64_t>(0, reinterpret_cast<uintptr_t>(file->second.get()));
+  if (!directories_.contains(path)) co_return make_system_error(ENOENT, path);
+  co_return std::pair<uint64_t, uint64_t>(1, std::hash<std::string>()(path));
+}
+
 Task<Status> SimulatedDisk::remove(std::string path) {
   path = normalize_path(path);
   co_await wait_for_half_latency(path);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "storage/recovery.h"
@@ -297,6 +298,16 @@ Task<bool> BlobStore::can_recover_more_blobs() {
   co_return false;
 }
 
+Task<> BlobStore::restore_damage(std::vector<BlobId> blob_ids) {
+  if (blob_ids.size() >= kMaxUnrecordedBlobCount) scrubber_.begin_pass();
+  bool has_new_damage = false;
+  for (const BlobId blob_id : blob_ids) {
+    if (const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id))
+      has_new_damage |= engine_.index.set_damaged({blob_id, *location}, true);
+  }
+  if (has_new_damage) co_await with_timeout(kDamageCheckTimeout, read_damaged_blobs(engine_));
+}
+
 bool BlobStore::is_intact(BlobId blob_id) const {
   const std::optional<BlobLocation> location = engine_.index.find_blob(blob_id);
   return location && !location->is_damaged;
@@ -318,6 +329,11 @@ ListBlobsReply BlobStore::list_blobs(const ListBlobsRequest& request) const {
 TargetStatus BlobStore::get_status() {
   const std::optional<Error>& failure = engine_.directory->get_write_failure();
   const ScrubState& scrub = scrubber_.get_state();
+  std::vector<BlobId> unrecorded_blob_ids;
+  if (!engine_.damage_file.is_up_to_date()) {
+    std::ranges::copy(engine_.index.get_damaged_blob_ids() | std::views::take(kMaxUnrecordedBlobCount),
+                      std::back_inserter(unrecorded_blob_ids));
+  }
   return {
       .capacity_bytes = engine_.budget.get_capacity(),
       .available_bytes = failure ? 0 : engine_.budget.get_available_bytes(),
@@ -333,6 +349,7 @@ TargetStatus BlobStore::get_status() {
       .damaged_blob_count = scrub.damaged_blob_count,
       .oldest_io_age = engine_.scheduler.get_oldest_permit_age(),
       .resync_reserve_bytes = engine_.budget.get_resync_reserve(),
+      .unrecorded_blob_ids = std::move(unrecorded_blob_ids),
   };
 }
 

@@ -41,6 +41,8 @@ class BlobStore {
   }
   // See Target::can_recover_more_blobs().
   Task<bool> can_recover_more_blobs();
+  // See Target::restore_damage().
+  Task<> restore_damage(std::vector<BlobId> blob_ids);
 
   TargetStatus get_status();
   // Keeps ClusterSettings::reserved_bytes from clients.

@@ -45,6 +45,7 @@ Task<> ListFile::run_writes() {
     const std::string payload = encode_contents_();
     if (status) status = co_await replace_file(path, make_key(compute_checksum(payload), payload));
     attempted_version_ = version;
+    if (status) stored_version_ = version;
     write_finished_.notify_all();
     if (!status && !is_retry) spdlog::warn("cannot write {} now: {}", path, status.error().message);
     co_await sleep_for(kDelayPerByte * std::ssize(payload));

@@ -31,6 +31,8 @@ class ListFile {
   bool is_write_pending() const { return attempted_version_ < version_; }
   // Waits for such a write.
   Task<> wait_for_write();
+  // True once such a write has succeeded.
+  bool is_up_to_date() const { return stored_version_ == version_; }
 
  private:
   static Task<std::string> read_payload(const TargetDirectory& directory, std::string_view name);
@@ -41,6 +43,7 @@ class ListFile {
   std::function<std::string()> encode_contents_;
   uint64_t version_ = 0;
   uint64_t attempted_version_ = 0;
+  uint64_t stored_version_ = 0;
   Condition write_finished_;
   TaskGroup write_task_;
 };

@@ -60,7 +60,6 @@ void Scrubber::request_pass(uint64_t sequence) {
   state_.started_sequence = sequence;
   // A running pass starts again, because damage may have occurred behind its position.
   begin_pass();
-  requested_.notify_all();
 }
 
 void Scrubber::begin_pass() {
@@ -73,6 +72,7 @@ void Scrubber::begin_pass() {
   ++begun_pass_count_;
   is_superblock_due_ = true;
   next_save_time_ = get_time();
+  requested_.notify_all();
 }
 
 Task<> Scrubber::run_passes() {

@@ -32,12 +32,13 @@ class Scrubber {
 
   // See Target::request_scrub().
   void request_pass(uint64_t sequence);
+  // A running pass starts again.
+  void begin_pass();
   const ScrubState& get_state() const { return state_; }
 
  private:
   Task<> run_passes();
   Task<> retry_damaged_blobs();
-  void begin_pass();
   Task<> scrub_segment(SegmentId segment_id);
   // Returns the time that a read of `byte_count` bytes takes at the scrub rate.
   Duration get_read_duration(uint64_t byte_count) const;

@@ -116,6 +116,10 @@ Task<Status> SegmentAppender::write_batch(std::span<NewRecord> records) {
     status = co_await write_durably(std::move(contents));
     directory_.record_write_status(status);
   }
+  if (status) {
+    status = co_await directory_.check_segment_identity(segment_->id, *segment_->file);
+    directory_.record_write_status(status);
+  }
   if (!status) {
     // What the file holds past its last durable batch is unknown, so it takes no more.
     co_await close_segment();

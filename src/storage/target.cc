@@ -11,6 +11,7 @@
 #include "storage/blob_store.h"
 #include "storage/deferral_budget.h"
 #include "storage/garbage_collector.h"
+#include "storage/log_positions.h"
 
 namespace ridge {
 namespace {
@@ -50,9 +51,10 @@ uint64_t get_read_length(const ReceivedMessage& message) {
 // Connects a BlobStore to the cluster.
 class TargetService {
  public:
-  TargetService(storage::BlobStore& store, TargetId target_id, RpcServer& server,
-                ClusterConnection& connection)
+  TargetService(storage::BlobStore& store, storage::LogPositions& log_positions, TargetId target_id,
+                RpcServer& server, ClusterConnection& connection)
       : store_(store),
+        log_positions_(log_positions),
         target_id_(target_id),
         connection_(connection),
         capabilities_(server.get_cluster_secret()),
@@ -65,6 +67,7 @@ class TargetService {
     service_.add_handler(this, &TargetService::delete_blobs);
     service_.add_handler(this, &TargetService::check_blobs);
     service_.add_handler(this, &TargetService::list_blobs);
+    service_.add_handler(this, &TargetService::record_log_position);
     service_.add_handler(this, &TargetService::get_load);
     tasks_.spawn(follow_map(target_id));
   }
@@ -171,7 +174,14 @@ class TargetService {
   }
 
   Task<Result<ListBlobsReply>> list_blobs(const Identity& /*caller*/, ListBlobsRequest request) {
-    co_return store_.list_blobs(request);
+    ListBlobsReply reply = store_.list_blobs(request);
+    reply.last_page_blob_id = log_positions_.get_last_page(get_shard_id(request.first_blob_id));
+    co_return reply;
+  }
+
+  Task<Result<EmptyReply>> record_log_position(const Identity& /*caller*/, RecordLogPositionRequest request) {
+    log_positions_.record_page(request.page_blob_id);
+    co_return EmptyReply{};
   }
 
   Task<Result<GetTargetLoadReply>> get_load(const Identity& /*caller*/, GetTargetLoadRequest /*request*/) {
@@ -194,6 +204,7 @@ class TargetService {
   }
 
   storage::BlobStore& store_;
+  storage::LogPositions& log_positions_;
   TargetId target_id_;
   TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
@@ -213,6 +224,7 @@ class Target::Implementation {
   std::unique_ptr<storage::BlobStore> store;
   RevokedKeyList revoked_keys;
   std::optional<storage::ListFile> revocation_file;
+  std::optional<storage::LogPositions> log_positions;
   std::optional<TargetService> service;
 };
 
@@ -224,6 +236,7 @@ Task<Result<std::unique_ptr<Target>>> Target::open(TargetOptions options, uint64
   revoked_keys = co_await storage::ListFile::read_contents<RevokedKeyList>(directory, kRevocationFileName);
   implementation->revocation_file.emplace(directory, kRevocationFileName,
                                           [&revoked_keys] { return encode(revoked_keys); });
+  co_await implementation->log_positions.emplace(directory).load_file();
   co_return std::unique_ptr<Target>(new Target(std::move(implementation)));
 }
 
@@ -241,9 +254,14 @@ Task<Status> Target::assign_id(TargetId target_id) {
   return implementation_->store->get_directory().assign_target_id(target_id);
 }
 
+Task<> Target::restore_damage(std::vector<BlobId> blob_ids) {
+  return implementation_->store->restore_damage(std::move(blob_ids));
+}
+
 void Target::start(RpcServer& server, ClusterConnection& connection) {
   RIDGE_ASSERT(get_id() != TargetId{});
-  implementation_->service.emplace(*implementation_->store, get_id(), server, connection);
+  implementation_->service.emplace(*implementation_->store, *implementation_->log_positions, get_id(), server,
+                                   connection);
 }
 
 Task<Status> Target::test_disk() { return implementation_->store->rewrite_superblock(); }

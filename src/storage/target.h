@@ -51,6 +51,9 @@ class Target {
   TargetId get_id() const;
   // Stores the id durably. Fails if the disk already has a different one.
   Task<Status> assign_id(TargetId target_id);
+  // Takes the last TargetStatus::unrecorded_blob_ids of the previous opening. Those blobs count as damaged
+  // until they have been read. A list of the maximum size is incomplete, and starts a scrub pass.
+  Task<> restore_damage(std::vector<BlobId> blob_ids);
 
   // Serves protocol/storage_messages.h at get_route(get_id()), and starts garbage collection and scrub.
   // Both arguments must outlive the target. The target checks all of its blobs for garbage at the start, and

@@ -29,7 +29,11 @@ uint64_t generate_nonzero_number() {
 
 Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id,
                                                                      bool may_format) {
-  if (may_format) RIDGE_CO_TRY(co_await get_file_system().create_directories(path));
+  if (may_format) {
+    // A dangling symbolic link gives kAlreadyExists. The opening of the lock file reports it as absent.
+    const Status status = co_await get_file_system().create_directories(path);
+    if (!status.has_error_code(ErrorCode::kAlreadyExists)) RIDGE_CO_TRY(status);
+  }
   auto lock_file = co_await get_file_system().open(
       get_lock_path(path), {.should_create = may_format, .should_lock = true, .should_lock_directory = true});
   if (lock_file.has_error_code(ErrorCode::kWouldBlock))
@@ -37,6 +41,7 @@ Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string
   auto directory = std::make_unique<TargetDirectory>();
   directory->path_ = std::move(path);
   RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
+  RIDGE_CO_ASSIGN(directory->identity_, co_await get_file_system().get_identity(directory->path_));
   RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id, may_format));
   co_return directory;
 }
@@ -87,6 +92,10 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 }
 
 Task<Status> TargetDirectory::check_presence() const {
+  // A copy has the same disk id, but lacks what is written to the open segments.
+  if (const auto identity = co_await get_file_system().get_identity(path_);
+      identity && *identity != identity_)
+    co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or replaced", path_);
   const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
   if (lock_file) {
     RIDGE_CO_ASSIGN(const auto identity, (*lock_file)->get_identity());
@@ -134,6 +143,15 @@ Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId 
   if (should_create) RIDGE_CO_TRY(co_await check_presence());
   co_return co_await get_file_system().open(get_segment_path(segment_id),
                                             {.should_create = should_create, .is_direct = true});
+}
+
+Task<Status> TargetDirectory::check_segment_identity(SegmentId segment_id, DiskFile& file) const {
+  const std::string path = get_segment_path(segment_id);
+  const auto identity = co_await get_file_system().get_identity(path);
+  if (!identity.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(identity);
+  RIDGE_CO_ASSIGN(const auto expected_identity, file.get_identity());
+  if (identity && *identity == expected_identity) co_return {};
+  co_return make_error(ErrorCode::kIo, "{} was replaced or removed while it was open", path);
 }
 
 Task<Result<std::shared_ptr<DiskFile>>> TargetDirectory::get_segment(SegmentId segment_id) {

@@ -44,6 +44,8 @@ class TargetDirectory {
   Task<Result<std::vector<SegmentId>>> list_segments() const;
 
   Task<Result<std::unique_ptr<DiskFile>>> open_segment(SegmentId segment_id, bool should_create = false);
+  // Fails with kIo if another program has replaced or removed the segment that is open as `file`.
+  Task<Status> check_segment_identity(SegmentId segment_id, DiskFile& file) const;
   // Returns a cached handle, for reading.
   Task<Result<std::shared_ptr<DiskFile>>> get_segment(SegmentId segment_id);
   // Lowers the number of handles that get_segment() caches to `max_count`.
@@ -75,6 +77,7 @@ class TargetDirectory {
 
   std::string path_;
   std::unique_ptr<DiskFile> lock_file_;
+  std::pair<uint64_t, uint64_t> identity_;  // Of the directory, which `lock_file_` keeps open.
   Superblock superblock_;
   std::optional<Error> write_failure_;
   absl::btree_map<SegmentId, CachedFile> cached_files_;

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import stat
 import subprocess
@@ -121,6 +122,56 @@ def test_swapped_disks_keep_their_files(start_cluster, tmp_path):
     cluster.run("repair", "wait", "--timeout", "2m")
     cluster.run("cp", "-r", "ridge:/files", tmp_path / "download")
     assert read_files(tmp_path / "download") == files
+
+
+def test_copy_that_replaces_a_running_target_is_reconciled(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    directory = cluster.directory / "storage-0/target-0"
+    files = write_files(tmp_path / "source", 10)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/before")
+    cluster.run("resync", "wait")
+    shutil.copytree(directory, tmp_path / "copy")
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/after")
+    cluster.run("resync", "wait")
+    directory.rename(tmp_path / "original")
+    (tmp_path / "copy").rename(directory)
+    log_path = cluster.directory / "logs/storage-0.log"
+    wait_until(lambda: f"{directory} again" in log_path.read_text(), "the copy is opened")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    cluster.run_local("wipe", "storage-1")
+    cluster.run("cp", "-r", "ridge:/after", tmp_path / "download")
+    assert read_files(tmp_path / "download") == files
+
+
+def test_replaced_segment_takes_no_acknowledged_writes(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    files = write_files(tmp_path / "source", 10)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/before")
+    cluster.run("resync", "wait")
+    for path in list((cluster.directory / "storage-0/target-0").glob("*.segment")):
+        shutil.copyfile(path, path.with_name("copy")).rename(path)
+    cluster.run("cp", "-r", tmp_path / "source", "ridge:/after")
+    wait_until(lambda: cluster.run("resync", "wait", exit_code=None).returncode == 0,
+               "the files are protected")
+    cluster.run_local("wipe", "storage-1")
+    cluster.run_local("kill", "storage-0")
+    cluster.run_local("start", "storage-0")
+    cluster.run("cp", "-r", "ridge:/after", tmp_path / "download")
+    assert read_files(tmp_path / "download") == files
+
+
+def test_server_starts_beside_a_link_to_an_absent_disk(start_cluster, tmp_path):
+    cluster = start_cluster("--targets", 2, storage_count=1)
+    cluster.run_local("kill", "storage-0")
+    directory = cluster.directory / "storage-0/target-1"
+    directory.rename(tmp_path / "unmounted")
+    directory.symlink_to(tmp_path / "disk")
+    start = cluster.spawn("local", "start", cluster.directory, "storage-0")
+    log_path = cluster.directory / "logs/storage-0.log"
+    wait_until(lambda: "running without the target" in log_path.read_text(), "the disk is absent")
+    (tmp_path / "unmounted").rename(tmp_path / "disk")
+    wait_until(lambda: f"{directory} again" in log_path.read_text(), "the disk is opened")
+    start.wait()
 
 
 def test_thread_without_a_disk_opens_it_later(start_cluster):

@@ -24,6 +24,8 @@ constexpr size_t kMaxIncompletePageCount = 16;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kSealTimeout = 3s;
+constexpr Duration kPositionReportInterval = 250ms;
+constexpr Duration kPositionReportTimeout = 1s;
 constexpr int kRetentionPeriodCount = 30;
 constexpr Duration kMaxRetentionStep = 10min;
 
@@ -93,6 +95,7 @@ void ChangeLogger::start_logging() {
   state_.shard.get_inodes().set_change_observer(std::bind_front(&ChangeLogger::record_change, this));
   state_.shard.set_acknowledgement_gate(*this);
   tasks_.spawn(write_pages());
+  tasks_.spawn(report_positions());
   tasks_.spawn(repair_pages());
   tasks_.spawn(follow_map());
   tasks_.spawn(count_retention_time());
@@ -249,12 +252,11 @@ Task<Status> ChangeLogger::write_page() {
   if (is_marker) page.batches.clear();
   const bool is_partial = page.first_sequence + page.batches.size() < log_.end_sequence;
   const bool is_busy =
-      (is_partial || !is_seal_requested_) && get_time() < last_mutation_time_ + kSealDelay &&
+      !is_seal_requested_ && get_time() < last_mutation_time_ + kSealDelay &&
       (!should_hold_replies_ || held_reply_count_ > kMaxIdleReplyCount || get_time() < rate_limit_time_);
-  const bool should_release_replies =
-      is_busy || is_marker || (log_.is_unsealed && !may_seal_) || (is_partial && !should_hold_replies_);
+  const bool should_release_replies = is_busy || is_partial || is_marker || (log_.is_unsealed && !may_seal_);
   // An unflushed change behind an unsealed page may be that of a prepared transaction.
-  page.is_unsealed = should_release_replies || is_partial || has_prepared_changes() ||
+  page.is_unsealed = should_release_replies || has_prepared_changes() ||
                      (log_.is_unsealed && queue_.has_unflushed_inode_changes());
   should_hold_replies_ |= !should_release_replies;
   is_sealed_ = false;
@@ -280,6 +282,8 @@ Task<Status> ChangeLogger::write_page() {
   may_seal_ = write_status_ && !is_marker;
   RIDGE_CO_TRY(write_status_);
   if (is_marker) RIDGE_RECORD_BRANCH("change log unsealed on full targets");
+  last_page_ = stored_page;
+  report_needed_.notify_all();
   copy_tasks_.spawn(add_page_copies(std::move(stored_page), data));
   queue_.erase_page(state_.leadership, *BackgroundTransaction(state_.leadership), page);
   should_hold_replies_ = !should_release_replies;
@@ -300,6 +304,28 @@ Task<> ChangeLogger::add_page_copies(StoredPage page, ByteChain data) {
   repair_needed_.notify_all();
 }
 
+// Sends the id of the last page to the other targets, so that a restore notices the loss of all its copies.
+Task<> ChangeLogger::report_positions() {
+  while (true) {
+    std::vector<TargetId> target_ids;
+    const absl::btree_set<TargetId> informed_ids(last_page_.target_ids.begin(), last_page_.target_ids.end());
+    for (const TargetInfo& target : state_.shard.get_map().targets) {
+      if (target.state == TargetState::kUp && !informed_ids.contains(target.id))
+        target_ids.push_back(target.id);
+    }
+    const RecordLogPositionRequest request{last_page_.blob.blob_id};
+    if (target_ids.empty() || request.page_blob_id == BlobId{}) {
+      co_await report_needed_.wait();
+      continue;
+    }
+    const TargetId target_id = target_ids[get_runtime().get_random()() % target_ids.size()];
+    const auto reply =
+        co_await state_.connection.call_target(target_id, request, {.timeout = kPositionReportTimeout});
+    if (reply && request.page_blob_id == last_page_.blob.blob_id) last_page_.target_ids.push_back(target_id);
+    co_await sleep_for(kPositionReportInterval);
+  }
+}
+
 Task<> ChangeLogger::follow_map() {
   while (true) {
     const uint32_t old_copy_count = count_missing_copies(state_.shard.get_map(), {});
@@ -309,6 +335,7 @@ Task<> ChangeLogger::follow_map() {
     queue_.get_work_condition().notify_all();
     retry_needed_.notify_all();
     repair_needed_.notify_all();
+    report_needed_.notify_all();
     const auto is_usable = [&](TargetId target_id) {
       const TargetInfo* target = state_.shard.get_map().find_target(target_id);
       return target != nullptr && is_target_usable(*target);

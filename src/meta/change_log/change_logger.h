@@ -40,6 +40,7 @@ class ChangeLogger final : private AcknowledgementGate {
   Task<Status> write_page();
   ChangeLogPage make_page(Transaction& transaction, std::span<const TargetId> anchor_ids);
   Task<> add_page_copies(StoredPage page, ByteChain data);
+  Task<> report_positions();
 
   Task<> repair_pages();
   Task<Status> restore_missing_copies(std::vector<TargetId> evacuated_target_ids);
@@ -64,6 +65,9 @@ class ChangeLogger final : private AcknowledgementGate {
   Condition page_stored_;
   Condition retry_needed_;  // Ends the backoff after a failed write of a page.
   Semaphore page_mutex_{1};
+
+  StoredPage last_page_;  // Its `target_ids` have the page or its id.
+  Condition report_needed_;
 
   bool is_page_check_due_ = true;  // The previous leader may have left pages with one copy.
   Condition repair_needed_;

@@ -46,7 +46,8 @@ ChangeLogPage ChangeQueue::read_page(Transaction& transaction) const {
                      .has_lost_tail = state_.has_lost_tail,
                      .evacuated_target_ids = state_.evacuated_target_ids,
                      .unread_target_ids = state_.unread_target_ids,
-                     .restored_content_sequence = state_.restored_content_sequence};
+                     .restored_content_sequence = state_.restored_content_sequence,
+                     .missing_page_blob_id = state_.missing_page_blob_id};
   size_t page_bytes = 0;
   transaction.scan(make_batch_key(state_.first_sequence), make_batch_key(state_.end_sequence + 1),
                    [&](std::string_view /*key*/, std::string_view value) {
@@ -66,6 +67,7 @@ void ChangeQueue::erase_page(Leadership& leadership, Transaction& transaction, c
   state.follows_restore = state.has_lost_tail = false;
   state.restored_end_sequence = 0;
   state.restored_content_sequence.reset();
+  state.missing_page_blob_id = {};
   state.announced_target_count = page.target_count;
   state.unannounced_target_ids = page.evacuated_target_ids;
   state.unread_target_ids.clear();

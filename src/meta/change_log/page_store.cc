@@ -64,7 +64,10 @@ PageLister::PageLister(ClusterConnection& connection, BlobId first_blob_id)
 Task<> PageLister::fill_cursor(Cursor& cursor) {
   while (cursor.blobs.empty() && !cursor.is_finished) {
     const Result<ListBlobsReply> listing = co_await connection_.call_target(cursor.target_id, cursor.request);
-    if (!listing) unread_target_ids_.insert(cursor.target_id);
+    if (listing)
+      last_recorded_blob_id_ = std::max(last_recorded_blob_id_, listing->last_page_blob_id);
+    else
+      unread_target_ids_.insert(cursor.target_id);
     cursor.is_finished = !listing || listing->blobs.empty();
     if (cursor.is_finished) co_return;
     for (const ListedBlob& blob : listing->blobs) {

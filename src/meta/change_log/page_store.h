@@ -27,6 +27,8 @@ class PageLister {
   // The targets that are not up, or that failed a request.
   const absl::btree_set<TargetId>& get_unread_target_ids() const { return unread_target_ids_; }
   BlobId get_last_damaged_blob_id() const { return last_damaged_blob_id_; }
+  // See RecordLogPositionRequest.
+  BlobId get_last_recorded_blob_id() const { return last_recorded_blob_id_; }
 
  private:
   struct Cursor {
@@ -43,6 +45,7 @@ class PageLister {
   std::vector<Cursor> cursors_;
   absl::btree_set<TargetId> unread_target_ids_;
   BlobId last_damaged_blob_id_{};
+  BlobId last_recorded_blob_id_{};
 };
 
 // Returns the number of the first page of a log that starts in `term`. An override may have discarded an

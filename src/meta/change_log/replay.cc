@@ -48,7 +48,8 @@ class Replay {
     bool has_waited = false;
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
       PageLister lister(connection_, first_blob_id_);
-      if (!(co_await lister.list_next_pages()).empty() || lister.get_last_damaged_blob_id() != BlobId{}) {
+      if (!(co_await lister.list_next_pages()).empty() || lister.get_last_damaged_blob_id() != BlobId{} ||
+          lister.get_last_recorded_blob_id() != BlobId{}) {
         const BackgroundTransaction transaction(state_.leadership);
         state_.changes.modify_state(state_.leadership);
         co_return true;
@@ -148,6 +149,8 @@ class Replay {
       last_blob_id_ = last_page->blob.blob_id;
     }
     has_damaged_tail_ = lister.get_last_damaged_blob_id() > last_blob_id_;
+    if (!RIDGE_IS_BUG_PLANTED("restore-ignores-log-positions"))
+      last_recorded_blob_id_ = std::max(last_recorded_blob_id_, lister.get_last_recorded_blob_id());
     if (last_page_.target_count <= target_count) co_return check_unread_targets(lister);
     RIDGE_CO_TRY(co_await report_targets(false));
     co_return make_error(ErrorCode::kBusy, "targets were added after the backup");
@@ -195,6 +198,8 @@ class Replay {
     ChangeLogState& log = state_.changes.modify_state(state_.leadership);
     log.needs_replay = false;
     log.has_lost_tail = last_page_.is_unsealed || has_damaged_tail_;
+    log.missing_page_blob_id = last_recorded_blob_id_ > last_blob_id_ ? last_recorded_blob_id_ : BlobId{};
+    last_blob_id_ = std::max(last_blob_id_, last_recorded_blob_id_);
     log.unread_target_ids.assign(unread_target_ids_.begin(), unread_target_ids_.end());
     log.restored_end_sequence = next_sequence_;
     log.backed_up_sequence = log.first_sequence = log.end_sequence =
@@ -227,6 +232,7 @@ class Replay {
 
   TimePoint warning_time_ = get_time() + kFirstWarningDelay;
   BlobId last_blob_id_ = first_blob_id_;
+  BlobId last_recorded_blob_id_{};
   ChangeLogPage last_page_{.evacuated_target_ids = state_.changes.get_state().evacuated_target_ids};
   absl::btree_set<TargetId> unread_target_ids_;
   bool has_damaged_tail_ = false;

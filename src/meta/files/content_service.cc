@@ -330,7 +330,8 @@ Status ContentService::check_has_link(const Inode& inode, const Link& link) {
 Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context,
                                                          CommitWriteRequest& request) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
-  if (request.required_link) RIDGE_TRY(check_has_link(inode, *request.required_link));
+  if (request.required_link && !RIDGE_IS_BUG_PLANTED("put-ignores-rename"))
+    RIDGE_TRY(check_has_link(inode, *request.required_link));
   const FileLayout& layout = inode.contents.layout;
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;

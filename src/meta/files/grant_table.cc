@@ -197,7 +197,7 @@ GrantState GrantTable::get_grant_state(Transaction& transaction, GrantId grant_i
     return {.grant_id = grant_id};
   }
   if (grant_id <= make_grant_id(shard_id_, totals_.get().restored_grant_sequence) &&
-      change_log_.newer_blob_retention > 0s) {
+      change_log_.newer_blob_retention > 0s && !RIDGE_IS_BUG_PLANTED("restore-collects-newer-blobs")) {
     return {.grant_id = grant_id};
   }
   // Closing writes this key, so the read waits until the closing is committed.

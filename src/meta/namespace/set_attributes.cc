@@ -1,3 +1,4 @@
+#include "base/simulation_hooks.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
@@ -10,6 +11,7 @@ namespace ridge {
 namespace {
 
 Policy merge_policy(const AttributeChange& change, const Policy& current_policy) {
+  if (RIDGE_IS_BUG_PLANTED("policy-change-not-merged")) return *change.policy;
   Policy policy = change.should_keep_mirrors ? current_policy : *change.policy;
   policy.sync_mode = change.should_keep_sync_mode ? current_policy.sync_mode : change.policy->sync_mode;
   return policy;

@@ -213,6 +213,38 @@ SIMULATION_TEST_F(Repair, TheCheckFindsACorruptBlob) {
   EXPECT_THAT(report.violations, testing::ElementsAre(testing::HasSubstr("missing or corrupt")));
 }
 
+SIMULATION_TEST_F(Repair, DamageThatOnlyTheRootGroupRecordedSurvivesARestart) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 2});
+  const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
+  SimulatedHost& host = cluster->get_host("storage-0");
+  // The restart gives the segment a footer, so that the next recovery does not read the blob.
+  host.kill();
+  cluster->start_node("storage-0");
+  co_await sleep_for(10s);
+  corrupt_bytes("storage-0", file.contents.substr(90'000, 32));
+  host.get_disk().set_conditions({.write_error_probability = 1});
+  const std::shared_ptr<const ClusterMap> map = get_connection().get_map();
+  for (const TargetInfo& target : map->targets) {
+    if (get_server_name(*map, target.id) != "storage-0") continue;
+    CO_ASSERT_ASSIGN(const auto listing,
+                     co_await get_connection().call_target(target.id, ListBlobsRequest{}));
+    const CheckBlobsRequest request{std::vector(1, listing.blobs.at(0).blob_id), true};
+    CO_ASSERT_ASSIGN(const auto check, co_await get_connection().call_target(target.id, request));
+    CO_ASSERT_EQ(check.missing_blob_ids, request.blob_ids);
+  }
+  // The status request probes the server, which restarts before the shards get the resulting map.
+  cluster->get_host("meta-0").get_disk().set_conditions({.latency = {200ms, 200ms}});
+  co_await with_timeout(100ms, wait_for_repair());
+  host.kill();
+  host.get_disk().set_conditions({});
+  cluster->get_host("meta-0").get_disk().set_conditions({});
+  cluster->start_node("storage-0");
+  co_await sleep_for(10s);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  co_await destroy_server("storage-1");
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(Repair, AnAppendDuringARepairSurvives) {
   co_await start_cluster({.storage_count = 6});
   TestFile file = co_await put_protected_file("file", 300'000, kParityPolicy);

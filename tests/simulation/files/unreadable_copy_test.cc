@@ -49,6 +49,8 @@ SIMULATION_TEST_F(UnreadableCopy, BlobsSavedDuringVerificationMustStayAvailable)
   const std::vector<std::string> new_servers{"storage-2", "storage-3", "storage-4", "storage-5"};
   for (const std::string& name : new_servers) cluster->start_node(name);
   co_await sleep_for(5s);
+  // Otherwise the client can store all new blobs of mirror 2 on an old server, which makes the deletion safe.
+  for (const char* name : {"storage-0", "storage-1"}) get_simulator().get_network().block("test", name);
   for (uint64_t index = 0; index < 8; ++index) co_await write_range(file, index * kChunkSize, 1000);
   CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   for (const std::string& name : new_servers) cluster->get_host(name).kill();

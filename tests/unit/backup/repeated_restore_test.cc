@@ -153,6 +153,70 @@ SIMULATION_TEST_F(RepeatedRestore, AcknowledgedPageHasTwoCopiesAlthoughPutsFail)
   }
 }
 
+SIMULATION_TEST_F(RepeatedRestore, DiffFailsWhileEveryCopyOfTheLastPageIsRolledBack) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/deleted", ""));
+  co_await back_up("/backups/1");
+  co_await sleep_for(5s);
+  std::map<std::string, DiskSnapshot> images;
+  for (const std::string& name : cluster.get_storage_names())
+    images[name] = cluster.get_host(name).get_disk().take_snapshot("/data");
+  const auto exchange_disk = [&](const std::string& name) {
+    SimulatedDisk& disk = cluster.get_host(name).get_disk();
+    cluster.get_host(name).kill();
+    disk.restore_snapshot(std::exchange(images[name], disk.take_snapshot("/data")));
+    cluster.start_node(name);
+  };
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+  co_await sleep_for(5s);
+  const StoredPage last_page = (co_await list_pages()).back();
+  const std::shared_ptr<const ClusterMap> map = cluster.get_connection().get_map();
+  for (const TargetId target_id : last_page.target_ids) exchange_disk(get_server_name(*map, target_id));
+  for (const std::string& name : cluster.get_meta_names()) cluster.wipe_node(name);
+  co_await collect_garbage();  // The other target must read the page's id from its disk.
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    co_await restore({"/backups/1"});
+    EXPECT_THAT(co_await list_changes("/backups/1"),
+                testing::ElementsAre(describe_error(ErrorCode::kDataUnavailable)));
+  }
+  exchange_disk(get_server_name(*map, last_page.target_ids.front()));
+  co_await sleep_for(10s);
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+}
+
+SIMULATION_TEST_F(RepeatedRestore, ReplyDoesNotWaitForABacklogOfPages) {
+  co_await start_cluster();
+  // The first change of each layout fills a page.
+  for (const char* path : {"/0", "/1", "/2"}) {
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, path, O_WRONLY | O_CREAT));
+    for (ChunkIndex index = 0; index < 3500; ++index)
+      CO_ASSERT_OK(co_await file.write(index * kChunkSize, Bytes::copy_from("data")));
+    CO_ASSERT_OK(co_await file.close());
+    inode_ids.push_back(file.get_inode_id());
+  }
+  co_await back_up("/backups/1");
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
+  FileAdmin admin(client->get_shard_caller(), {});
+  const auto prefer_mirror = [](FileAdmin& admin, InodeId inode_id) -> Task<> {
+    EXPECT_OK(co_await admin.change_mirrors(
+        inode_id,
+        {.action = MirrorAction::kSetFlags, .mirror_id = MirrorId{2}, .flags = {.is_preferred = true}}));
+  };
+  TaskGroup changes;
+  for (const InodeId inode_id : inode_ids) {
+    changes.spawn(prefer_mirror(admin, inode_id));
+    co_await sleep_for(20ms);
+  }
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, kRootInode, "directory", 0755));
+  const size_t page_count = (co_await list_pages()).size();
+  co_await changes.join();
+  co_await sleep_for(10s);
+  EXPECT_GT((co_await list_pages()).size(), page_count) << "the reply waited for the last page";
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /directory"));
+}
+
 // A retained blob still counts on its source, so each pass would move further blobs away.
 SIMULATION_TEST_F(RepeatedRestore, RebalancingMovesNoBlobUntilItsRetentionEnds) {
   co_await back_up_new_files();

@@ -23,6 +23,16 @@ SIMULATION_TEST_F(DamageRestart, BlobStaysDamagedAcrossRestartsUntilItIsWrittenA
   EXPECT_TRUE(store->get_index().get_damaged_blob_ids().empty());
 }
 
+SIMULATION_TEST_F(DamageRestart, IncompleteListOfUnrecordedBlobsStartsAScrub) {
+  const std::vector<TestBlob> blobs = make_test_blobs(2, 100000);
+  CO_ASSERT_OK(co_await open_store());
+  CO_ASSERT_OK(co_await put_blobs(blobs));
+  corrupt_record(blobs[0], 99000);
+  co_await store->restore_damage(std::vector(kMaxUnrecordedBlobCount, blobs[1].get_id()));
+  co_await sleep_for(1s);
+  EXPECT_THAT(store->get_index().get_damaged_blob_ids(), testing::ElementsAre(blobs[0].get_id()));
+}
+
 SIMULATION_TEST_F(DamageRestart, DISABLED_BlobOfAnUnwritableDiskStaysDamaged) {
   const std::vector<TestBlob> blobs = make_test_blobs(100, 100000);
   options.capacity_bytes = 16 * kMiB;
