@@ -7,6 +7,7 @@
 #include "backup/comparison.h"
 #include "backup/create.h"
 #include "cluster/operator_command.h"
+#include "meta/change_log/page_store.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "support/restored_cluster.h"
@@ -15,6 +16,9 @@ namespace ridge {
 namespace {
 
 constexpr char kBackupPath[] = "/backups/1";
+constexpr char kNewerBackupPath[] = "/backups/2";
+constexpr ByteRange kComparedRange{0, 256 * kKiB};
+constexpr char kMoveCounterName[] = "branch: blob repaired or moved";
 // An idle shard has sealed its change log after this time.
 constexpr Duration kIdleTime = 5s;
 
@@ -24,13 +28,30 @@ std::string make_chunk_contents(const std::string& path, ChunkIndex index) {
 
 // Returns false if background rebalancing keeps the shards busy.
 Task<bool> wait_until_idle() {
-  const uint64_t& move_count = get_hooks().counters["branch: blob repaired or moved"];
+  const uint64_t& move_count = get_hooks().counters[kMoveCounterName];
   for (const TimePoint deadline = get_time() + 1min; get_time() < deadline;) {
     const uint64_t initial_count = move_count;
     co_await sleep_for(kIdleTime);
     if (move_count == initial_count) co_return true;
   }
   co_return false;
+}
+
+// Returns the running servers that lack the last page of the root directory's shard on one of their targets.
+Task<std::vector<std::string>> list_servers_without_last_page(SimulatedCluster& cluster) {
+  ClusterConnection& connection = cluster.get_connection();
+  PageLister lister(connection, get_page_blob_id(get_shard_id(kRootInode), 0));
+  std::vector<TargetId> holder_ids;
+  for (auto pages = co_await lister.list_next_pages(); !pages.empty();
+       pages = co_await lister.list_next_pages())
+    holder_ids = pages.back().target_ids;
+  std::vector<std::string> names;
+  const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  for (const TargetInfo& target : map->targets) {
+    if (target.state == TargetState::kUp && std::ranges::count(holder_ids, target.id) == 0)
+      names.push_back(get_server_name(*map, target.id));
+  }
+  co_return names;
 }
 
 }  // namespace
@@ -102,6 +123,47 @@ Task<> BackupCheck::make_last_changes() {
   is_log_complete_ = !has_outage && !are_disks_full && draw_boolean(0.5) && co_await wait_until_idle();
 }
 
+Task<> BackupCheck::roll_back_last_change() {
+  if (!co_await wait_until_idle()) co_return;
+  const uint64_t move_count = get_hooks().counters[kMoveCounterName];
+  std::map<std::string, DiskSnapshot> images;
+  for (const std::string& name : cluster_.get_storage_names()) {
+    images[name] = cluster_.get_host(name).get_disk().take_snapshot("/data");
+  }
+  CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, kRootInode, "deleted-last"));
+  changed_paths_.insert("/deleted-last");
+  co_await sleep_for(2 * kIdleTime);
+  std::vector<std::string> names = co_await list_servers_without_last_page(cluster_);
+  // The images lack the blobs that have moved.
+  if (names.empty() || get_hooks().counters[kMoveCounterName] != move_count) co_return;
+  images.erase(draw_element(names));
+  increment_counter("fault: change log rolled back");
+  for (const auto& [name, image] : images) {
+    cluster_.get_host(name).kill();
+    cluster_.get_host(name).get_disk().restore_snapshot(image);
+  }
+}
+
+Task<> BackupCheck::record_newer_file(const TreeEntry& entry) {
+  if (entry.entry.type != FileType::kRegular) co_return;
+  if (const auto contents = co_await client_.get_file({}, entry.path, kComparedRange))
+    newer_contents_[entry.path] = contents->data.to_string();
+}
+
+Task<> BackupCheck::create_newer_backup() {
+  for (const char* path : {"/newer", "/only-in-newer-backup"}) {
+    if (!co_await client_.put_file({}, path, ByteChain())) co_return;
+  }
+  CO_ASSERT_OK(co_await create_backup(client_.get_connection(), kNewerBackupPath));
+  const auto report_error = [](const std::string& path, const Error& error) {
+    ADD_FAILURE() << path << ": " << error.message;
+  };
+  co_await walk_tree(
+      client_.get_namespace(), {}, kRootInode, "",
+      {.visit_entry = std::bind_front(&BackupCheck::record_newer_file, this), .report_error = report_error});
+  CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, kRootInode, "only-in-newer-backup"));
+}
+
 Task<> BackupCheck::recover_storage_servers() {
   for (const std::string& name : cluster_.get_storage_names()) {
     cluster_.get_host(name).get_disk().set_conditions({});
@@ -126,11 +188,45 @@ Task<> BackupCheck::check_restore() {
   CO_ASSERT_OK(co_await cluster_.wait_until_ready());
   co_await sleep_for(get_random_duration(0s, 5s));
   get_hooks().has_injected_fault = true;
+  if (draw_boolean(0.4)) co_await create_newer_backup();
+  co_await check_older_restore();
+  if (!newer_contents_.empty() && !testing::Test::HasFailure()) co_await check_newer_restore();
+}
+
+Task<> BackupCheck::check_newer_restore() {
+  std::set<std::string> paths;
+  const auto record_path = [&](const std::string& path, std::string_view /*change*/) { paths.insert(path); };
+  if (co_await compare_with_change_log(cluster_.get_connection(), kNewerBackupPath, {}, record_path))
+    EXPECT_TRUE(paths.contains("/newer")) << "unsafe answer: backup diff omits what a restore undid";
+  // Repair and garbage collection run meanwhile.
+  co_await sleep_for(get_random_duration(0s, 20s));
+  co_await restore_metadata(cluster_, {kNewerBackupPath});
+  co_await recover_storage_servers();
+  CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after the second restore";
+  CO_ASSERT_ASSIGN(const auto client,
+                   co_await Client::connect({.connection = cluster_.get_connection_options()}));
+  for (const auto& [path, expected_contents] : newer_contents_) {
+    increment_counter("check: file of the newer backup restored");
+    const Result<FileContents> contents = co_await client->get_file({}, path, kComparedRange);
+    CO_ASSERT_OK(contents) << "data loss in the newer backup: " << path;
+    EXPECT_TRUE(contents->data.to_string() == expected_contents)
+        << "corrupt read of the newer backup: " << path;
+  }
+  paths.clear();
+  if (!co_await compare_with_change_log(client->get_connection(), kBackupPath, {}, record_path)) co_return;
+  increment_counter("check: complete backup diff after two restores");
+  EXPECT_TRUE(paths.contains("/only-in-newer-backup")) << "unsafe answer: backup diff omits a restored file";
+}
+
+Task<> BackupCheck::check_older_restore() {
   std::vector<File> intact_files;
   for (const File& file : files_) {
     if (co_await check_contents(client_, file)) intact_files.push_back(file);
   }
-  co_await make_last_changes();
+  if (draw_boolean(0.15))
+    co_await roll_back_last_change();
+  else
+    co_await make_last_changes();
   co_await restore_metadata(cluster_, {kBackupPath});
   co_await recover_storage_servers();
   CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore";

@@ -60,6 +60,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
                              make_create_workload(),
                              make_deferred_create_workload(scenario),
                              make_quota_workload(scenario),
+                             make_overlap_workload(scenario),
                              make_strided_workload(scenario)};
   std::vector<Workload*> workloads = {&files};
   std::vector<Workload*> weighted_workloads(4, &files);

@@ -44,6 +44,8 @@ std::unique_ptr<Workload> make_create_workload();
 std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 // Fills a tree with a quota, and moves files and directories between trees.
 std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
+// Overlaps a put with a rename, two changes of a policy, and an open after O_TRUNC with mirror deletions.
+std::unique_ptr<Workload> make_overlap_workload(const Scenario& scenario);
 
 // Creates a directory in the root.
 Task<Result<InodeId>> create_directory(Client& client, std::string name, std::optional<Policy> policy = {});
