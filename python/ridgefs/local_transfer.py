@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import os
 import pathlib
 import shutil
@@ -32,6 +33,19 @@ COPY_BUFFER_BYTES = 8 * 1024 * 1024
 _DOES_PUT_PAIR_LIKE_COPY = patterns.FSSPEC_VERSION >= (2023, 1)
 
 
+def _make_entry_info(entry: os.DirEntry[str]) -> dict[str, Any]:
+    inode = None
+    try:
+        is_directory = entry.is_dir()
+        if is_directory and entry.is_symlink():
+            inode = entry.stat().st_dev, entry.stat().st_ino
+    except OSError as error:
+        # An inaccessible referent may be a directory. The error recurs if the copy enters or reads the link.
+        is_directory = error.errno not in (errno.ELOOP, errno.ENOTDIR)
+    return {"name": entry.path, "type": "directory" if is_directory else "file",
+            "islink": entry.is_symlink(), "ino": inode}
+
+
 class _LocalSource(LocalFileSystem):  # type: ignore[misc]
     """The inherited walk, which find and glob use, takes a directory that it cannot list for empty."""
 
@@ -44,12 +58,8 @@ class _LocalSource(LocalFileSystem):  # type: ignore[misc]
         except MISSING_ERRORS:
             return
         for entry in entries:
-            info = {"name": entry.path, "type": "file", "islink": entry.is_symlink()}
-            if not entry.is_dir():
-                files[entry.name] = info
-                continue
-            inode = (entry.stat().st_dev, entry.stat().st_ino) if entry.is_symlink() else None
-            directories[entry.name] = {**info, "type": "directory", "ino": inode}
+            info = _make_entry_info(entry)
+            (directories if info["type"] == "directory" else files)[entry.name] = info
         yield path, directories, files
         for info in directories.values():
             if maxdepth != 1 and not info["islink"]:

@@ -33,20 +33,6 @@ def _check_source(source: str | list[str]) -> str | list[str]:
     return source
 
 
-def _iterate_tree(fs: Any, root: str, max_depth: int | None,
-                  entered_inodes: tuple[Any, ...] = ()) -> Iterator[str]:
-    """Yields the paths below `root`. A copy follows symbolic links, so this does too, unlike `find`."""
-    for path, info in fs.find(root, max_depth, withdirs=True, detail=True).items():
-        if path == root:
-            continue
-        yield path
-        depth = max_depth and max_depth - os.path.relpath(path, root).count("/") - 1
-        if info["islink"] and info["type"] == "directory" and depth != 0:
-            if info["ino"] in entered_inodes:
-                raise OSError(errno.ELOOP, f"the symbolic link {path} leads to a directory that contains it")
-            yield from _iterate_tree(fs, path, depth, (*entered_inodes, info["ino"]))
-
-
 class PairVisitor:
     """Acts as `fs` in AbstractFileSystem.copy and get, and calls `visit_pair` for each pair of paths."""
 
@@ -70,8 +56,7 @@ class PairVisitor:
         if isinstance(path, list) and isinstance(self._destination, list):
             return path
         with convert_read_errors() if self._source_fs is self._store else contextlib.nullcontext():
-            return patterns.expand_paths(self._source_fs, self._source, recursive, maxdepth,
-                                         list_tree=_iterate_tree)
+            return patterns.expand_paths(self._source_fs, self._source, recursive, maxdepth, is_copy=True)
 
     def check_sources_exist(self) -> None:
         """With `recursive`, fsspec would skip a missing element of a list."""
@@ -98,6 +83,9 @@ class PairVisitor:
         sources_by_destination: dict[str, str] = {}
 
         def check_pair(source: str, destination: str, **_: Any) -> None:
+            # fsspec 2022.11 appends all that follows the common prefix of the sources.
+            if destination.split("/").count("..") > str(self._destination).split("/").count(".."):
+                raise ValueError(f"source {source!r} has '..', so its destination would be {destination!r}")
             first_source = sources_by_destination.setdefault(destination, source)
             if first_source != source and not all(map(self._source_fs.isdir, (first_source, source))):
                 raise ValueError(f"{first_source} and {source} have the same destination, {destination}")
@@ -122,5 +110,6 @@ class PairVisitor:
             yield source, destination
             if recursive and self._source_fs.isdir(source):
                 root = self._source_fs._strip_protocol(source)
-                for path in _iterate_tree(self._source_fs, root, max_depth):
-                    yield path, os.path.join(destination, os.path.relpath(path, root))
+                for path in patterns.find_through_links(self._source_fs, root, max_depth):
+                    if path != root:
+                        yield path, os.path.join(destination, os.path.relpath(path, root))

@@ -125,6 +125,39 @@ def test_put_reports_an_unreadable_directory(fs, store_directory, tmp_path, monk
     monkeypatch.setattr(os, "scandir", scan_readable_directory)
     with pytest.raises(PermissionError, match="private"):
         fs.put(tmp_path, f"{store_directory}/copy", recursive=True)
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/file").touch()
+    with pytest.raises(PermissionError, match="private"):
+        fs.put(f"{tmp_path}/*/file", f"{store_directory}/copy/")
+    fs.put(f"{tmp_path}/run*/file", f"{store_directory}/copy/")
+    assert fs.find(store_directory) == [f"{store_directory}/copy/file"]
+
+
+@pytest.mark.parametrize("pattern", ["*.nc", "*/a.nc"])
+def test_pattern_ignores_an_unmatched_link_loop(transfer, local_source, pattern):
+    transfer.write_sources(["a.nc", "a/a.nc"])
+    (local_source / "link").symlink_to("link")
+    transfer.copy_files(f"{transfer.source}/{pattern}", f"{transfer.destination}/")
+    assert transfer.read_destinations() == {"a.nc": pattern.replace("*", "a")}
+
+
+@pytest.mark.parametrize("pattern, recursive", [("*/out.nc", True), ("?/*.nc", False), ("**/out.nc", True)])
+def test_pattern_matches_below_linked_directories(transfer, local_source, pattern, recursive):
+    transfer.write_sources(["runs/1/out.nc", "archive/2/out.nc", "archive/2/log", "runs/3/log", "runs/4"])
+    (local_source / "runs/2").symlink_to("../archive/2")
+    transfer.copy_files(f"{transfer.source}/runs/{pattern}", f"{transfer.destination}/", recursive=recursive)
+    assert transfer.read_destinations() == {"1/out.nc": "runs/1/out.nc", "2/out.nc": "archive/2/out.nc"}
+
+
+def test_listed_source_with_two_dots_stays_inside_the_destination(transfer):
+    transfer.write_sources(["run/a", "grid"])
+    try:
+        transfer.copy_files([f"{transfer.source}/run/a", f"{transfer.source}/run/../grid"],
+                            f"{transfer.destination}/output/")
+    except ValueError as error:  # With fsspec 2022.11.
+        assert "has '..'" in str(error) and transfer.read_destinations() == {}
+    else:
+        assert [name.partition("/")[0] for name in transfer.read_destinations()] == ["output"] * 2
 
 
 def test_source_that_ends_in_two_dots_is_refused(transfer):
