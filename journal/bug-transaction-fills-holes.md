@@ -12,3 +12,6 @@ the transaction, new files went to the old directory and overwritten ones to the
 relative symbolic link. As in every put, a hole inside a chunk with data is stored as zeros. `ridge cp -` needs no change: a stream has no holes.
 
 **Test:** `test_transaction_and_copy_keep_holes` and `test_transaction_commits_into_its_renamed_directory`; both failed before.
+
+**Open:** another such model copied 100 bytes, one in each chunk, and got ENOSPC on a cluster of 400 MiB. `FileSource` must report the ranges
+with data, and `Upload::store_chunk` must store only those. This was not tried. `test_copy_keeps_holes_inside_a_chunk` is expected to fail.

@@ -14,6 +14,7 @@ import pytest
 
 from api_environment import connect_file_system, fsspec, ridgefs
 from file_trees import MIB
+from known_issues import check_outcome, mark_known_issue
 
 
 @pytest.fixture
@@ -156,6 +157,15 @@ def test_transaction_and_copy_keep_holes(fs, shared_mounts, path, data_offsets):
         # The data is in three chunks of 8 MiB. A mount reports at least one block.
         assert (shared_mounts[0] / name[1:]).stat().st_blocks * 512 <= (24 * MIB if data_offsets else 512)
         assert fs.cat(name) == expected
+
+
+@mark_known_issue("a library copy stores the holes inside a chunk with data as zeros")
+def test_copy_keeps_holes_inside_a_chunk(fs, shared_mounts, path):
+    with fs.open(path, "wb") as file:
+        file.seek(7 * MIB)
+        file.write(b"x")
+    fs.copy(path, f"{path}-copy")
+    check_outcome((shared_mounts[0] / f"{path[1:]}-copy").stat().st_blocks * 512 < MIB, True)
 
 
 def test_transaction_commits_into_its_renamed_directory(fs, shared_mounts, path):
