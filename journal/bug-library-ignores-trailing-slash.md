@@ -11,3 +11,7 @@
 **Test:** `test_trailing_slash_requires_a_directory`, whose four refusals failed before.
 
 **Cost:** one lookup for such a path.
+
+**Also found by such a model:** `ridge_open_unnamed("file/")` and `ridge_publish` replaced the file. The open now gives EISDIR, as `ridge_open` does.
+A file opened with `O_RDONLY | O_TRUNC` accepted changes, because the truncation needs write access; the API now checks the access mode.
+The tests are `UnnamedFileRefusesTrailingSlash` and `ReadOnlyFileRefusesChangesAfterTruncatingOpen`.

@@ -8,11 +8,14 @@
 #include <csignal>
 #include <set>
 
+#include "client/file_writer.h"
 #include "client/process_identity.h"
 #include "rpc/fork_lock.h"
 
 namespace ridge {
 namespace {
+
+constexpr Duration kExitTimeout = 10s;
 
 std::atomic<bool> have_threads_stopped = false;
 std::mutex threads_mutex;  // Held with block_fork().
@@ -40,6 +43,27 @@ void stop_all_threads() {
 [[gnu::constructor]] void configure_openssl_cleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   OPENSSL_atexit(stop_all_threads);
+}
+
+void mark_unreported_writes_at_exit() {
+  // An exit without a failed save takes no lock, because programs call exit() in signal handlers.
+  if (!FileWriter::has_any_failed()) return;
+  const std::scoped_lock lock(threads_mutex);
+  std::vector<std::future<void>> results;
+  for (ClientThread* thread : running_threads) {
+    if (thread->is_running()) results.push_back(thread->start_exit_task());
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
+  for (const std::future<void>& result : results) {
+    if (result.wait_until(deadline) == std::future_status::timeout)
+      spdlog::error("timeout at exit: the bytes of a failed save may not be marked as lost");
+  }
+}
+
+// A handler that is registered at load runs after the application's, whose calls may still report a failure.
+// Unlike a destructor function, it runs before that of an OpenSSL which was initialized earlier.
+[[gnu::constructor]] void register_exit_handler() {
+  std::ignore = std::atexit(mark_unreported_writes_at_exit);
 }
 
 }  // namespace
@@ -92,7 +116,23 @@ Task<> ClientThread::serve_calls() {
   co_await tasks_.join();
 }
 
+std::future<void> ClientThread::start_exit_task() {
+  std::promise<void> promise;
+  std::future<void> result = promise.get_future();
+  post([this, promise = std::move(promise)]() mutable {
+    exit_tasks_.spawn(run_exit_task(std::move(promise)));
+  });
+  return result;
+}
+
+Task<> ClientThread::run_exit_task(std::promise<void> promise) {
+  if (client_ && !is_closing_) co_await client_->mark_unreported_writes();
+  promise.set_value();
+}
+
 Task<Status> ClientThread::close_client() {
+  is_closing_ = true;
+  co_await exit_tasks_.join();
   if (!client_) co_return {};
   const Status status = co_await client_->close();
   client_.reset();

@@ -31,6 +31,9 @@ class ClientThread {
   // Calls `function` on the loop thread, in the order of posting.
   void post(absl::AnyInvocable<void()> function) { runtime_.post(std::move(function)); }
 
+  // Starts Client::mark_unreported_writes(). The result becomes ready when that has finished.
+  std::future<void> start_exit_task();
+
   // True in a child of fork(), where the loop thread does not exist and the object must be left untouched.
   bool is_inherited() const;
   // True once OPENSSL_cleanup() has stopped the loop threads for good.
@@ -53,6 +56,7 @@ class ClientThread {
   }
   Task<Status> open_client(ClientOptions options);
   Task<Status> close_client();
+  Task<> run_exit_task(std::promise<void> promise);
   Task<> serve_calls();
 
   const pid_t process_id_;
@@ -62,6 +66,8 @@ class ClientThread {
   RealRuntime runtime_;
   std::unique_ptr<Client> client_;
   Event stop_requested_;
+  bool is_closing_ = false;
+  TaskGroup exit_tasks_;
   TaskGroup tasks_;
   std::thread thread_;
 };

@@ -4,13 +4,14 @@
 
 #include "api/boundary.h"
 #include "api/open_file_source.h"
+#include "client/link_resolver.h"
 #include "client/namespace/path_resolution.h"
 
 using namespace ridge;
 
 struct ridge_file {
   const std::shared_ptr<ClientThread> thread;
-  const bool is_appending = false;
+  const int flags = 0;  // Of open(2).
   const std::string path;
   std::optional<OpenFile> handle;  // For the loop thread only.
   Link destination;                // Of an unnamed file: `path` as it was resolved at the open.
@@ -25,6 +26,8 @@ constexpr int kSupportedOpenFlags =
     O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC | O_LARGEFILE;
 
 Task<Result<OpenFile>> open_unnamed_file(ridge_file& file, uint32_t mode) {
+  if (is_directory_path(file.path))
+    co_return make_error(ErrorCode::kIsDirectory, "{}: names a directory", file.path);
   ClientThread& thread = *file.thread;
   Client& client = thread.get_client();
   const Result<Link> link = co_await client.resolve_link(thread.get_credentials(), file.path);
@@ -40,14 +43,23 @@ Task<Status> store_handle(ridge_file& file, Task<Result<OpenFile>> open) {
 
 // `open` takes the new ridge_file and returns a Task<Result<OpenFile>>.
 template <typename Open>
-int create_file(ridge_client* client, const char* path, bool is_appending, ridge_file** file, Open open) {
+int create_file(ridge_client* client, const char* path, int flags, ridge_file** file, Open open) {
   return call_with_object(client, [&] {
     if (path == nullptr || file == nullptr) return report_null_argument("path or file");
     *file = nullptr;
-    auto new_file = std::make_unique<ridge_file>(client->thread, is_appending, parse_path(path));
+    auto new_file = std::make_unique<ridge_file>(client->thread, flags, parse_path(path));
     const Status status = client->thread->run_task([&] { return store_handle(*new_file, open(*new_file)); });
     if (status) *file = new_file.release();
     return report_status(status);
+  });
+}
+
+// The handle's own check is not enough, because O_RDONLY with O_TRUNC gives it write access.
+template <typename Function>
+int call_with_writable_file(ridge_file* file, Function function) {
+  return call_with_object(file, [&] {
+    if ((file->flags & O_ACCMODE) != O_RDONLY) return function();
+    return report_failure(EACCES, "the file is not open for writing");
   });
 }
 
@@ -104,7 +116,7 @@ int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode,
     return report_failure(EINVAL,
                           fmt::format("open flags {:#o} are not supported", flags & ~kSupportedOpenFlags));
   }
-  return create_file(client, path, (flags & O_APPEND) != 0, file, [&](const ridge_file& new_file) {
+  return create_file(client, path, flags, file, [&](const ridge_file& new_file) {
     ClientThread& thread = *client->thread;
     return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags,
                                          thread.apply_umask(mode));
@@ -112,7 +124,7 @@ int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode,
 }
 
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {
-  return create_file(client, path, false, file, [&](ridge_file& new_file) {
+  return create_file(client, path, O_RDWR, file, [&](ridge_file& new_file) {
     return open_unnamed_file(new_file, client->thread->apply_umask(mode));
   });
 }
@@ -148,10 +160,10 @@ int64_t ridge_read(ridge_file* file, void* buffer, size_t size, uint64_t offset)
 }
 
 int ridge_write(ridge_file* file, const void* data, size_t size, uint64_t offset) {
-  return call_with_object(file, [&] {
+  return call_with_writable_file(file, [&] {
     if (data == nullptr && size > 0) return report_null_argument("data");
     const std::string_view bytes(static_cast<const char*>(data), size);
-    if (file->is_appending) {
+    if ((file->flags & O_APPEND) != 0) {
       if (const Status status = check_append_size(size); !status) return report_status(status);
       return report_status(call_method(*file, &OpenFile::append, Bytes::copy_from(bytes)));
     }
@@ -169,13 +181,14 @@ int ridge_write(ridge_file* file, const void* data, size_t size, uint64_t offset
 }
 
 int ridge_truncate(ridge_file* file, uint64_t size) {
-  return call_with_object(file, [&] { return report_status(call_method(*file, &OpenFile::truncate, size)); });
+  return call_with_writable_file(
+      file, [&] { return report_status(call_method(*file, &OpenFile::truncate, size)); });
 }
 
 int ridge_punch_hole(ridge_file* file, uint64_t offset, uint64_t size) {
   const ByteRange range{offset, offset + std::min(size, UINT64_MAX - offset)};
-  return call_with_object(file,
-                          [&] { return report_status(call_method(*file, &OpenFile::punch_hole, range)); });
+  return call_with_writable_file(
+      file, [&] { return report_status(call_method(*file, &OpenFile::punch_hole, range)); });
 }
 
 int64_t ridge_seek(ridge_file* file, uint64_t offset, int whence) {

@@ -140,6 +140,15 @@ Task<Status> Client::close() {
   co_return {};
 }
 
+Task<> Client::mark_unreported_writes() {
+  std::vector<std::shared_ptr<FileWriter>> writers;
+  for (const auto& [inode_id, writer] : implementation_->context.file_writers) {
+    writer->mark_unsaved_bytes();
+    writers.push_back(writer->shared_from_this());
+  }
+  for (const auto& writer : writers) co_await writer->flush();
+}
+
 Role Client::get_role() const { return implementation_->context.options.connection.key.identity.role; }
 NamespaceClient& Client::get_namespace() { return implementation_->context.names; }
 ShardCaller& Client::get_shard_caller() { return implementation_->context.caller; }

@@ -26,6 +26,9 @@ class Client {
   // Commits all buffered writes, then releases the grants and the session. Returns the first failure to
   // commit that no handle has reported. No call may be running.
   Task<Status> close();
+  // For a process that exits with open files: marks the discarded writes that no call has reported as lost.
+  // Other calls may be running, except close().
+  Task<> mark_unreported_writes();
 
   Role get_role() const;  // Of the key.
   NamespaceClient& get_namespace();

@@ -72,6 +72,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Queues the changes that mark the discarded bytes as lost: one caller's, or those of all callers.
   void mark_unsaved_bytes(uint64_t caller_id);
   void mark_unsaved_bytes();
+  // True once any writer of this process has discarded its buffers. Async-signal-safe.
+  static bool has_any_failed();
 
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data);

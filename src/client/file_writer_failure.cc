@@ -40,7 +40,11 @@ Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Crede
   }
 }
 
+std::atomic<bool> has_any_writer_failed = false;
+
 }  // namespace
+
+bool FileWriter::has_any_failed() { return has_any_writer_failed; }
 
 void FileWriter::Change::record_caller(uint64_t caller_id, ByteRange range) {
   if (std::ranges::count(caller_ids, caller_id) == 0) caller_ids.push_back(caller_id);
@@ -206,6 +210,7 @@ Task<> FileWriter::discard_buffers(Error error) {
   if (current && *current) attributes_ = (*current)->attributes;
 
   ++failure_count_;
+  has_any_writer_failed = true;
   last_failure_ = add_context(std::move(error), "buffered writes were not saved");
   record_unreported_writes();
 

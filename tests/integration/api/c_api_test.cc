@@ -73,6 +73,18 @@ TEST(FullCluster, SyncCloseAndPutReportNoSpace) {
   ridge_disconnect(client);
 }
 
+TEST_F(CApi, UnnamedFileRefusesTrailingSlash) {
+  EXPECT_EQ(get_thrown_error_number([&] { client.open_unnamed(path + "/").publish(); }), EISDIR);
+}
+
+TEST_F(CApi, ReadOnlyFileRefusesChangesAfterTruncatingOpen) {
+  for (const int flags : {O_RDONLY | O_CREAT, O_RDONLY | O_TRUNC}) {
+    File file = client.open(path, flags);
+    EXPECT_EQ(get_thrown_error_number([&] { file.write("x", 0); }), EACCES);
+    EXPECT_EQ(get_thrown_error_number([&] { file.truncate(1); }), EACCES);
+  }
+}
+
 TEST_F(CApi, ReportsErrorsWithMessages) {
   ridge_client* raw_client = nullptr;
   ridge_options options{.config_path = "/nonexistent/ridge.toml"};

@@ -28,3 +28,15 @@ def test_library_works_until_process_exit(start_cluster: Callable[..., Cluster])
         subprocess.run([BUILD_DIRECTORY / "tests/bin/exit_program", mode, f"/{index}"], check=True,
                        env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
         assert cluster.read_file(f"/{index}") == b"contents"
+
+
+def test_exit_marks_a_failed_save_unless_an_exit_handler_reports_it(start_cluster):
+    cluster = start_cluster("--tls", storage_count=2)
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+    for name in "abandon", "report":
+        for mode in "put", name:
+            subprocess.run([BUILD_DIRECTORY / "tests/bin/exit_program", mode, f"/limited/{name}"], check=True,
+                           env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
+    assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/abandon"]
+    assert cluster.read_file("/limited/report") == b"contents"
