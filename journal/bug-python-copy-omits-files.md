@@ -13,3 +13,7 @@ could not list. A missing element of a list was skipped.
 **Test:** the tests of missing sources, links and the unreadable directory in `test_fsspec_contract.py`. 15 of their 16 cases failed before.
 
 **Cost:** a linked directory is stored once for each link. A recursive `get` of a list makes one more request for each element.
+
+**Later leads of such a model:** a missing element with brackets, such as `t[2]`, counted as a pattern without matches and was skipped. It is now
+a missing file, also for `cat` and `mv` (`test_missing_listed_source_with_brackets_is_reported`). A recursive `copy` also skips a link whose referent
+is not in the store. That stays, because fsspec documents it for `on_error="ignore"`.

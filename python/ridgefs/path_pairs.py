@@ -61,8 +61,12 @@ class PairVisitor:
     def check_sources_exist(self) -> None:
         """With `recursive`, fsspec would skip a missing element of a list."""
         for path in self._source if isinstance(self._source, list) else []:
-            if not self._source_fs.exists(path) and not patterns.is_pattern(self._source_fs, path):
+            if self._source_fs.exists(path):
+                continue
+            if not patterns.is_pattern(self._source_fs, path):
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+            if not patterns.has_wildcard(path):
+                patterns.expand_paths(self._source_fs, path, is_copy=True)  # Raises if nothing matches.
 
     def run_copy(self, recursive: bool, *arguments: Any, **options: Any) -> None:
         """The destination is in the store."""

@@ -71,6 +71,10 @@ def _split_pattern(fs: fsspec.AbstractFileSystem, path: str,
     return directory, pattern
 
 
+def has_wildcard(path: str) -> bool:
+    return _WILDCARD.search(path) is not None
+
+
 def is_pattern(fs: fsspec.AbstractFileSystem, path: str) -> bool:
     return _split_pattern(fs, fs._strip_protocol(path), requires_wildcard=False) is not None
 
@@ -125,8 +129,11 @@ def expand_paths(fs: fsspec.AbstractFileSystem, paths: Path | Iterable[Path], re
     if max_depth is not None and max_depth < 1:
         raise ValueError(f"maxdepth is {max_depth}, but must be at least 1")
     expanded: set[str] = set()
-    for path in map(fs._strip_protocol, [paths] if isinstance(paths, (str, os.PathLike)) else paths):
+    elements = [paths] if isinstance(paths, (str, os.PathLike)) else list(paths)
+    for path in map(fs._strip_protocol, elements):
         matches = _find_matches(fs, path, requires_wildcard, max_depth, is_copy, recursive)
+        if not matches and len(elements) > 1 and not has_wildcard(path):
+            matches = None  # It may be a missing name with brackets, which the other elements would hide.
         roots, depth = [path], max_depth
         if matches is not None:
             # The matches count as the first level.

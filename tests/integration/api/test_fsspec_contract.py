@@ -79,6 +79,21 @@ def test_recursive_copy_reports_a_missing_listed_source(transfer, is_destination
     assert transfer.read_destinations() == {}
 
 
+@pytest.mark.parametrize("recursive", [False, True])
+def test_missing_listed_source_with_brackets_is_reported(transfer, recursive):
+    transfer.write_sources(["file", "t1"])
+    options = {"on_error": "raise"} if transfer.copy_files.__name__ == "cp" else {}
+
+    def copy_list(name):
+        transfer.copy_files([f"{transfer.source}/file", f"{transfer.source}/{name}"],
+                            f"{transfer.destination}/", recursive=recursive, **options)
+
+    copy_list("t[1]")
+    assert transfer.read_destinations() == {"file": "file", "t1": "t1"}
+    with pytest.raises(FileNotFoundError, match=r"t\[2\]"):
+        copy_list("t[2]")
+
+
 def test_recursive_copy_skips_a_missing_source_as_fsspec_documents(fs, store_directory):
     fs.pipe(f"{store_directory}/file", b"contents")
     fs.copy([f"{store_directory}/missing", f"{store_directory}/file"],
