@@ -184,8 +184,18 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_i
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
   RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
-  const Attributes attributes = file.get_cached_attributes();
+  Attributes attributes = file.get_cached_attributes();
   co_await context.page_cache.prepare_size_reply(file.get_inode_id(), attributes.size);
+  // A refresh can only follow the reply, and the caller may use the size before it.
+  std::optional<ForcedSizeTracker::Scope> scope;
+  if (lease.has_changed) {
+    scope.emplace(context.page_cache.get_forced_sizes(), lease.inode_id).begin_refetch();
+    if (const auto reply = co_await request.get_namespace().get_inode({}, lease.inode_id)) {
+      attributes = reply->attributes;
+      context.client.apply_buffered_writes(attributes);
+    }
+    co_await context.page_cache.prepare_forced_size_reply(lease.inode_id, attributes.size);
+  }
   context.refresher.record_reported_size(attributes);
   register_file(request, std::move(file), lease, info);
   expect_save(request, info.fh, batchers.saves, batchers.creates);

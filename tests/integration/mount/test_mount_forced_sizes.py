@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from mount_support import Directories, mount_in_pid_namespace, open_descriptor, requires_root, start_python
+from mount_support import (Directories, mount_in_foreground, mount_in_pid_namespace, open_descriptor,
+                           requires_root, start_python)
 
 PAGE = b"a" * mmap.PAGESIZE
 TRUNCATING_OPEN = "os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))"
@@ -67,15 +68,22 @@ def test_late_open_outside_the_pid_namespace_keeps_the_size(shared_cluster, dire
         assert count_missed_saves((directory, directories[1]), TRUNCATING_OPEN) == 0
 
 
-def test_late_create_keeps_the_size_of_a_later_save(shared_cluster, directories: Directories) -> None:
+@pytest.mark.parametrize("delays_mount", [False, True])
+def test_late_create_keeps_the_size_of_a_later_save(shared_cluster, directories, mount_point, delays_mount):
     """With `default_permissions`, a getattr would follow the create."""
-    directory = shared_cluster.mount("-o", "noallow_other") / directories[0].name
+    mount = mount_in_foreground(shared_cluster, mount_point, "-o", "noallow_other")
+    directory = mount_point / directories[0].name
     statement = ("file = os.open(f'{path}/{int(line)}', os.O_RDWR | os.O_CREAT); input(); "
                  "print(os.sendfile(os.open(os.devnull, os.O_WRONLY), file, 0, 1), end='')")
     with start_python(DELAYED_CALLER, directory, statement) as caller:
         for _ in range(2):
             caller.stdout.readline()
-        for index in range(12):
+        if delays_mount:
+            os.sched_setaffinity(mount.pid, os.sched_getaffinity(caller.pid))
+            os.sched_setscheduler(mount.pid, os.SCHED_BATCH, os.sched_param(0))
+            os.setpriority(os.PRIO_PROCESS, mount.pid, 10)
+            os.sched_setaffinity(caller.pid, os.sched_getaffinity(0))
+        for index in range(100 if delays_mount else 12):
             other_path = directories[1] / str(index)
             print(index, file=caller.stdin, flush=True)
             wait_until(other_path.exists, "the create commits", interval_s=0)
