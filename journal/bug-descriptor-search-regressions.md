@@ -9,3 +9,5 @@ Found by a model that did not write the code, in [that search](bug-daemon-not-fe
 | An unlock skipped the writes of a process that had just received the descriptor | Its cached descriptors were a second old | An unlock by a process that does not descend from the lock's caller saves all buffered writes | `test_unlock_saves_the_writes_of_a_new_receiver` |
 
 **Cost.** The event loop still waits for these reads, so other requests can stall for up to 2.5 s.
+With the 120 processes, that `read` now took 2.0 s, and another process's `statvfs` at most 0.9 s (one run).
+The case `many-descriptors` of `test_lost_lock_fences_and_marks_only_its_holders_changes` shows a change that fails without need.

@@ -13,4 +13,5 @@ The case `mapping` of `test_daemon_that_lost_an_inherited_lock_is_fenced` now st
 
 **Cost.** That mark also spares what other clients saved between the open and the lock. A refused store to those bytes is then only logged.
 
-**Limit, by reading.** If the mount opened or saved the file after the next holder's save, and another process has cached the page, the mark still covers that save.
+**Open.** If the mount opened or saved the file after the next holder's save, and another process has cached the page, the mark still covers that save.
+The cases `save-before-lock` and `open-after-loss` of `test_lost_lock_fences_and_marks_only_its_holders_changes` show both.

@@ -12,7 +12,10 @@ file open. Fencing every process with any descriptor of the old mount needs no r
 **Open.** A mount in a container has a new `/dev/shm` and sees no outside descriptors. It could only fence all callers for ever, because it never
 learns of their close (`test_restart_fences_a_holder_outside_the_pid_namespace`).
 
-An orphan without the descriptor is missed too, and so is a store into a cached page that is written back after the close of the old descriptor.
+An orphan without the descriptor is missed too, and so is a store into a cached page that is written back after the close of the old descriptor
+(`test_restart_fences_a_holder_without_the_descriptor`).
+
+Tests left records behind, because they never reuse a mount point. A holder outlives its mount, so the mount cannot remove them at its end. The test harness now does.
 
 Another such model found that the first fix missed a lock taken through a bind mount, because it looked for detached mounts, and a process with over 4,096 descriptors.
 

@@ -12,7 +12,8 @@ If an opening process has ended, it takes those of the holders that have the fil
 The first fix took all fences of the mount in that case. A model that did not write the code found that one idle holder's lost lock then failed the stores of
 every exiting process, and marked their pages as lost (`test_lost_lock_spares_the_mappings_of_other_processes`). A needless fence is not safe for a write-back.
 
-**Limit, by reading.** A daemon that has inherited both the lock and the mapping from an ended process is found only if its own page fault read the page.
+**Open.** A daemon that has inherited the lock and the mapping from two ended processes is found only if its own page fault read the page
+(the case `daemon` of `test_lost_lock_fences_and_marks_only_its_holders_changes`). With both from one process it was fenced.
 
 **Test.** `test_second_mapping_removes_no_fence`.
 

@@ -10,57 +10,12 @@ from pathlib import Path
 import pytest
 from harness import wait_until
 from known_issues import check_outcome, mark_known_issue
+from lock_holder_scripts import HOLDER_SCRIPT, LOCK, LOCK_IN_CHILD, MAP, MAP_IN_THREAD, STORE, WRITE
+from lock_records import list_lock_records
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (kill_mount, mount_in_foreground, mount_in_pid_namespace, open_descriptor,
                            pause_processes, requires_root, run_program, start_python)
 
-# Arguments: the directory, the kind of lock, the statements that take it, and those that follow its loss.
-HOLDER_SCRIPT = SCRIPT_PREFIX + """
-import errno, faulthandler, fcntl, mmap, resource, socket, time
-from concurrent.futures import ThreadPoolExecutor
-os.chdir(sys.argv[1])
-os.setsid()
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-faulthandler.enable(sys.stdout)
-def open_lock_file():
-    return os.open("lock", os.O_RDWR)
-def lock_file(descriptor):
-    take_lock(descriptor, sys.argv[2])
-    return descriptor
-def run_child(function):
-    if os.fork() == 0:
-        function()
-        os._exit(0)
-    assert os.wait()[1] == 0
-def run_thread(function):
-    with ThreadPoolExecutor() as executor:
-        return executor.submit(function).result()
-def exit_parent():
-    parent_id = os.getpid()
-    if os.fork() != 0:
-        os._exit(0)
-    while os.getppid() == parent_id:
-        time.sleep(0.01)
-def continue_in_child():
-    reader, writer = os.pipe()
-    if os.fork() != 0:
-        os.close(writer)
-        os.read(reader, 1)
-        os._exit(0)
-exec(sys.argv[3])
-print("ready")
-input()
-try:
-    exec(sys.argv[4])
-except OSError as error:
-    print(errno.errorcode[error.errno])
-"""
-LOCK = "descriptor = lock_file(open_lock_file())"
-LOCK_IN_CHILD = "run_child(lambda: lock_file(descriptor))"
-MAP = "mapping = mmap.mmap(os.open('data', os.O_RDWR), 4)"
-MAP_IN_THREAD = "mapping = run_thread(lambda: mmap.mmap(os.open('data', os.O_RDWR), 4))"
-STORE = "mapping[:] = b'late'; mapping.flush()"
-WRITE = "os.write(os.open('data', os.O_WRONLY | os.O_SYNC), b'late')"
 DESCRIPTION_HOLDERS = {
     "child-locks": f"descriptor = open_lock_file(); {LOCK_IN_CHILD}",
     "thread-opens": f"descriptor = run_thread(open_lock_file); {LOCK_IN_CHILD}",
@@ -246,6 +201,19 @@ def test_holder_is_fenced_after_restarts_of_its_mount(start_cluster, mount_point
             (mount_point / "other-process").mkdir()
             assert holder.communicate("\n")[0] == "1\n"
     assert sorted(os.listdir(mount_point)) == ["lock", "other-process", "recovered"]
+
+
+def test_next_mount_removes_the_record_of_an_ended_holder(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    with start_python(RESTART_SCRIPT, mount_point) as holder:
+        assert holder.stdout.readline() == "ready\n"
+        mount_process.terminate()
+        mount_process.wait()
+    assert len(list_lock_records(mount_point)) == 1
+    mount_in_foreground(cluster, mount_point)
+    # Another test's mount can reuse the device id, and have a file with the same inode id open.
+    wait_until(lambda: not list_lock_records(mount_point), "the record is removed")
 
 
 @requires_root
