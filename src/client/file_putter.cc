@@ -4,12 +4,15 @@
 
 #include "base/simulation_hooks.h"
 #include "client/oversized_put.h"
+#include "client/upload_check.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
 namespace {
 
 constexpr size_t kMaxPutChunkCount = 2 * size_t{RIDGE_STEP_SIZE(kMaxCommitChunkCount / 2)};
+// After this time, the process may have been paused while the cluster map changed.
+constexpr Duration kLongUploadTime = 1s;
 constexpr size_t kMaxHintCount = 8192;
 // Bounds the number of small puts in flight, by charging each at least this much of the budget.
 constexpr uint64_t kMinChargedBytes = 16 * kKiB;
@@ -78,12 +81,12 @@ struct Upload {
     }
   }
 
-  // Forgets the chunks that the shard would refuse, because a target failed or was drained since they were
-  // stored. Returns their indexes.
+  // Forgets the chunks with a target that went down, failed or was drained since they were stored. Returns
+  // their indexes.
   std::vector<ChunkIndex> remove_refused_chunks(const ClusterMap& map) {
     const auto is_refused = [&](const BlobRef& blob) {
       const TargetInfo* target = map.find_target(blob.target_id);
-      return target != nullptr && !is_target_usable(*target);
+      return target != nullptr && !is_target_writable(*target);
     };
     const auto has_refused_blob = [&](const Layer& layer) { return has_blob(layer, is_refused); };
     std::vector<ChunkIndex> indexes;
@@ -199,6 +202,7 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
   std::vector<ChunkIndex> indexes = list_data_chunks(source);
   for (; !indexes.empty();
        indexes = upload.remove_refused_chunks(*context_.caller.get_connection().get_map())) {
+    const TimePoint start_time = get_time();
     for (const ChunkIndex index : indexes) {
       if (!upload.status) break;
       const ByteRange range = intersect_range(get_chunk_range(index), {0, source.size});
@@ -212,6 +216,7 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
     }
     co_await group.join();
     RIDGE_CO_TRY(upload.status);
+    if (get_time() - start_time >= kLongUploadTime) co_await refresh_map_before_commit(context_);
   }
   co_return std::move(upload.chunks);
 }

@@ -1,6 +1,7 @@
 #include "client/open_file.h"
 
 #include "client/open_file_handle.h"
+#include "client/upload_check.h"
 
 namespace ridge {
 namespace {
@@ -314,6 +315,7 @@ Task<Result<Attributes>> OpenFile::publish(std::optional<CreateMode> create_mode
   if (!handle.destination) co_return Error{ErrorCode::kInvalidArgument, "the file already has a name"};
   RIDGE_CO_TRY(co_await sync());
   const Credentials& credentials = handle.caller.credentials;
+  RIDGE_CO_TRY(co_await wait_until_upload_is_readable(handle.context, credentials, get_inode_id()));
   if (const auto time = handle.put_options.modification_time) {
     RIDGE_CO_TRY(
         co_await handle.writer->set_attributes(credentials, {.modification_time = TimeChange{time}}));

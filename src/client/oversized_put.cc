@@ -1,10 +1,15 @@
 #include "client/oversized_put.h"
 
 #include "client/open_file_handle.h"
+#include "client/upload_check.h"
 #include "protocol/replacement_messages.h"
 
 namespace ridge {
 namespace {
+
+bool should_upload_again(ErrorCode code) {
+  return code == ErrorCode::kStaleHandle || code == ErrorCode::kConflict;
+}
 
 Task<Status> copy_source(OpenFile& file, const FileSource& source) {
   for (uint64_t offset = 0; offset < source.size; offset += kChunkSize) {
@@ -38,10 +43,19 @@ Task<Result<Attributes>> replace_contents(ClientContext& context, ReplaceContent
   RIDGE_CO_ASSIGN(OpenFile file, co_await create_staging_file(context, credentials, request.inode_id));
   RIDGE_CO_TRY(co_await copy_source(file, source));
   request.staging_inode_id = file.get_inode_id();
-  RIDGE_CO_ASSIGN(const ReplaceContentsReply reply,
-                  co_await context.caller.send_mutation(get_shard_id(request.inode_id), request));
-  if (reply.needs_resync) RIDGE_CO_TRY(co_await context.resync_file(credentials, request.inode_id));
-  co_return reply.attributes;
+  Status status = co_await wait_until_upload_is_readable(context, credentials, file.get_inode_id());
+  if (status.has_error_code(ErrorCode::kDataUnavailable))
+    status = Error{ErrorCode::kConflict, status.error().message};
+  Result<ReplaceContentsReply> reply = ReplaceContentsReply();
+  if (status)
+    reply = co_await context.caller.send_mutation(get_shard_id(request.inode_id), request);
+  else
+    reply = status.error();
+  // The next attempt needs the quota before the shard learns of the close.
+  if (!reply && should_upload_again(reply.error().code)) std::ignore = co_await file.truncate(0);
+  RIDGE_CO_TRY(reply);
+  if (reply->needs_resync) RIDGE_CO_TRY(co_await context.resync_file(credentials, request.inode_id));
+  co_return reply->attributes;
 }
 
 }  // namespace
@@ -67,9 +81,7 @@ Task<Result<std::optional<Attributes>>> overwrite_with_oversized_source(ClientCo
                                   source);
     if (attributes) co_return std::optional(*attributes);
     const ErrorCode code = attributes.error().code;
-    if (attempt_count == kMaxCommitAttemptCount ||
-        (code != ErrorCode::kStaleHandle && code != ErrorCode::kConflict))
-      co_return attributes.error();
+    if (attempt_count == kMaxCommitAttemptCount || !should_upload_again(code)) co_return attributes.error();
   }
 }
 

@@ -31,6 +31,14 @@ DamagedFile assess_damage(const FileChunks& file, const ClusterMap& map) {
   return damage;
 }
 
+// A scan sees no copy that a transfer has yet to move. Returns false if there is one at `deadline`.
+Task<bool> wait_for_all_transfers(TransferTable& transfers, TimePoint deadline) {
+  while (!transfers.get_transfers().empty()) {
+    if (!co_await transfers.get_change_condition().wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 void AdminService::add_handlers(RpcService& service) {
@@ -68,9 +76,10 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
   if (request.should_count_outages) {
     const TimePoint deadline = get_time() + kOutageCountTime;
     state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
-    const bool is_scanned = co_await state_.map_tracker.wait_for_passes(deadline);
+    const bool is_scanned = co_await wait_for_all_transfers(state_.transfers, deadline) &&
+                            co_await state_.map_tracker.wait_for_passes(deadline);
     status.outage_counts = co_await outage_counter_.count_outages(request.unreachable_target_ids, deadline);
-    status.outage_counts.is_partial |= !is_scanned;
+    status.outage_counts.is_partial |= !is_scanned || !state_.transfers.get_transfers().empty();
   }
   Transaction& transaction = state_.leadership.begin_transaction();
   state_.totals.depend_on_counts(state_.leadership, transaction);
@@ -108,6 +117,7 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
   size_t range_count = 0;
   do {
     co_await state_.leadership.yield_to_requests();
+    if (!co_await wait_for_all_transfers(state_.transfers, deadline)) reply.is_partial = true;
     for (const FileChunks& file : state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                             target_ids, reply.next_cursor)) {
       reply.end_inode_id = get_chunk_group(file.inode.id, 0).first_inode_id;

@@ -149,5 +149,18 @@ SIMULATION_TEST_F(ChunkTransfers, PutKeepsTheMirrorsOfAFileWithNamesOnOtherShard
   EXPECT_TRUE(old_contents == file.contents);
 }
 
+SIMULATION_TEST_F(ChunkTransfers, ReportsSayThatTheyAreIncompleteDuringASplit) {
+  co_await start_split();
+  EXPECT_TRUE((co_await ridge::list_lost_files(client->get_namespace(), get_connection(),
+                                               [](const LostFile& /*file*/) {}))
+                  .has_error());
+  CO_ASSERT_ASSIGN(const ShardStatus status,
+                   co_await get_connection().call_shard(get_shard_id(file.id),
+                                                        GetShardStatusRequest{.should_count_outages = true}));
+  EXPECT_TRUE(status.outage_counts.is_partial);
+  co_await command.join();
+  EXPECT_TRUE((co_await list_lost_files()).empty());
+}
+
 }  // namespace
 }  // namespace ridge

@@ -1,0 +1,115 @@
+// Faults between the first blob of an upload and its commit.
+
+#include "protocol/quota_messages.h"
+#include "simulation/files/file_cluster.h"
+#include "support/large_file.h"
+
+namespace ridge {
+namespace {
+
+class InterruptedUpload : public FileCluster {
+ protected:
+  Task<> create_old_file() {
+    co_await start_cluster({.meta = {.root = {.failure_delay = 10h}}});
+    file = co_await put_protected_file("file", 1000, kTwoMirrors);
+    co_await set_paused(true);
+  }
+
+  // Selects the server with the most blobs.
+  Task<> wipe_server() {
+    CO_ASSERT_ASSIGN(const GetClusterStatusReply reply,
+                     co_await get_connection().call_shard(kRootShard, GetClusterStatusRequest{true}));
+    const auto target = std::ranges::max_element(
+        reply.targets, {}, [](const TargetReport& report) { return report.status.blob_count; });
+    const ClusterMap& map = *get_connection().get_map();
+    cluster->wipe_node(std::string(get_server_name(map, map.targets.at(target - reply.targets.begin()).id)));
+    co_await sleep_for(10s);
+  }
+
+  // A new leader deletes no orphan until every session has reported its open files.
+  Task<> replace_inode_and_leader() {
+    std::unique_ptr<Client> silent_client = co_await connect_client();
+    EXPECT_OK(co_await silent_client->open_file({}, "/directory/file", O_RDONLY));
+    silent_client.reset();
+    co_await replace_inode();
+    co_await restart_leader();
+  }
+
+  Task<> replace_inode() {
+    EXPECT_OK(co_await client->put_file({}, "/directory/file", Bytes::copy_from("old"),
+                                        {.create_mode = CreateMode::kReplace}));
+  }
+
+  // Runs `interruption` once, before the last chunk.
+  Task<Result<ByteChain>> read_record(ChunkIndex chunk_count, ByteRange range) {
+    if (range.end == chunk_count * kChunkSize && interruption) {
+      co_await sleep_for(5s);
+      co_await *interruption;
+      interruption.reset();
+    }
+    co_return co_await read_chunk_record("new", range);
+  }
+
+  Task<> expect_complete_put(std::string path, ChunkIndex chunk_count, Task<> task) {
+    interruption.emplace(std::move(task));
+    const FileSource source{chunk_count * kChunkSize,
+                            std::bind_front(&InterruptedUpload::read_record, this, chunk_count)};
+    CO_ASSERT_OK(co_await client->put_file({}, path, source));
+    co_await expect_chunk_records(*client, path, "new", chunk_count);
+  }
+
+  Task<OpenFile> write_unnamed_file() {
+    OpenFile handle = (co_await client->create_unnamed_file({}, {kRootInode, file.name})).value();
+    for (ChunkIndex index = 0; index < 40; ++index)
+      EXPECT_OK(co_await handle.write(index * kChunkSize,
+                                      Bytes::take_string(make_chunk_record("new", index) + '\0')));
+    EXPECT_OK(co_await handle.sync());
+    co_return handle;
+  }
+
+  TestFile file;
+  std::optional<Task<>> interruption;
+};
+
+SIMULATION_TEST_F(InterruptedUpload, PutStoresTheChunksOfADownServerAgain) {
+  co_await create_old_file();
+  co_await expect_complete_put(file.name, 40, wipe_server());
+}
+
+SIMULATION_TEST_F(InterruptedUpload, OversizedPutStoresTheChunksOfADownServerAgain) {
+  co_await create_old_file();
+  co_await expect_complete_put(file.name, kLargeFileChunkCount, wipe_server());
+}
+
+SIMULATION_TEST_F(InterruptedUpload, FileWithLostBytesIsNotPublished) {
+  co_await create_old_file();
+  OpenFile handle = co_await write_unnamed_file();
+  co_await destroy_server(co_await get_server({.id = handle.get_inode_id()}, 1));
+  EXPECT_ERROR(co_await handle.publish(), ErrorCode::kDataUnavailable);
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(InterruptedUpload, FileIsPublishedOnlyOnceItsServerIsBack) {
+  co_await create_old_file();
+  OpenFile handle = co_await write_unnamed_file();
+  const std::string server_name = co_await get_server({.id = handle.get_inode_id()}, 1);
+  cluster->get_host(server_name).kill();
+  co_await sleep_for(10s);
+  EXPECT_ERROR(co_await handle.publish(), ErrorCode::kDataUnavailable);
+  cluster->start_node(server_name);
+  CO_ASSERT_OK(co_await handle.publish());
+  co_await expect_chunk_records(*client, file.name, "new", 40);
+}
+
+SIMULATION_TEST_F(InterruptedUpload, RepeatedPutFreesTheQuotaOfItsFirstAttempt) {
+  co_await start_cluster({.shard_count = 1});
+  CO_ASSERT_ASSIGN(const InodeReply directory,
+                   co_await client->get_namespace().make_directory({}, kRootInode, "directory", 0755));
+  CO_ASSERT_OK(co_await client->get_shard_caller().call_mutation(
+      kQuotaShard, SetQuotaRequest{.tree_id = directory.attributes.inode_id, .byte_limit = 45 * kGiB}));
+  co_await replace_inode();
+  co_await expect_complete_put("/directory/file", kLargeFileChunkCount, replace_inode_and_leader());
+}
+
+}  // namespace
+}  // namespace ridge
