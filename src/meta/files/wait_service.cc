@@ -52,7 +52,10 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
                                get_length(QueueSection::kRetrying);
     reply.unplaceable_file_count = get_length(QueueSection::kUnplaceable);
     // Every other unprotected file is in the queue.
-    const SectionCounts all_lengths = state_.queue.get_lengths();
+    SectionCounts all_lengths = state_.queue.get_lengths();
+    // A lost file without a name is queued, but does not count as unprotected.
+    uint64_t& lost_length = all_lengths[to_integer(QueueSection::kLost)];
+    lost_length = std::min(lost_length, counts.lost_file_count);
     reply.nonredundant_file_count =
         counts.unprotected_file_count -
         std::min(counts.unprotected_file_count, std::reduce(all_lengths.begin(), all_lengths.end()));

@@ -83,5 +83,16 @@ SIMULATION_TEST_F(LostRestore, BringsBackEveryChunkOfALargeFile) {
   co_await expect_clean_check();
 }
 
+SIMULATION_TEST_F(LostRestore, UnlinkedLostFileHidesNoSingleCopyFromTheWait) {
+  co_await start_cluster({.shard_count = 1});
+  const TestFile lost_file = co_await put_file("lost", 1000, kOneMirror);
+  CO_ASSERT_ASSIGN(const OpenFile handle, co_await client->open_file({}, lost_file.name, O_RDONLY));
+  co_await destroy_server(co_await get_server(lost_file, 1));
+  co_await remove_file(lost_file);
+  co_await put_file("single", 1000, kOneMirror);
+  CO_ASSERT_ASSIGN(const WaitResult result, co_await ridge::wait_for_resync(get_connection()));
+  EXPECT_EQ(result.nonredundant_file_count, 1);
+}
+
 }  // namespace
 }  // namespace ridge
