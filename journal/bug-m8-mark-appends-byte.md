@@ -11,8 +11,14 @@ The byte is still appended if all failed bytes lie inside such an entry. A bound
 confirmed save, and marking nothing hides the failure.
 
 The leader also keeps the generation of each extent in its memory, for a file that is saved while another session has it open. That decides every
-mark, unless the leader has changed since, or all such files together have over 262,144 extents. Storing the extents would add an unbounded set of keys to each shared file.
+mark, unless the leader has changed since, or all such files together have over 262,144 extents.
 
-**Test.** `FailedSave.MarksItsOwnBytesAfterMany...` and `test_late_mark_keeps_the_size`, whose case with a failover is expected to fail.
+Those changes also go to a log in the shard's store, which keeps the last 65,536 saves of one range. A new leader reads nothing at its start. A mark
+that the memory cannot decide reads the file's records, and uses them only if they lead without a gap from its base generation to the present one.
+A change that writes no record (a restore, an override, a save of over 4,096 ranges) leaves a gap, so the history decides, as it does after an overflow.
+Storing the extents themselves was rejected: one truncation would erase an unbounded number of keys.
 
-**Cost.** Up to about 8 MiB of memory for each shard.
+**Test.** `FailedSave.MarksItsOwnBytesAfterMany...`, `SaveLog.*` and `test_late_mark_keeps_the_size`. `known_issue_mark_after_log_overflow` shows the rest.
+
+**Cost.** Up to about 8 MiB of memory for each shard. A save of a file that is or was shared writes three more keys, and erases two on average once the log is full.
+Any other change of a saved file reads one more key. Neither was timed.

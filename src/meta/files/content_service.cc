@@ -185,10 +185,11 @@ Status ContentService::check_overfull_chunk(const Inode& inode, ChunkIndex index
                     "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
 }
 
-void ContentService::record_saved_ranges(Inode& inode, SessionId session_id, const RangeList& ranges) {
+void ContentService::record_saved_ranges(Transaction& transaction, Inode& inode, SessionId session_id,
+                                         Generation previous_generation, const RangeList& ranges) {
   const Generation generation = inode.contents.layout.data_generation;
   record_save(inode.contents.save_history, session_id, generation, ranges);
-  save_tracker_.record_save(inode.id, session_id, generation, ranges);
+  save_tracker_.record_save(transaction, inode.id, session_id, {previous_generation, generation, ranges});
 }
 
 Status ContentService::write_file(Transaction& transaction, Inode& inode, SessionId session_id,
@@ -233,7 +234,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
                            [&] { return editor.apply_write(std::move(write), std::cref(check_size)); }));
   if (layout.data_generation != initial_generation) {
     record_saved_ranges(
-        inode, session_id,
+        transaction, inode, session_id, initial_generation,
         is_append && layout.size > initial_size ? RangeList{{initial_size, layout.size}} : written_ranges);
   }
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
@@ -254,8 +255,15 @@ Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uin
   LayoutEditor& editor = edit.get_editor();
   const FileLayout& layout = inode.contents.layout;
   const bool is_shrinking = size < layout.size;
+  const Generation initial_generation = layout.data_generation;
   RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
-  if (is_shrinking) record_saved_ranges(inode, truncating_session_id, {{size, kMaxFileSize}});
+  if (is_shrinking) {
+    record_saved_ranges(transaction, inode, truncating_session_id, initial_generation,
+                        {{size, kMaxFileSize}});
+  } else if (layout.data_generation != initial_generation) {
+    save_tracker_.record_save(transaction, inode.id, truncating_session_id,
+                              {initial_generation, layout.data_generation, {}});
+  }
   edit.finish();
   return {};
 }
@@ -367,11 +375,12 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
 }
 
 Result<ChangeContentsReply> ContentService::apply_change(
-    RequestContext& context, InodeId inode_id, absl::FunctionRef<Status(LayoutEditor&, Inode&)> change) {
+    RequestContext& context, InodeId inode_id,
+    absl::FunctionRef<Status(Transaction&, LayoutEditor&, Inode&)> change) {
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
   RIDGE_TRY(check_writable(inode));
   FileEdit edit(state_, context.transaction, inode);
-  RIDGE_TRY(change(edit.get_editor(), inode));
+  RIDGE_TRY(change(context.transaction, edit.get_editor(), inode));
   edit.finish(get_write_queue_update(inode));
   record_content_change(context.caller, context.now, inode);
   state_.shard.get_inodes().store(context.transaction, inode);
@@ -381,10 +390,12 @@ Result<ChangeContentsReply> ContentService::apply_change(
 
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
-  const auto change = [&](LayoutEditor& editor, Inode& inode) -> Status {
+  const auto change = [&](Transaction& transaction, LayoutEditor& editor, Inode& inode) -> Status {
+    const Generation initial_generation = inode.contents.layout.data_generation;
     RIDGE_TRY(editor.punch_hole(request.range));
     const ByteRange hole = intersect_range(request.range, {0, inode.contents.layout.size});
-    if (!hole.empty()) record_saved_ranges(inode, request.header.session_id, {hole});
+    if (!hole.empty())
+      record_saved_ranges(transaction, inode, request.header.session_id, initial_generation, {hole});
     return {};
   };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
@@ -412,7 +423,7 @@ Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& i
   };
   co_await with_timeout(kMarkReservationTimeout, quotas.reserve_for_check(check_quota));
   bool exceeds_quota = false;
-  const auto change = [&](LayoutEditor& editor, const Inode& inode) {
+  const auto change = [&](Transaction& transaction, LayoutEditor& editor, const Inode& inode) -> Status {
     const InodeContents& contents = inode.contents;
     UnsavedWrite write = request.write;
     if (exceeds_quota && is_valid_range_list(write.ranges)) {
@@ -420,10 +431,15 @@ Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& i
       write.ranges = subtract_ranges(write.ranges, RangeList{ByteRange{contents.layout.size, UINT64_MAX}});
       write.appended_byte_count = 1;
     }
+    const Generation initial_generation = contents.layout.data_generation;
     SaveHistory history = contents.save_history;
-    if (auto ranges = save_tracker_.find_ranges_saved_since(inode.id, write.base_generation))
+    if (auto ranges = save_tracker_.find_ranges_saved_since(transaction, inode.id, write.base_generation,
+                                                            initial_generation))
       history = {.entries = {{.first_generation = write.base_generation + 1, .ranges = std::move(*ranges)}}};
-    return mark_unsaved_write(editor, contents.layout, history, std::move(write));
+    RIDGE_TRY(mark_unsaved_write(editor, contents.layout, history, std::move(write)));
+    save_tracker_.record_save(transaction, inode.id, request.header.session_id,
+                              {initial_generation, contents.layout.data_generation, {}});
+    return {};
   };
   co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
       identity, request.header, request.inode_id,

@@ -42,7 +42,8 @@ class ContentService {
   // Removes background redundancy that does not match, and so leaves it to resync.
   Status verify_chunks(InodeId inode_id, FileWrite& write);
   Status check_targets(Transaction& transaction, std::span<const BlobRef> blobs, uint64_t writer_map_epoch);
-  void record_saved_ranges(Inode& inode, SessionId session_id, const RangeList& ranges);
+  void record_saved_ranges(Transaction& transaction, Inode& inode, SessionId session_id,
+                           Generation previous_generation, const RangeList& ranges);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
@@ -50,8 +51,9 @@ class ContentService {
   Result<ReplaceContentsReply> begin_replacement(RequestContext& context,
                                                  const ReplaceContentsRequest& request);
   // Runs a change of contents that commits no blobs.
-  Result<ChangeContentsReply> apply_change(RequestContext& context, InodeId inode_id,
-                                           absl::FunctionRef<Status(LayoutEditor&, Inode&)> change);
+  Result<ChangeContentsReply> apply_change(
+      RequestContext& context, InodeId inode_id,
+      absl::FunctionRef<Status(Transaction&, LayoutEditor&, Inode&)> change);
 
   Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
   Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);

@@ -10,18 +10,21 @@ constexpr size_t kMaxExtentCount = 1 << 18;
 
 }  // namespace
 
-void SaveTracker::record_save(InodeId inode_id, SessionId session_id, Generation generation,
-                              const RangeList& ranges) {
+void SaveTracker::record_save(Transaction& transaction, InodeId inode_id, SessionId session_id,
+                              const LoggedSave& save) {
   const auto is_other_session = [session_id](SessionId id) { return id != session_id; };
-  if (!files_.contains(inode_id) && std::ranges::none_of(opens_.list_sessions(inode_id), is_other_session))
+  if (!files_.contains(inode_id) && std::ranges::none_of(opens_.list_sessions(inode_id), is_other_session) &&
+      !is_save_logged(transaction, inode_id, save.previous_generation))
     return;
-  auto& extents = files_.try_emplace(inode_id, TrackedFile{generation}).first->second.generations_by_offset;
+  log_save(transaction, inode_id, save);
+  auto& extents =
+      files_.try_emplace(inode_id, TrackedFile{save.generation}).first->second.generations_by_offset;
   extent_count_ -= extents.size();
   extents.try_emplace(0, 0);
-  for (const ByteRange range : ranges) {
+  for (const ByteRange range : save.ranges) {
     const Generation next_generation = std::prev(extents.upper_bound(range.end))->second;
     extents.erase(extents.lower_bound(range.begin), extents.lower_bound(range.end));
-    extents[range.begin] = generation;
+    extents[range.begin] = save.generation;
     extents[range.end] = next_generation;
   }
   extent_count_ += extents.size();
@@ -42,10 +45,12 @@ void SaveTracker::evict_files() {
   }
 }
 
-std::optional<RangeList> SaveTracker::find_ranges_saved_since(InodeId inode_id,
-                                                              Generation base_generation) const {
+std::optional<RangeList> SaveTracker::find_ranges_saved_since(Transaction& transaction, InodeId inode_id,
+                                                              Generation base_generation,
+                                                              Generation present_generation) const {
   const auto file = files_.find(inode_id);
-  if (file == files_.end() || base_generation < file->second.first_generation - 1) return std::nullopt;
+  if (file == files_.end() || base_generation < file->second.first_generation - 1)
+    return find_logged_ranges(transaction, inode_id, base_generation, present_generation);
   RangeList ranges;
   std::optional<uint64_t> begin_offset;
   for (const auto& [offset, generation] : file->second.generations_by_offset) {

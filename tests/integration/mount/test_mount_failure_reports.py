@@ -292,24 +292,27 @@ def test_user_key_saves_an_open_file_after_it_loses_permission(cluster: Cluster,
     assert owner_path.read_bytes() == OLD_CONTENTS + b"new"
 
 
-@pytest.mark.parametrize("restarts_leader", [
-    False,
-    pytest.param(True, marks=mark_known_issue("a new leader has only the bounded history of saves",
-                                              is_deterministic=False)),
-])
-def test_late_mark_keeps_the_size(cluster: Cluster, restarts_leader: bool) -> None:
+@pytest.mark.parametrize("restarts_leader, unsaved_offset", [(False, None), (True, None), (True, 51)])
+def test_late_mark_keeps_the_size(cluster: Cluster, restarts_leader: bool, unsaved_offset) -> None:
     first, second = (cluster.mount() / "limited/file" for _ in range(2))
     with start_python(SCRIPT_PREFIX + "wait_for_failure(); print('failed'); input()", first) as writer:
         assert writer.stdout.readline() == "failed\n"
         os.truncate(second, 100)
         with open(second, "r+b", buffering=0) as file:
             for offset in [*range(0, 100, 2), *range(1, 100, 2)]:
-                os.pwrite(file.fileno(), b"s", offset)
-                os.fsync(file)
+                if offset != unsaved_offset:
+                    os.pwrite(file.fileno(), b"s", offset)
+                    os.fsync(file)
+        os.truncate(second, 110)
         for name in cluster.list_nodes():
             if restarts_leader and name.startswith("meta"):
                 cluster.run_local("kill", name)
                 cluster.run_local("start", name)
         writer.communicate("\n")
-    check_outcome(second.stat().st_size, 100)
-    assert second.read_bytes() == b"s" * 100
+    assert second.stat().st_size == 110
+    if unsaved_offset is not None:
+        with expect_error(errno.EIO):
+            second.read_bytes()
+        with open(second, "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), b"s", unsaved_offset)
+    assert second.read_bytes() == b"s" * 100 + bytes(10)
