@@ -44,9 +44,18 @@ class ServerRemoval : public FileCluster {
       cluster->get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
   }
 
-  // Fails the servers while the first one writes, and wipes them once those writes have ended.
+  Task<> notify_at_write(std::string name, Event& written) {
+    co_await cluster->get_host(name).get_disk().get_write_condition().wait();
+    written.set();
+  }
+
+  // Fails the servers during the first write to any of them, and wipes them once those writes have ended.
   Task<> remove_during_write(std::vector<std::string> names) {
-    co_await cluster->get_host(names.front()).get_disk().get_write_condition().wait();
+    Event written;
+    TaskGroup waits;
+    for (const std::string& name : names) waits.spawn(notify_at_write(name, written));
+    co_await written.wait();
+    waits.cancel_all();
     co_await retire_servers(names);
     for (const std::string& name : names) co_await change_server(name, ServerAction::kFail);
     co_await sleep_for(30s);
