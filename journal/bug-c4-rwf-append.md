@@ -21,6 +21,9 @@ delay a synchronous append by 10 s. The test is `test_appends_beside_a_truncatin
 A truncation, `fallocate` or copy holds the inode's lock, so it removes the smaller sizes from the set. After a refresh, a helper thread takes that lock before the recall is
 acknowledged: each append that chose an earlier size has then sent its request. That step is skipped while a request holds the lock, because it may be waiting for the other mount.
 
+A model that did not write that step found that it also removed the size of a truncation that followed the helper's `lseek`, because nothing lowered `min_recent_size`.
+8 of 11,122 io_uring appends overwrote saved bytes; no release has this. Each added size now lowers it (`test_rwf_append_after_a_truncation_during_a_refresh`).
+
 **Open.**
 
 - RWF_APPEND of a caller that the mount may not inspect. `fuse_write_flags` omits IOCB_APPEND, so the request equals that of

@@ -264,7 +264,14 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
 Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
-  if ((co_await read_system_call(thread_id)).number == SYS_truncate) co_return std::nullopt;
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (call.number == SYS_truncate) co_return std::nullopt;
+  // For any other call, the handle may be that of an earlier open with other permissions.
+  const bool is_writable_open = call.number == SYS_openat && (call.arguments[2] & O_ACCMODE) != O_RDONLY;
+  if (!is_writable_open && !context.has_default_permissions) {
+    RIDGE_CO_TRY(co_await request.get_namespace().get_inode(request.get_credentials(), inode_id,
+                                                            {.access = kWriteAccess}));
+  }
   const auto entry = context.unused_handle_ids.lower_bound({inode_id, thread_id, UINT64_MAX});
   if (entry == context.unused_handle_ids.lower_bound({inode_id, thread_id, kNoHandleId}))
     co_return std::nullopt;

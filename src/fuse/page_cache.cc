@@ -63,6 +63,7 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
 }
 
 void PageCache::File::add_possible_sizes(ByteRange sizes) {
+  min_recent_size = std::min(min_recent_size, sizes.begin);
   possible_sizes = unite_ranges(possible_sizes, {sizes});
   if (possible_sizes.size() > kMaxSizeRangeCount) possible_sizes = fill_gaps(possible_sizes, kMaxFileSize);
 }
@@ -163,7 +164,9 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     state->unconfirmed_size = 0;
   }
   Backoff backoff(200us, 50ms);
-  for (std::optional<TimePoint> truncation_deadline;;) {
+  std::optional<TimePoint> truncation_deadline;
+  const absl::Cleanup finish_wait = [&] { state->delayed_read_count -= truncation_deadline ? 1 : 0; };
+  while (true) {
     RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
     *read = {range};
     RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
@@ -171,12 +174,26 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     const uint64_t end_offset = range.begin + data.size();
     const SizeBounds bounds{data.empty() ? 0 : end_offset, end_offset < range.end ? end_offset : UINT64_MAX};
     // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.
-    if (bounds.has_padded_page() && co_await find_spliced_file_size(thread_id) > bounds.maximum) {
+    std::optional<uint64_t> kernel_size;
+    if (bounds.has_padded_page()) kernel_size = co_await find_spliced_file_size(thread_id);
+    const bool has_timed_out = truncation_deadline && get_time() >= *truncation_deadline;
+    // Another thread's splice can take the pages of a page fault. Only its readahead may fail at the timeout:
+    // that unlocks the pages, and the kernel then reads a single one.
+    const bool may_fail = std::cmp_greater(range.size(), ::getpagesize());
+    if (bounds.has_padded_page() && !kernel_size && (may_fail || !has_timed_out) &&
+        refresher_.find_reported_size(inode_id).value_or(UINT64_MAX) > bounds.maximum) {
+      // All threads of `refresher_` may be waiting for the pages of such reads.
+      const auto cached =
+          co_await with_timeout(kTruncationTimeout, refresher_.read_kernel_attributes(inode_id, threads_));
+      if (cached && *cached) kernel_size = (*cached)->size;
+    }
+    if (kernel_size > bounds.maximum) {
       if (!truncation_deadline) {
         truncation_deadline = get_time() + kTruncationTimeout;
+        ++state->delayed_read_count;
         tasks_.spawn(refresh_size(inode_id));
       }
-      if (get_time() >= *truncation_deadline)
+      if (has_timed_out)
         co_return make_error(ErrorCode::kInvalidArgument, "inode {} is being truncated", inode_id);
       co_await backoff.wait();
       continue;
@@ -462,8 +479,15 @@ Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::sh
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
   file->dropping_size_bounds = std::exchange(file->size_bounds, {});
   // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
-  const std::optional<bool> is_dropped =
-      co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id, file->has_writable_handle));
+  // At the page of a delayed read, it would block a thread that the refresh for that read needs.
+  const TimePoint deadline = get_time() + kDropTimeout;
+  for (Backoff backoff(200us, 10ms); file->delayed_read_count > 0 && get_time() < deadline;)
+    co_await backoff.wait();
+  std::optional<bool> is_dropped;
+  if (file->delayed_read_count == 0) {
+    is_dropped =
+        co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id, file->has_writable_handle));
+  }
   if (is_dropped != true) co_await invalidate_range(inode_id, *file, {0, kMaxFileSize});
   // A splice takes the last page, and only then the size.
   if (file->dropping_size_bounds.has_padded_page())

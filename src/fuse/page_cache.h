@@ -144,7 +144,8 @@ class PageCache final : private ExternalCache {
     Semaphore write_back_mutex{1};
     std::shared_ptr<Event> next_write_event;
     std::list<ByteRange> changing_ranges;
-    uint32_t discard_count = 0;  // Of the running calls of invalidate_discarded_pages().
+    uint32_t delayed_read_count = 0;  // Of the page reads that wait for a smaller size in the kernel.
+    uint32_t discard_count = 0;       // Of the running calls of invalidate_discarded_pages().
     Condition discard_finished;
     SizeBounds size_bounds;
     SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.

@@ -235,6 +235,22 @@ def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
             fcntl.flock(writer, fcntl.LOCK_UN)
 
 
+@requires_root
+def test_rwf_append_after_a_truncation_during_a_refresh(shared_cluster, directories, mount_point):
+    """strace delays the lseek with which the mount reads the kernel's size after the extension."""
+    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=lseek:delay_exit=2s",
+               *make_command("mount", mount_point)]
+    subprocess.run(command, env=shared_cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
+    with (open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as writer,
+          open_descriptor(mount_point / directories[0].name / "file", os.O_WRONLY) as appender):
+        os.ftruncate(writer, 100)
+        os.ftruncate(writer, 1)
+        time.sleep(2)
+        write_with_io_uring(appender, b" record", 0, os.RWF_APPEND)
+        os.write(writer, b"saved")
+    assert (directories[0] / "file").read_bytes() == b"saved record"
+
+
 def test_appends_beside_a_truncating_open_overwrite_nothing(directories):
     def append_records(path, name, is_stopped):
         with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer:

@@ -13,7 +13,7 @@ from harness import IS_SANITIZED, make_command, wait_until
 from kernel_reads import get_address
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, check_libc_result, kill_mount, libc, mount_in_foreground,
-                           open_descriptor, pause_processes, read_watchdog_pid, requires_root)
+                           open_descriptor, pause_processes, read_watchdog_pid, requires_root, start_python)
 from test_mount_kernel_copies import get_kernel_size
 
 PAGE_COUNT = 100
@@ -103,6 +103,36 @@ def test_watchdog_that_waits_for_a_write_back_ends_with_its_mount(shared_cluster
         with contextlib.suppress(ProcessLookupError), pause_processes(process.pid):
             overwrite_file(directories[0])
             kill_mount(process)
+
+
+def test_sendfile_beside_a_page_fault_gets_no_zeros_after_a_pause(shared_cluster, directories, mount_point):
+    source = """
+import mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+print()
+input()
+"""
+    statements = ("while True: os.stat(sys.argv[1])", "mapping[0]", "os.sendfile(1, descriptor, 0, 20_000)")
+    process = mount_in_foreground(shared_cluster, mount_point)
+    paths = [directories[0] / str(index) for index in range(8)]
+    with contextlib.ExitStack() as stack:
+        callers = []
+        for path in paths:
+            path.write_bytes(b"o" * 20_000)
+            for statement in statements:
+                caller = start_python(source + statement, mount_point / path.parent.name / path.name)
+                callers.append(stack.enter_context(caller))
+                callers[-1].stdout.readline()
+        with pause_processes(process.pid):
+            for path in paths:
+                path.write_bytes(b"new")
+            for caller in callers:
+                print(file=caller.stdin, flush=True)
+                channel_path = Path(f"/proc/{caller.pid}/wchan")
+                wait_until(lambda: channel_path.read_text().startswith(("request_", "fuse_", "folio_")),
+                           "the caller waits for the mount or for a page")
+        assert [caller.stdout.read(4) for caller in callers[2::3]] == ["new"] * len(paths)
 
 
 @mark_known_issue("a paused mount keeps the old size in the kernel")

@@ -133,7 +133,7 @@ def check_renames_onto_a_cached_name(parents, create_job):
         try:
             os.rename(directory / "queued", directory / "job")
         except OSError as error:
-            check_outcome(error.errno, errno.ENOENT)
+            assert error.errno == errno.ENOENT
             return 0
         return 1
 

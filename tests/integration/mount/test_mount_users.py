@@ -60,6 +60,26 @@ def test_mode_of_a_fifo_or_socket_is_checked(shared_cluster: Cluster, store_dire
             assert list(map(int, output.split())) == expected, oct(mode)
 
 
+def test_earlier_descriptor_does_not_permit_a_truncating_open() -> None:
+    source = """
+import os, sys
+os.open(sys.argv[1], os.O_WRONLY)
+os.chmod(sys.argv[1], 0o444)
+try:
+    os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC)
+except OSError as error:
+    print(error.errno)
+"""
+
+    def run_test(_: Cluster, user_mount: Path, root_mount: Path) -> None:
+        (root_mount / "file").write_bytes(b"saved")
+        os.chown(root_mount / "file", USER_ID, USER_ID)
+        output = run_program(PYTHON, "-c", source, user_mount / "file", **USER_OPTIONS)
+        assert (root_mount / "file").read_bytes() == b"saved" and int(output) == errno.EACCES
+
+    run_with_user_mount(run_test)
+
+
 def test_mode_of_a_device_is_checked(shared_cluster: Cluster, store_directory: str) -> None:
     directory = shared_cluster.mount("-o", "dev") / store_directory[1:]
     os.mknod(directory / "null", os.stat("/dev/null").st_mode, os.stat("/dev/null").st_rdev)

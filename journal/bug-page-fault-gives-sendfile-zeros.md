@@ -1,0 +1,19 @@
+# sendfile returned zeros after a pause of its mount
+
+Found by a model that did not write the code.
+
+**Symptom.** Another client shrank a file during the pause. If a page fault came first after it, `sendfile` returned zeros up to the old size, in 4 of 6 runs.
+
+**Cause.** A short page read waited for the kernel's smaller size only if its own thread was in a splice. Another thread's splice takes the same pages.
+
+**Fix.** Each short page read waits, unless the kernel is known to have the size. After 3 s a readahead fails, which unlocks its pages, and the kernel reads a single page.
+
+**Failed attempts.** With eight files, that alone still gave zeros in most runs. Each drop first opened the file, and those opens blocked all 16 refresh threads at the locked pages.
+Sending the notifications at once instead failed `test_splice_during_resizes_returns_only_written_bytes` in 21 of 24 runs. The suspected cause is an older, larger size
+whose reply follows the read. A drop now waits for such a read as long as the open did, but on no thread.
+
+**Open.** A page fault must not fail, so its single page is delivered after another 3 s. It is delivered at once if no path leads to the mount. Neither case has a test.
+
+**Test.** `test_sendfile_beside_a_page_fault_gets_no_zeros_after_a_pause`.
+
+**Cost.** One local lookup for a fault in the last pages of a file whose size has just changed. Not measured.
