@@ -1,5 +1,6 @@
 #include "backup/create.h"
 
+#include <algorithm>
 #include <deque>
 
 #include "backup/verification.h"
@@ -57,7 +58,12 @@ class BackupJob {
   }
 
   Task<Result<GroupExport>> find_leader(std::shared_ptr<const ClusterMap> map, ShardId shard_id) {
-    for (const MetaNodeId node_id : map->shards[to_integer(shard_id)].replicas) {
+    std::vector<MetaNodeId> node_ids = map->shards[to_integer(shard_id)].replicas;
+    // Until a change of members ends, the leader can be a node that the map no longer assigns.
+    for (const MetaNodeInfo& node : map->meta_nodes) {
+      if (node.is_up && std::ranges::count(node_ids, node.id) == 0) node_ids.push_back(node.id);
+    }
+    for (const MetaNodeId node_id : node_ids) {
       const Address address = get_replica_address(*map, *find_meta_node(*map, node_id), shard_id);
       const auto reply = co_await connection_.call_node(address, kNodeRoute, FindLeaderRequest{shard_id});
       if (reply && reply->is_leader) co_return GroupExport{shard_id, address};

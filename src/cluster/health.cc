@@ -9,13 +9,14 @@
 namespace ridge {
 namespace {
 
-// Returns the answers of the threads of all metadata nodes that are not removed.
+// Returns the answers of the threads of all metadata nodes. A removed node that is up can still lead groups.
 Task<std::vector<GetReplicaStatusReply>> get_replica_statuses(ClusterConnection& connection,
                                                               uint64_t minimum_map_epoch = 0) {
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
   std::vector<Task<Result<GetReplicaStatusReply>>> calls;
   for (const MetaNodeInfo& node : map->meta_nodes) {
-    for (uint32_t index = 0; index < map->meta_thread_count && !node.is_removed; ++index) {
+    if (node.is_removed && !node.is_up) continue;
+    for (uint32_t index = 0; index < map->meta_thread_count; ++index) {
       calls.push_back(connection.call_node(get_thread_address(node.address, index), kNodeRoute,
                                            GetReplicaStatusRequest{minimum_map_epoch}));
     }

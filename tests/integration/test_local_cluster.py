@@ -198,6 +198,17 @@ def test_metadata_node_is_removed_online(start_cluster: Callable[..., Cluster]) 
     assert cluster.read_file("/file") == b"contents"
 
 
+def test_backup_succeeds_while_a_removal_waits(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster("--failure-delay", "10m", storage_count=1, meta_count=5)
+    cluster.run("metadata", "wait", "--timeout", "2m")
+    cluster.run_local("kill", "meta-1")
+    # Unless the root group has already noticed the failure, meta-4 stays a voter and leads its groups.
+    cluster.spawn("metadata", "remove", "meta-4")
+    wait_until(lambda: any(node["state"] == "removed" for node in cluster.run_json("metadata", "list")),
+               "the removal has started")
+    cluster.run("backup", "create", tmp_path / "backup")
+
+
 def test_override_recovers_from_destroyed_majority(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(storage_count=2, meta_count=3)
     cluster.write_file("/file", b"contents")
