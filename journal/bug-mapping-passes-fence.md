@@ -6,12 +6,12 @@ Found by a model that did not write the code.
 | --- | --- | --- |
 | `sendfile` and page faults gave the old holder the new bytes | Only direct reads checked the caller's fences | Page reads check them too |
 | A store, an unlock and then `msync` overwrote the new bytes | Fences are chosen at the write-back | The release of a lost lock first writes all dirty pages back |
-| A store and an exit marked the new bytes as lost | The mark had the generation at the write-back | It has that of the file's open, or of the mount's last commit to it |
+| A store and an exit marked the new bytes as lost | The mark had the generation at the write-back | It has that of [the last checked page read](bug-refused-store-not-marked.md), or of the mount's last commit to it |
 
 **Test.** The cases `exit` and `close` of `test_second_mapping_removes_no_fence`, and `sendfile` of `test_every_holder_of_a_lost_lock_is_fenced`.
 The case `mapping` of `test_daemon_that_lost_an_inherited_lock_is_fenced` now stores before the pause, because a later page fault gives SIGBUS.
 
-**Cost.** That mark also spares what other clients saved between the open and the lock. A refused store to those bytes is then only logged.
+**Cost.** Without such a read, that mark also spares what other clients saved between the open and the lock. A refused store to those bytes is then only logged.
 
 **Open.** If the mount opened or saved the file after the next holder's save, and another process has cached the page, the mark still covers that save.
 The cases `save-before-lock` and `open-after-loss` of `test_lost_lock_fences_and_marks_only_its_holders_changes` show both.

@@ -129,9 +129,11 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
   // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.
-  if (source == WriteSource::kMapping && !caller.credentials.lock_fences.empty()) {
-    change.fenced_generation =
-        std::min(change.fenced_generation, std::max(initial_generation_, written_generation_));
+  if (source == WriteSource::kMapping) {
+    for (const SessionFence& fence : caller.credentials.lock_fences) {
+      change.fenced_generation =
+          std::min(change.fenced_generation, std::max(get_checked_generation(fence), written_generation_));
+    }
   }
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
   for (const SessionFence& fence : caller.credentials.lock_fences)
@@ -336,6 +338,18 @@ Task<> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
     co_await changes_finished_.wait();
   // A commit that is in flight now was sent after `attributes` were read.
   if (attributes.data_generation > attributes_.data_generation) attributes_ = attributes;
+}
+
+Generation FileWriter::get_checked_generation(SessionFence fence) const {
+  const auto entry = checked_generations_.find(fence);
+  return entry == checked_generations_.end() ? page_generation_ : entry->second;
+}
+
+void FileWriter::record_page_read(std::span<const SessionFence> unchecked_fences) {
+  absl::btree_map<SessionFence, Generation> generations;
+  for (const SessionFence& fence : unchecked_fences) generations[fence] = get_checked_generation(fence);
+  checked_generations_ = std::move(generations);
+  page_generation_ = attributes_.data_generation;
 }
 
 void FileWriter::apply_buffered_writes(Attributes& attributes) {

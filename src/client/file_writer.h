@@ -105,10 +105,15 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void apply_buffered_writes(Attributes& attributes);
   Task<> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
+  // `unchecked_fences` are those of the client's locks that may have been lost before the read.
+  void record_page_read(std::span<const SessionFence> unchecked_fences);
   Generation get_written_generation() const { return written_generation_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
+  // Returns the newest generation of a page read that is known to precede the loss of `fence`.
+  Generation get_checked_generation(SessionFence fence) const;
+
   static constexpr uint64_t kMappingCallerId = 0;  // Of all bytes with WriteSource::kMapping.
 
   struct Change;
@@ -198,7 +203,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
   uint64_t flushed_sequence_ = 0;  // a flush() waits for.
 
-  const Generation initial_generation_ = attributes_.data_generation;
+  Generation page_generation_ = attributes_.data_generation;  // At the last page read, or at the open.
+  // For each fence that the last page read did not check, `page_generation_` before the first such read.
+  absl::btree_map<SessionFence, Generation> checked_generations_;
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.

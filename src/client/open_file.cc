@@ -195,6 +195,10 @@ std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionF
   return scope;
 }
 
+void OpenFile::record_page_read(std::span<const SessionFence> unchecked_fences) {
+  handle_->writer->record_page_read(unchecked_fences);
+}
+
 Task<Status> OpenFile::check_own_lock() {
   const SessionFence fence = handle_->context.names.get_lock_fence(get_inode_id());
   if (fence.incarnation == 0) co_return {};

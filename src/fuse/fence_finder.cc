@@ -21,8 +21,6 @@ constexpr Duration kMaxBurstTime = 1500ms;
 constexpr int kBudgetDivisor = 10;
 constexpr Duration kTimeoutCacheTime = 10s;
 constexpr Duration kLostLockSearchInterval = 10s;
-// No session has this incarnation.
-constexpr SessionFence kLostFence{get_shard_id(kRootInode), 1};
 
 }  // namespace
 
@@ -48,16 +46,22 @@ bool FenceFinder::has_read_budget() const {
   return budget_refill_time_ < get_time() + kBudgetDivisor * kMaxBurstTime;
 }
 
+Task<> FenceFinder::find_lost_locks(LockRecords records) {
+  LostLocks locks = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+  lost_locks_ = std::move(locks.files);
+  lost_lock_holder_ids_ = std::move(locks.holder_process_ids);
+}
+
 Task<> FenceFinder::load_lost_locks(LockRecords records) {
   if (!records.has_earlier_records()) co_return;
-  lost_locks_ = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+  co_await find_lost_locks(records);
   tasks_.spawn(update_lost_locks(std::move(records)));
 }
 
 Task<> FenceFinder::update_lost_locks(LockRecords records) {
   while (!lost_locks_.empty()) {
     co_await sleep_for(kLostLockSearchInterval);
-    lost_locks_ = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+    co_await find_lost_locks(records);
   }
 }
 
@@ -91,7 +95,11 @@ FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
     if (const auto lock = lost_locks.lower_bound({inode_id, 0});
         lock != lost_locks.end() && lock->first == inode_id) {
       const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, entry->path().filename().string());
-      files.has_lost_lock |= lost_locks.contains({inode_id, read_device_id(path)});
+      const MountedFile file{inode_id, read_device_id(path)};
+      if (!lost_locks.contains(file)) continue;
+      return {.has_lost_lock = [file, path, info_path = entry->path().string()] {
+        return read_descriptor_info(info_path).inode_id == file.first && read_device_id(path) == file.second;
+      }};
     }
   }
   files.is_denied = error == std::errc::permission_denied;
@@ -102,7 +110,16 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
   static const OpenFiles unknown_files{.is_incomplete = true};
   const OpenFiles* cached = open_files_.find(process_id);
   if (cached != nullptr && get_time() < cached->expiry_time) return *cached;
-  if (!has_read_budget()) return cached != nullptr ? *cached : unknown_files;
+  if (!has_read_budget() && !lost_lock_holder_ids_.contains(process_id))
+    return cached != nullptr ? *cached : unknown_files;
+  if (cached != nullptr && cached->has_lost_lock) {
+    const TimePoint refill_time = budget_refill_time_;
+    if (run_proc_read(cached->has_lost_lock).value_or(false)) {
+      // The retries of a fenced process must not use up the budget of the others.
+      budget_refill_time_ = refill_time;
+      return *cached;
+    }
+  }
   const auto result = run_proc_read<OpenFiles>(std::bind_front(read_open_files, thread_id, lost_locks_));
   OpenFiles files = result.value_or(OpenFiles{.is_incomplete = true});
   files.expiry_time = get_time() + (result ? kCacheTime : kTimeoutCacheTime);
@@ -116,7 +133,22 @@ void FenceFinder::forget_descriptors(std::span<const pid_t> process_ids) {
   for (const pid_t process_id : process_ids) open_files_.erase(process_id);
 }
 
-std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_change) {
+bool FenceFinder::may_have_locked_descriptor(pid_t process_id, const OpenFiles& files, InodeId inode_id) {
+  if (!files.own_handles) files.own_handles = list_own_handles_(process_id);
+  size_t unlocked_count = 0;
+  size_t unflushed_count = 0;
+  for (auto [entry, end] = files.own_handles->equal_range(inode_id); entry != end; ++entry) {
+    if (locks_.has_other_holder(inode_id, entry->second.handle_id, /*owner_id=*/0)) continue;
+    ++unlocked_count;
+    if (!entry->second.is_flushed) ++unflushed_count;
+  }
+  const size_t descriptor_count = files.descriptor_counts.at(inode_id);
+  return descriptor_count > unlocked_count ||
+         (descriptor_count > unflushed_count &&
+          may_have_mapping(process_id, inode_id, /*must_be_writable=*/false));
+}
+
+std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_change, bool is_write_back) {
   if (!has_fences()) return {};
   std::vector<SessionFence> all_fences = locks_.list_all_fences();
   const Lineage lineage = get_lineage(thread_id);
@@ -131,6 +163,11 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
                          });
   }
   absl::btree_set<SessionFence> fences = locks_.list_fences(holder_ids);
+  // The request of a killed thread can precede the close too.
+  if (auto open_fences = locks_.list_fences(holder_ids, /*skips_closed_handles=*/true);
+      !is_write_back && open_fences != fences && thread_id != 0 && !is_exiting(thread_id) &&
+      ::getpgid(thread_id) >= 0)
+    fences = std::move(open_fences);
   for (const pid_t process_id : lineage.process_ids) {
     if (process_id == 0 || (fences.size() == all_fences.size() && lost_locks_.empty())) break;
     const bool is_caller = process_id == lineage.process_ids.front();
@@ -146,21 +183,21 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
       absl::btree_set<SessionFence> file_fences;
       locks_.collect_file_fences(inode_id, file_fences);
       if (!std::ranges::includes(fences, file_fences) &&
-          descriptor_count > count_own_handles_(inode_id, process_id))
+          may_have_locked_descriptor(process_id, files, inode_id))
         fences.merge(file_fences);
     }
   }
   return {fences.begin(), fences.end()};
 }
 
-bool FenceFinder::may_have_mapping(pid_t process_id, InodeId inode_id) {
-  if (const auto* cached = mappings_.find({process_id, inode_id});
+bool FenceFinder::may_have_mapping(pid_t process_id, InodeId inode_id, bool must_be_writable) {
+  if (const auto* cached = mappings_.find({process_id, inode_id, must_be_writable});
       cached != nullptr && get_time() < cached->expiry_time)
     return cached->may_exist;
   if (!has_read_budget()) return false;
-  const std::optional<bool> result = run_proc_read<bool>(
-      [process_id, inode_id] { return has_writable_shared_mapping(process_id, inode_id); });
-  mappings_.insert({process_id, inode_id},
+  const std::optional<bool> result =
+      run_proc_read<bool>(std::bind_front(has_file_mapping, process_id, inode_id, must_be_writable));
+  mappings_.insert({process_id, inode_id, must_be_writable},
                    {result.value_or(true), get_time() + (result ? kCacheTime : kTimeoutCacheTime)});
   return result.value_or(true);
 }
@@ -172,9 +209,10 @@ std::vector<SessionFence> FenceFinder::list_mapping_fences(InodeId inode_id, pid
   std::vector<pid_t> holder_ids = locks_.list_holder_process_ids();
   std::erase_if(holder_ids, [&](pid_t holder_id) {
     if (std::ranges::count(get_lineage(holder_id).process_ids, opening_process_id) > 0) return false;
-    return !has_opener_ended || !may_have_mapping(holder_id, inode_id);
+    return !has_opener_ended || !may_have_mapping(holder_id, inode_id, /*must_be_writable=*/true);
   });
-  std::vector<SessionFence> fences = list_fences(opening_process_id, /*is_change=*/false);
+  std::vector<SessionFence> fences =
+      list_fences(opening_process_id, /*is_change=*/false, /*is_write_back=*/true);
   std::ranges::copy(locks_.list_fences(holder_ids), std::back_inserter(fences));
   return fences;
 }

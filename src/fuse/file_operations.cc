@@ -32,7 +32,13 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
     const TimePoint deadline = get_time() + kFenceValidityPeriod;
     if (!fences.empty()) RIDGE_CO_TRY(co_await file.check_lock_fences(fences));
     Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
-    if (!data || fences.empty() || get_time() < deadline) co_return data;
+    if (!data) co_return data;
+    if (!fences.empty() && get_time() >= deadline) continue;
+    std::vector<SessionFence> unchecked_fences = context.locks.list_all_fences();
+    if (context.fence_finder.has_lost_locks()) unchecked_fences.push_back(kLostFence);
+    for (const SessionFence& fence : fences) std::erase(unchecked_fences, fence);
+    file.record_page_read(unchecked_fences);
+    co_return data;
   }
 }
 
@@ -312,7 +318,14 @@ Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_
   if (co_await handle.file.flush() && (handle.writer_owner_ids.contains(owner_id) ||
                                        is_same_process(request.get_thread_id(), handle.opening_thread_id))) {
     ThreadPool& threads = request.get_context().notification_threads;
-    const CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
+    CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
+    if (call == CloseCall::kBusError) {
+      // The signal reports nothing to another process that wrote through the handle.
+      const bool is_only_writer = std::ranges::all_of(
+          handle.writer_owner_ids,
+          [owner_id](uint64_t writer_id) { return writer_id == owner_id || writer_id == kUnknownOwnerId; });
+      call = is_only_writer ? CloseCall::kExplicit : CloseCall::kImplicit;
+    }
     if (call == CloseCall::kExplicit) co_return co_await request.run_until_abandoned(handle.file.sync());
     // Nothing waits for the RELEASE, so a program that starts after this one could read before that mark.
     if (call == CloseCall::kImplicit &&
@@ -330,6 +343,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
                                                                             request.get_thread_id());
   assign_copies_to_owner(request, owner_id);
+  handle->is_flushed = true;
   forget_closed_descriptor(request, handle->file.get_inode_id());
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.

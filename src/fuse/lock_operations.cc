@@ -153,12 +153,15 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-size_t count_own_handles(const MountContext& context, InodeId inode_id, pid_t process_id) {
-  return std::ranges::count_if(context.files.get_entries(), [&](const auto& entry) {
-    return entry.second->leased_inode_id == inode_id &&
-           !context.locks.has_other_holder(inode_id, entry.first, kUnknownOwnerId) &&
-           is_same_process(process_id, entry.second->opening_thread_id);
-  });
+FenceFinder::OwnHandles list_own_handles(const MountContext& context, pid_t process_id) {
+  FenceFinder::OwnHandles handles;
+  absl::flat_hash_map<pid_t, bool> is_own_thread;
+  for (const auto& [handle_id, handle] : context.files.get_entries()) {
+    const auto [entry, is_new] = is_own_thread.try_emplace(handle->opening_thread_id);
+    if (is_new) entry->second = is_same_process(process_id, handle->opening_thread_id);
+    if (entry->second) handles.insert({handle->leased_inode_id, {handle_id, handle->is_flushed}});
+  }
+  return handles;
 }
 
 void forget_closed_descriptor(const Request& request, InodeId inode_id) {
@@ -176,8 +179,9 @@ std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId 
     std::ranges::copy(finder.list_mapping_fences(inode_id, handle->opening_process_id),
                       std::back_inserter(fences));
     if (handle->faulting_thread_id == 0) continue;
-    std::ranges::copy(finder.list_fences(handle->faulting_thread_id, /*is_change=*/false),
-                      std::back_inserter(fences));
+    std::ranges::copy(
+        finder.list_fences(handle->faulting_thread_id, /*is_change=*/false, /*is_write_back=*/true),
+        std::back_inserter(fences));
   }
   return fences;
 }
@@ -207,7 +211,9 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
   const InodeId inode_id = handle.file.get_inode_id();
   if (!context.locks.has_handle(inode_id, handle_id)) co_return;
   context.unlocking_inode_ids.insert(inode_id);
+  context.locks.add_closed_handle(inode_id, handle_id);
   const absl::Cleanup finish_unlock = [&] {
+    context.locks.remove_closed_handle(inode_id, handle_id);
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };

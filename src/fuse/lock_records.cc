@@ -49,11 +49,11 @@ std::string LockRecords::create_record(InodeId inode_id) {
   return path;
 }
 
-std::set<MountedFile> LockRecords::find_lost_locks() const {
+LostLocks LockRecords::find_lost_locks() const {
   auto records = earlier_records_;
   // After a lazy unmount, the earlier mount still runs and can release its locks.
   std::erase_if(records, [](const auto& record) { return ::access(record.second.c_str(), F_OK) != 0; });
-  std::set<MountedFile> files;
+  LostLocks locks;
   for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
     for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
       const DescriptorInfo info = read_descriptor_info(info_path.string());
@@ -61,13 +61,16 @@ std::set<MountedFile> LockRecords::find_lost_locks() const {
       const MountedFile file{info.inode_id, read_device_id(process_path / "fd" / info_path.filename())};
       const std::string prefix = get_record_prefix(file);
       const auto record = records.lower_bound({info.inode_id, prefix});
-      if (record != records.end() && record->second.starts_with(prefix)) files.insert(file);
+      if (record == records.end() || !record->second.starts_with(prefix)) continue;
+      locks.files.insert(file);
+      locks.holder_process_ids.insert(
+          static_cast<pid_t>(std::strtol(process_path.filename().c_str(), nullptr, 10)));
     }
   }
   for (const auto& [inode_id, path] : records) {
-    if (!has_inode(files, inode_id)) ::unlink(path.c_str());
+    if (!has_inode(locks.files, inode_id)) ::unlink(path.c_str());
   }
-  return files;
+  return locks;
 }
 
 }  // namespace ridge

@@ -15,6 +15,11 @@ namespace ridge {
 // A file of one mount. Its device id is not reused while a descriptor is open.
 using MountedFile = std::pair<InodeId, dev_t>;
 
+struct LostLocks {
+  std::set<MountedFile> files;
+  std::set<pid_t> holder_process_ids;
+};
+
 class LockRecords {
  public:
   explicit LockRecords(const std::string& mount_point);
@@ -24,7 +29,7 @@ class LockRecords {
   std::string create_record(InodeId inode_id);
   // Returns the files that were locked on an earlier mount, and that a process still has open there. It
   // removes the other records of earlier mounts. It blocks.
-  std::set<MountedFile> find_lost_locks() const;
+  LostLocks find_lost_locks() const;
   bool has_earlier_records() const { return !earlier_records_.empty(); }
 
  private:

@@ -164,12 +164,27 @@ std::vector<SessionFence> LockTable::list_all_fences() const {
   return {fences.begin(), fences.end()};
 }
 
-absl::btree_set<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids) const {
+absl::btree_set<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids,
+                                                     bool skips_closed_handles) const {
+  absl::btree_multiset<ProcessFence> closed_fences;
+  if (skips_closed_handles) {
+    for (const auto& [inode_id, handle_id] : closed_handles_) {
+      for (auto entry = owners_.lower_bound({inode_id, {}});
+           entry != owners_.end() && entry->first.inode_id == inode_id; ++entry) {
+        const Owner& owner = entry->second;
+        // It has no other handle. unlock_handle() removes this one before the fences end.
+        if (owner.ranges_by_handle.size() == owner.ranges_by_handle.count(handle_id))
+          closed_fences.insert(owner.fences.begin(), owner.fences.end());
+      }
+    }
+  }
   absl::btree_set<SessionFence> fences;
   for (const pid_t process_id : process_ids) {
     for (auto entry = fence_counts_.lower_bound({process_id, {}});
-         entry != fence_counts_.end() && entry->first.first == process_id; ++entry)
-      fences.insert(entry->first.second);
+         entry != fence_counts_.end() && entry->first.first == process_id; ++entry) {
+      if (std::cmp_greater(entry->second, closed_fences.count(entry->first)))
+        fences.insert(entry->first.second);
+    }
   }
   return fences;
 }

@@ -43,7 +43,15 @@ class LockTable {
   bool has_fences() const { return !fence_counts_.empty(); }
   std::vector<SessionFence> list_all_fences() const;
   // Returns the fences of the locks that were taken for one of `process_ids`.
-  absl::btree_set<SessionFence> list_fences(std::span<const pid_t> process_ids) const;
+  absl::btree_set<SessionFence> list_fences(std::span<const pid_t> process_ids,
+                                            bool skips_closed_handles = false) const;
+  // A closed handle keeps its locks until the changes that they guard are saved.
+  void add_closed_handle(InodeId inode_id, uint64_t handle_id) {
+    closed_handles_.emplace(inode_id, handle_id);
+  }
+  void remove_closed_handle(InodeId inode_id, uint64_t handle_id) {
+    closed_handles_.erase({inode_id, handle_id});
+  }
   // Adds the fences of the locks on the file to `fences`.
   void collect_file_fences(InodeId inode_id, absl::btree_set<SessionFence>& fences) const;
   std::vector<pid_t> list_holder_process_ids() const;
@@ -86,6 +94,7 @@ class LockTable {
 
   NamespaceClient& names_;
   LockRecords& records_;
+  absl::btree_set<std::pair<InodeId, uint64_t>> closed_handles_;
   absl::btree_map<ProcessFence, uint64_t> fence_counts_;        // The number of owners with each fence.
   absl::btree_map<SessionFence, uint64_t> total_fence_counts_;  // The sums over all processes.
   std::map<OwnerKey, Owner> owners_;

@@ -56,6 +56,7 @@ struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
+  bool is_flushed = false;  // One of its descriptors was closed.
   pid_t opening_thread_id = 0;
   pid_t opening_process_id = 0;  // Only for O_RDWR.
   pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
@@ -96,8 +97,8 @@ struct RecentLookups {
 };
 
 struct MountContext;
-// A FenceFinder::HandleCounter.
-size_t count_own_handles(const MountContext& context, InodeId inode_id, pid_t process_id);
+// A FenceFinder::HandleLister.
+FenceFinder::OwnHandles list_own_handles(const MountContext& context, pid_t process_id);
 
 // The state of a mount.
 struct MountContext {
@@ -129,7 +130,7 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace(), lock_records};
-  FenceFinder fence_finder{locks, notification_threads, std::bind_front(count_own_handles, std::cref(*this))};
+  FenceFinder fence_finder{locks, notification_threads, std::bind_front(list_own_handles, std::cref(*this))};
   // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
   // kUnknownOwnerId stay until their release has saved them.
   absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;

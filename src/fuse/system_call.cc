@@ -234,13 +234,19 @@ pid_t read_process_id(pid_t thread_id) {
 
 // The format is that of proc_pid_maps(5).
 bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id) {
+  return has_file_mapping(thread_id, inode_id, /*must_be_writable=*/true);
+}
+
+bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable) {
   std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(file, line);) {
     std::string ignored_field;
     std::string permissions;
     uint64_t number = 0;
     std::istringstream(line) >> ignored_field >> permissions >> ignored_field >> ignored_field >> number;
-    if (InodeId{number} == inode_id && permissions.ends_with('s') && permissions[1] == 'w') return true;
+    if (InodeId{number} == inode_id &&
+        (!must_be_writable || (permissions.ends_with('s') && permissions[1] == 'w')))
+      return true;
   }
   return false;
 }
@@ -252,7 +258,7 @@ bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
 Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads) {
   if (thread_id == 0) co_return CloseCall::kUnknown;
   if (co_await is_holding_exec_lock(thread_id, threads)) co_return CloseCall::kImplicit;
-  if (is_exiting(thread_id) && has_exit_signal(thread_id, SIGBUS)) co_return CloseCall::kExplicit;
+  if (is_exiting(thread_id) && has_exit_signal(thread_id, SIGBUS)) co_return CloseCall::kBusError;
   // A thread that was killed during its close may be gone.
   if (is_exiting(thread_id) || ::getpgid(thread_id) < 0) co_return CloseCall::kImplicit;
   const int64_t number = (co_await read_system_call(thread_id)).number;

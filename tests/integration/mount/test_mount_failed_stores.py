@@ -121,3 +121,19 @@ def test_exit_by_sigbus_reports_the_failed_saves(path):
     fcntl.lockf(descriptor, fcntl.LOCK_UN)"""
     assert run_script(STORE_SCRIPT.format(report=report), path).returncode == -signal.SIGBUS
     assert path.with_suffix(".log").read_bytes() == b""
+
+
+def test_exit_by_sigbus_does_not_report_the_writes_of_another_process(shared_cluster, store_directory, path):
+    path.write_bytes(b"o" * 8192)
+    source = """
+log_descriptor = os.open(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
+os.write(log_descriptor, b"parent")
+exceed_quota(log_descriptor)
+if os.fork() != 0:
+    os._exit(os.WTERMSIG(os.wait()[1]))
+os.write(log_descriptor, b"child")
+""" + STORE_SCRIPT.format(report="fcntl.lockf(descriptor, fcntl.LOCK_UN)")
+    assert run_script(source, path).returncode == signal.SIGBUS
+    lost_list = shared_cluster.run("lost", "list", exit_code=None).stdout.decode()
+    path.with_suffix(".log").unlink()
+    assert f"{store_directory}/file.log" in lost_list

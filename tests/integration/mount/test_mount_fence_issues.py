@@ -23,11 +23,21 @@ def read_contents_or_error(path):
         return errno.errorcode[error.errno]
 
 
+def cache_page(stack, path):
+    descriptor = stack.enter_context(open_descriptor(path, os.O_RDONLY))
+    mapping = stack.enter_context(mmap.mmap(descriptor, 4, prot=mmap.PROT_READ))
+    assert mapping[:] == b"next"
+
+
 def start_holder(stack, directory, first_source, second_source):
     directory.mkdir()
     for name in ("lock", "data"):
         (directory / name).write_bytes(b"init")
     holder = stack.enter_context(start_python(HOLDER_SCRIPT, directory, "flock", first_source, second_source))
+    if WAIT_FOR_PAGE in first_source:
+        assert holder.stdout.readline() == "waiting\n"
+        cache_page(stack, directory / "data")
+        print(file=holder.stdin, flush=True)
     assert holder.stdout.readline() == "ready\n"
     return holder
 
@@ -45,9 +55,7 @@ def finish_holder(holder, path):
         holder.communicate()
         return
     with contextlib.ExitStack() as stack:
-        descriptor = stack.enter_context(open_descriptor(path, os.O_RDONLY))
-        mapping = stack.enter_context(mmap.mmap(descriptor, 4, prot=mmap.PROT_READ))
-        assert mapping[:] == b"next"
+        cache_page(stack, path)
         holder.communicate("\n")
         with contextlib.suppress(OSError):  # The descriptor shares a failed save.
             stack.close()
@@ -58,18 +66,23 @@ def finish_holder(holder, path):
 def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, mount_point):
     cluster = start_cluster(storage_count=2)
     mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
-    early_save = f"os.write(os.open('{directory}/save-before-lock/data', os.O_WRONLY | os.O_SYNC), b'save')"
+    early_save = f"os.write(os.open('{directory}/save-before-lock/data', os.O_WRONLY | os.O_SYNC), b'next')"
     # The statements before and after the pause, and the expected result of a read of "data".
     cases = {
         # It has no lock, and must run while the lost locks of the others exist.
         "many-descriptors": ("resource.setrlimit(resource.RLIMIT_NOFILE, (5000, 5000));"
                              "[os.dup(0) for _ in range(4200)]", WRITE, b"late"),
-        "save-before-lock": (f"{MAP}; {early_save}; {LOCK}; mapping[:] = b'late'", "os._exit(0)", "EIO"),
+        "duplicate": ("sockets = socket.socketpair();"
+                      "run_child(lambda: socket.send_fds(sockets[0], [b'x'], [lock_file(open_lock_file())]));"
+                      "os.dup(open_lock_file())", WRITE, b"late"),
         "open-after-loss": (LOCK, f"{STORE_INTO_CACHED_PAGE}; os._exit(0)", b"next"),
         "daemon": (f"{MAP}; exit_parent(); {LOCK}; exit_parent()", f"{WAIT_FOR_PAGE}; {STORE}", b"next"),
         "receiver": ("sender, receiver = socket.socketpair();"
                      "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]))",
                      f"open('data').read(); socket.recv_fds(receiver, 1, 1); {WRITE}", b"next"),
+        # It is last, because the start of another process would write its store back.
+        "save-before-lock": (f"{MAP}; {early_save}; {LOCK}; {WAIT_FOR_PAGE}; mapping[:] = b'late'",
+                             "os._exit(0)", "EIO"),
     }
     with contextlib.ExitStack() as stack:
         holders = {name: start_holder(stack, mount_point / name, *case[:2]) for name, case in cases.items()}
@@ -78,6 +91,8 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
                 run_next_holder(directory / name, should_write=name != "save-before-lock")
         for name, holder in holders.items():
             finish_holder(holder, mount_point / name / "data")
+        with contextlib.suppress(OSError):  # A descriptor of cache_page() shares a failed save.
+            stack.close()
     mount_process.terminate()  # It finishes the background saves and their marks.
     mount_process.wait()
     check_outcome({name: read_contents_or_error(directory / name / "data") for name in cases},

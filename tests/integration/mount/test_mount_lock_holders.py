@@ -66,6 +66,10 @@ def test_every_holder_of_a_lost_lock_is_fenced(start_cluster, mount_point):
     cases = {f"{kind}-{name}": (kind, source, WRITE)
              for kind in ("flock", "ofd") for name, source in DESCRIPTION_HOLDERS.items()}
     shared_lock = "descriptor = open_lock_file(); fcntl.lockf(descriptor, fcntl.LOCK_SH)"
+    map_lock_file = ("import ctypes; descriptor = open_lock_file();"
+                     "ctypes.CDLL(None).mmap(None, ctypes.c_size_t(4), mmap.PROT_READ, mmap.MAP_SHARED,"
+                     "descriptor, ctypes.c_long(0)); os.close(descriptor)")
+    cases["daemon-with-mapping"] = ("flock", f"{LOCK}; exit_parent(); os.setsid(); {map_lock_file}", WRITE)
     cases["read"] = ("posix", shared_lock, "os.read(descriptor, 4)")
     cases["read-of-another-file"] = ("posix", shared_lock, "open('data').read()")
     cases["sendfile"] = ("posix", shared_lock, "os.sendfile(1, os.open('data', os.O_RDONLY), 0, 4)")
@@ -113,6 +117,44 @@ def test_lost_lock_spares_a_process_with_its_own_open(start_cluster, mount_point
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         (mount_point / "copy").write_bytes(reader.read())
     assert (directory / "copy").read_bytes() == b"init"
+
+
+@pytest.mark.slow
+def test_refused_store_is_marked_over_a_save_that_preceded_the_lock(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    for name in ("lock", "data"):
+        (directory / name).write_bytes(b"init")
+    source = (f"{MAP}; os.write(os.open('{directory}/data', os.O_WRONLY | os.O_SYNC), b'save');"
+              f"{LOCK}; mapping[:] = b'late'")
+    with start_python(HOLDER_SCRIPT, mount_point, "flock", source, "os._exit(0)") as holder:
+        assert holder.stdout.readline() == "ready\n"
+        with pause_processes(mount_process.pid), open(directory / "lock") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            # A sync(2) by any process of the host saves the store.
+            is_saved = cluster.read_file("/data") == b"late"
+        holder.communicate("\n")
+    mount_process.terminate()  # It finishes the background save and its mark.
+    mount_process.wait()
+    assert (b"/data" in cluster.run("lost", "list", exit_code=None).stdout) != is_saved
+
+
+@pytest.mark.slow
+def test_fence_ends_with_the_close_of_a_lost_lock(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    for name in ("lock", "data"):
+        (directory / name).write_bytes(b"init")
+    source = f"descriptor = open_lock_file(); fcntl.flock(descriptor, fcntl.LOCK_SH); {MAP}; mapping[0]"
+    calls = ["mapping[0]", "open('data').read()", "open('output', 'w')"] * 3
+    with contextlib.ExitStack() as stack:
+        holders = [stack.enter_context(start_python(HOLDER_SCRIPT, mount_point, "flock", source,
+                                                    f"os.close(descriptor); {call}; print('done')"))
+                   for call in calls]
+        assert all(holder.stdout.readline() == "ready\n" for holder in holders)
+        with pause_processes(mount_process.pid), open(directory / "lock") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        assert {holder.communicate("\n")[0] for holder in holders} == {"done\n"}
 
 
 def test_unlock_saves_the_writes_of_a_new_receiver(directories):
@@ -201,6 +243,33 @@ def test_holder_is_fenced_after_restarts_of_its_mount(start_cluster, mount_point
             (mount_point / "other-process").mkdir()
             assert holder.communicate("\n")[0] == "1\n"
     assert sorted(os.listdir(mount_point)) == ["lock", "other-process", "recovered"]
+
+
+@pytest.mark.slow
+def test_retries_of_a_fenced_holder_fail_no_other_process(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    (mount_point / "lock").write_bytes(b"init")
+    retries = """
+reader = os.open(sys.argv[1] + "/lock", os.O_RDONLY)
+while True:
+    for _ in range(1000):
+        try:
+            print(os.pread(reader, 4, 0))
+        except OSError:
+            pass
+    print("refused")
+"""
+    source = f"{LOCK}; [os.dup(0) for _ in range(900)]"
+    with start_python(HOLDER_SCRIPT, mount_point, "flock", source, retries) as holder:
+        assert holder.stdout.readline() == "ready\n"
+        mount_process.terminate()
+        mount_process.wait()
+        mount_in_foreground(cluster, mount_point)
+        print(file=holder.stdin, flush=True)
+        assert holder.stdout.readline() == "refused\n"
+        for index in range(20):
+            run_program("mkdir", mount_point / str(index))
 
 
 def test_next_mount_removes_the_record_of_an_ended_holder(start_cluster, mount_point):
