@@ -297,14 +297,14 @@ struct TestLockRequest {
   bool should_wait = false;
 };
 
-// A name that an inode records and its directory does not, as after an override of the directory's shard.
+// After an override: a name that only its inode records, or an entry of a directory that has another link.
 struct LostLink {
   InodeId inode_id{};
   Link link;
   std::string violation;  // Its line in CheckNamespaceReply::violations.
 };
 
-// To the inode's shard. Replaces the lost link with `new_link`.
+// To the inode's shard. Replaces the lost link with `new_link`, or removes a second entry if that is empty.
 // Errors: kNotFound if the link is not lost; kAlreadyExists.
 struct RelinkInodeRequest {
   static constexpr MethodId kMethod = 431;

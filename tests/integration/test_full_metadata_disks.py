@@ -3,10 +3,12 @@
 import contextlib
 import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from disk_images import move_to_disk_image, requires_loop_devices
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 
 LINK_COUNT = 500
 
@@ -43,11 +45,14 @@ def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta
         assert cluster.read_file("/saved") == b"saved contents"
 
 
-def start_on_full_disk(cluster):
-    disk = cluster.directory / "meta-0"
+def fill_disk(disk):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(1024)):
             pass
+
+
+def start_on_full_disk(cluster):
+    fill_disk(cluster.directory / "meta-0")
     start = cluster.spawn("local", "start", cluster.directory, "meta-0")
     log_path = cluster.directory / "logs/meta-0.log"
     wait_until(lambda: start.poll() is not None or log_path.read_text().count("stops and recovers") > 4,
@@ -90,3 +95,30 @@ def test_node_serves_after_a_restart_on_a_full_disk(start_cluster, tmp_path, log
         (disk / "filler").unlink()
         cluster.run_local("start", "meta-0")
         cluster.run("fsck")
+
+
+@requires_loop_devices
+@mark_known_issue("an open needs a log write", is_deterministic=False)
+def test_files_open_on_a_full_metadata_disk(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    names = [str(index) for index in range(1000)]
+    source_directory = tmp_path / "source"
+    source_directory.mkdir()
+    for name in names:
+        (source_directory / name).write_text(name)
+    cluster.run("cp", "-r", source_directory, "ridge:/data")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 64 << 20), ThreadPoolExecutor(1) as executor:
+        cluster.run_local("start", "meta-0")
+        directory = cluster.mount() / "data"
+        try:
+            for name in names:
+                fill_disk(disk)  # Also takes the reserve that the node releases.
+                read = executor.submit((directory / name).read_text)
+                wait([read], timeout=10)
+                check_outcome(read.done(), True)
+                assert read.result() == name
+        finally:
+            (disk / "filler").unlink()

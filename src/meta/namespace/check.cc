@@ -170,10 +170,16 @@ class PageChecker {
       if (is_still_in_directory == is_in_inode || first_has_entry == !is_in_directory) co_return {};
       first_has_entry = is_in_directory;
     }
+    const ShardId inode_shard_id = get_shard_id(pair.entry.inode_id);
+    bool is_repairable = !*first_has_entry && inode_shard_id == services_.shard.get_id();
+    if (*first_has_entry && pair.entry.is_directory()) {
+      RIDGE_CO_ASSIGN(const auto directory, co_await get_copy(pair.entry.inode_id, inode_shard_id));
+      is_repairable = directory.has_value();
+    }
     add_violation("the name {} in directory inode {} is recorded only by {} {}", quote_name(pair.link.name),
                   pair.link.directory_id, *first_has_entry ? "the directory, not by inode" : "inode",
                   pair.entry.inode_id);
-    if (!*first_has_entry && get_shard_id(pair.entry.inode_id) == services_.shard.get_id())
+    if (is_repairable)
       reply_.lost_links.push_back({pair.entry.inode_id, pair.link, reply_.violations.back()});
     co_return {};
   }

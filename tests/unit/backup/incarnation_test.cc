@@ -302,6 +302,42 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckRelinksWhatWasMovedIntoADiscardedDir
   EXPECT_EQ(report.violations, std::vector<std::string>());
 }
 
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesTheSecondEntryOfADirectory) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const auto tree, co_await create_directory_on_shard(ShardId{2}));
+  CO_ASSERT_OK(co_await put_file(fmt::format("/{}/inner", tree.first), "inner"));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await stop_survivor();
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, tree.first}, {kRootInode, "moved"}));
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  co_await wait_for_restore();
+  NamespaceClient& names = client->get_namespace();
+
+  CO_ASSERT_ASSIGN(CheckReport report, co_await check_cluster(names, client->get_connection(), false));
+  EXPECT_EQ(report.violations.size(), 2);
+  EXPECT_TRUE((co_await names.lookup({}, kRootInode, "moved")).has_error_code(ErrorCode::kNotFound));
+  CO_ASSERT_EQ(co_await read_file(fmt::format("/lost+found/{}/inner", tree.second)), "inner");
+  CO_ASSERT_ASSIGN(report, co_await check_cluster(names, client->get_connection(), false));
+  EXPECT_EQ(report.violations, std::vector<std::string>());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_DirectoryHasOneEntryBeforeFsck) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, parent.second, "tree", 0755));
+  co_await stop_survivor();
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent.second, "tree"}, {kRootInode, "tree"}));
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  co_await wait_for_restore();
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await names.lookup({}, kRootInode, "tree"));
+  EXPECT_FALSE(co_await names.lookup({}, parent.second, "tree")) << "the directory has two entries";
+}
+
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
   co_await start_cluster();
   co_await stop_survivor();
