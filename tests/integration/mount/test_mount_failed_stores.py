@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from harness import COMMAND_TIMEOUT_S, wait_until
 from known_issues import check_outcome, mark_known_issue
-from mount_support import PYTHON
+from mount_support import PYTHON, kill_mount, mount_in_foreground, run_program, start_python
 
 SCRIPT_PREFIX = """
 import contextlib, fcntl, mmap, os, resource, sqlite3, sys
@@ -137,3 +137,40 @@ os.write(log_descriptor, b"child")
     lost_list = shared_cluster.run("lost", "list", exit_code=None).stdout.decode()
     path.with_suffix(".log").unlink()
     assert f"{store_directory}/file.log" in lost_list
+
+
+# It waits for a line before the commit's unlock of the WAL write lock, which is byte 120 of the -shm file.
+DELAYED_UNLOCK_SCRIPT = SCRIPT_PREFIX + """
+import ctypes, struct
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.executescript("pragma journal_mode=wal; pragma synchronous=full; create table steps(id)")
+libc, library = ctypes.CDLL(None), ctypes.CDLL("libsqlite3.so.0")
+@ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_void_p)
+def call_fcntl(descriptor, command, address):
+    if command == fcntl.F_SETLK:
+        if struct.unpack("hhq", ctypes.string_at(address, 16)) == (fcntl.F_UNLCK, os.SEEK_SET, 120):
+            print("unlocking")
+            input()
+    return libc.fcntl(descriptor, command, ctypes.c_void_p(address))
+SET_SYSTEM_CALL_INDEX = 18  # Of xSetSystemCall in struct sqlite3_vfs, in pointers.
+library.sqlite3_vfs_find.restype = ctypes.POINTER(ctypes.CFUNCTYPE(ctypes.c_int))
+file_system = library.sqlite3_vfs_find(None)
+assert file_system[SET_SYSTEM_CALL_INDEX](file_system, b"fcntl", call_fcntl) == 0
+database.execute("insert into steps values(1)")
+print("committed")
+os._exit(0)
+"""
+
+
+@mark_known_issue("the locks of a killed mount keep SQLite from rebuilding its outdated -shm file")
+def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    with start_python(DELAYED_UNLOCK_SCRIPT, mount_point / "database") as writer:
+        assert writer.stdout.readline() == "unlocking\n"
+        kill_mount(mount_process)
+        assert writer.communicate("\n")[0] == "committed\n"
+    run_program("fusermount3", "-u", "-z", mount_point)
+    mount_in_foreground(cluster, mount_point)
+    with contextlib.closing(sqlite3.connect(mount_point / "database")) as database:
+        check_outcome(database.execute("select id from steps").fetchall(), [(1,)])
