@@ -12,6 +12,9 @@ namespace {
 // description. The RELEASE usually arrives within this time.
 constexpr Duration kReleaseDelay = 50ms;
 constexpr Duration kLockCheckTimeout = 2s;
+// Above the session timeout.
+constexpr Duration kEarlierLockTimeout = 40s;
+constexpr Duration kEarlierLockPollInterval = 500ms;
 
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
@@ -137,8 +140,23 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   }
 }
 
+// Programs infer from F_GETLK that a holder is alive: SQLite then trusts its -shm file. The locks of a killed
+// mount last until its session expires.
+Task<Status> wait_for_earlier_locks(Request& request, InodeId inode_id, FileLock lock) {
+  MountContext& context = request.get_context();
+  while (context.lock_records.has_earlier_record(inode_id)) {
+    RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
+                    co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock));
+    if (!conflict || get_time() >= context.start_time + kEarlierLockTimeout) break;
+    co_await sleep_for(kEarlierLockPollInterval);
+  }
+  context.lock_records.forget_earlier_records(inode_id);
+  co_return {};
+}
+
 Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
   request.mark_as_repeatable();
+  RIDGE_CO_TRY(co_await wait_for_earlier_locks(request, inode_id, lock));
   RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
                   co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock));
   struct flock result = to_flock(conflict.value_or(lock));

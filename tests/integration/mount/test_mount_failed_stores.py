@@ -162,8 +162,10 @@ os._exit(0)
 """
 
 
-@mark_known_issue("the locks of a killed mount keep SQLite from rebuilding its outdated -shm file")
-def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point):
+@pytest.mark.parametrize("is_same_path", [
+    pytest.param(True, marks=pytest.mark.slow),
+    pytest.param(False, marks=mark_known_issue("a killed mount's locks prevent SQLite's recovery"))])
+def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point, is_same_path):
     cluster = start_cluster(storage_count=1)
     mount_process = mount_in_foreground(cluster, mount_point)
     with start_python(DELAYED_UNLOCK_SCRIPT, mount_point / "database") as writer:
@@ -171,6 +173,9 @@ def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_po
         kill_mount(mount_process)
         assert writer.communicate("\n")[0] == "committed\n"
     run_program("fusermount3", "-u", "-z", mount_point)
-    mount_in_foreground(cluster, mount_point)
+    if is_same_path:
+        mount_in_foreground(cluster, mount_point)
+    else:
+        mount_point = cluster.mount()
     with contextlib.closing(sqlite3.connect(mount_point / "database")) as database:
         check_outcome(database.execute("select id from steps").fetchall(), [(1,)])
