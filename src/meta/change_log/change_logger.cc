@@ -19,8 +19,10 @@ constexpr uint32_t kMaxIdleReplyCount = 4;
 constexpr Duration kSealDelay = 500ms;
 // No further mutation is admitted once a reply has waited this long for a page.
 constexpr Duration kAdmissionTimeout = 2s;
-// Beyond this many pages, a repair adds the missing copies.
+// Beyond this many pages, or after kCopyRetryTimeout, a repair adds the missing copies.
 constexpr size_t kMaxIncompletePageCount = 16;
+constexpr Duration kCopyRetryTimeout = 10s;
+constexpr Duration kMaxCopyRetryDelay = 1s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kSealTimeout = 3s;
@@ -297,8 +299,13 @@ Task<Status> ChangeLogger::write_page() {
 
 Task<> ChangeLogger::add_page_copies(StoredPage page, ByteChain data) {
   const auto is_complete = [&] { return count_missing_copies(state_.shard.get_map(), page) == 0; };
-  if (!is_complete() && copy_tasks_.size() <= kMaxIncompletePageCount)
-    std::ignore = co_await store_page_copies(state_.connection, page, std::move(data));
+  // These retries use `data`, so unlike a repair they succeed although the stored copies are lost.
+  const TimePoint deadline = get_time() + kCopyRetryTimeout;
+  for (Backoff backoff(kMinRetryDelay, kMaxCopyRetryDelay); copy_tasks_.size() <= kMaxIncompletePageCount;
+       co_await backoff.wait()) {
+    std::ignore = co_await store_page_copies(state_.connection, page, data);
+    if (is_complete() || get_time() >= deadline) break;
+  }
   if (is_complete()) co_return;
   is_page_check_due_ = true;
   repair_needed_.notify_all();

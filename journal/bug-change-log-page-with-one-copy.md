@@ -1,0 +1,16 @@
+# A change log page with one copy was lost while the other servers started
+
+Found by seed 2458 of the cluster simulation, near commit e5e95c1. On later commits that seed takes another course.
+
+- **Symptom.** After a restore of an idle cluster, `backup diff` failed with "batches 13 to 13 of the change log of shard 2 have expired or are on no target that is up".
+  The answer was true.
+- **Cause.** All hosts lost power, and one storage server started before the others. It took the only copy of three pages, as a debugger's trace of
+  their target ids showed. The shard tried once to add copies, then dropped the bytes and left the rest to a repair, which reads a stored copy and retries after about a second.
+  That server's disk was replaced by an older image 0.3 s later. All other servers had started by then.
+- **Fix.** The shard keeps the bytes of up to 16 incomplete pages, and retries their missing copies for 10 s, with a delay that starts at 100 ms.
+- **Test.** `RepeatedRestore.PageSurvivesTheLossOfItsOnlyCopyWhileOtherServersRestart`, which fails without the fix.
+- **Cost.** Those pages stay in memory longer, and targets that refuse them get more puts.
+- **What stays.** A page [counts as stored with one copy](../docs/backup.md#the-change-log) if no other failure domain takes it. The retries end with the leader's term,
+  or once the other targets are marked down. If that one disk is then lost before a repair, `backup diff` fails and names the missing batches, and a restore lacks their layouts.
+  The simulation's checker is unchanged. It expects a complete log after damage in up to two failure domains, so it would report such a run.
+- **Not tried.** Requiring two copies. A shard with a sealed log would then refuse all changes while only one failure domain is writable.
