@@ -37,10 +37,22 @@ class FailureCollector final : public testing::EmptyTestEventListener {
   std::vector<std::string> messages;
 };
 
-Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
+Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only) {
   get_hooks().has_injected_fault = false;
   get_hooks().abandoned_inode_ids.clear();
-  const Scenario scenario = draw_scenario();
+  Scenario scenario = draw_scenario();
+  if (is_page_cache_only) {
+    scenario.cluster.meta_count = 3;
+    scenario.cluster.shard_count = 1;
+    scenario.client_count = scenario.concurrent_fault_count = 3;
+    scenario.duration = 60s;
+    scenario.max_fault_interval = 8s;
+    scenario.max_think_time = 2s;
+    scenario.cluster.meta.shard.session_timeout = 8s;
+    scenario.cluster.meta.shard.orphan_retention = 32s;
+    scenario.cluster.meta.shard.lease_validity_period = 1s;
+    scenario.cluster.meta.shard.max_clock_rate_percent = ShardOptions().max_clock_rate_percent;
+  }
   spdlog::info("scenario: {}", format_scenario(scenario));
   SimulatedCluster cluster(simulator, scenario.cluster);
   CO_ASSERT_OK(co_await cluster.start());
@@ -68,6 +80,11 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name) {
     const size_t weight = draw_value({0, 1, 1, 3});
     if (weight > 0) workloads.push_back(workload.get());
     weighted_workloads.insert(weighted_workloads.end(), weight, workload.get());
+  }
+  const std::unique_ptr<Workload> page_cache = make_page_cache_workload(scenario);
+  if (is_page_cache_only) {
+    workloads = {&files, page_cache.get()};
+    weighted_workloads = {page_cache.get()};
   }
   for (Workload* workload : workloads) CO_ASSERT_OK(co_await workload->create_files(*client));
   BackupCheck backup(cluster, *client);
@@ -104,11 +121,13 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   std::string required_fault_name;
+  bool is_page_cache_only = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
   parser.add_option("first_seed", first_seed);
   parser.add_option("seed_count", seed_count);
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
+  parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   CLI11_PARSE(parser, argument_count, arguments);
 
   testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
@@ -118,7 +137,9 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && failures->messages.empty(); ++seed) {
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
-        [&](ridge::Simulator& simulator) { return ridge::run_scenario(simulator, required_fault_name); },
+        [&](ridge::Simulator& simulator) {
+          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
+        },
         seed, std::chrono::minutes(20));
     const nlohmann::json result = {{"seed", seed},
                                    {"trace_hash", trace_hash},
