@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "client/oversized_put.h"
 #include "client/upload_check.h"
+#include "layout/health.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -64,6 +65,24 @@ std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {
   return indexes;
 }
 
+bool is_layer_readable(const Layer& layer, const ClusterMap& map) {
+  size_t available_count = 0;
+  visit_blobs(layer, [&](const BlobRef& blob) { available_count += is_blob_available(blob, map); });
+  return available_count >= layer.units.size();
+}
+
+bool is_write_readable(const ChunkWrite& write, const ClusterMap& map) {
+  const auto is_readable = [&](const Layer& layer) { return is_layer_readable(layer, map); };
+  return is_readable(write.layer) || std::ranges::any_of(write.extra_layers, is_readable);
+}
+
+bool has_degraded_first_copy(const StoredChunks& chunks, const ClusterMap& map) {
+  return std::ranges::any_of(chunks, [&](const std::unique_ptr<StoredChunk>& chunk) {
+    return has_blob(chunk->upload.get_shape().layer,
+                    [&](const BlobRef& blob) { return !is_blob_available(blob, map); });
+  });
+}
+
 // The chunks of one attempt of a put.
 struct Upload {
   // Holds `permit` until the chunk is stored.
@@ -82,17 +101,20 @@ struct Upload {
   }
 
   // Forgets the chunks with a target that went down, failed or was drained since they were stored. Returns
-  // their indexes.
+  // their indexes. With immediate sync, a down target counts only if it makes the chunk unreadable, because
+  // most stripes may include it, and storing them twice can exhaust the free space.
   std::vector<ChunkIndex> remove_refused_chunks(const ClusterMap& map) {
+    const bool is_immediate = layout.sync_mode == SyncMode::kImmediate;
     const auto is_refused = [&](const BlobRef& blob) {
       const TargetInfo* target = map.find_target(blob.target_id);
-      return target != nullptr && !is_target_writable(*target);
+      return target != nullptr && !(is_immediate ? is_target_usable(*target) : is_target_writable(*target));
     };
     const auto has_refused_blob = [&](const Layer& layer) { return has_blob(layer, is_refused); };
     std::vector<ChunkIndex> indexes;
     std::erase_if(chunks, [&](const std::unique_ptr<StoredChunk>& chunk) {
       const ChunkWrite& write = chunk->upload.get_shape();
-      if (!has_refused_blob(write.layer) && std::ranges::none_of(write.extra_layers, has_refused_blob))
+      if (!has_refused_blob(write.layer) && std::ranges::none_of(write.extra_layers, has_refused_blob) &&
+          (!is_immediate || is_write_readable(write, map)))
         return false;
       indexes.push_back(write.index);
       return true;
@@ -172,6 +194,13 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
                                              : context_.names.get_name_shard(link.directory_id, link.name);
     RIDGE_CO_ASSIGN(StoredChunks chunks,
                     co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source));
+    // `layout` is a hint, and the commit discards redundancy for which an existing file has no mirror.
+    if (!fetched_layout && has_degraded_first_copy(chunks, *context_.connection->get_map())) {
+      RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));
+      if (!has_same_shape(*fetched_layout, layout) ||
+          std::ranges::any_of(fetched_layout->mirrors, &Mirror::is_nosync))
+        continue;
+    }
     auto commit =
         remote_inode_id
             ? commit_by_inode(credentials, link, *remote_inode_id, source.size, std::move(chunks), options)
@@ -200,8 +229,14 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
   Upload upload{context_.write_path, shard_id, layout, source};
   TaskGroup group;
   std::vector<ChunkIndex> indexes = list_data_chunks(source);
-  for (; !indexes.empty();
+  for (int attempt_count = 0; !indexes.empty();
        indexes = upload.remove_refused_chunks(*context_.caller.get_connection().get_map())) {
+    if (++attempt_count > kMaxCommitAttemptCount) {
+      co_return make_error(
+          ErrorCode::kDataUnavailable,
+          "a target became unavailable in each of {} upload attempts, so the destination was not changed",
+          kMaxCommitAttemptCount);
+    }
     const TimePoint start_time = get_time();
     for (const ChunkIndex index : indexes) {
       if (!upload.status) break;

@@ -7,6 +7,8 @@
 namespace ridge {
 namespace {
 
+constexpr Policy kImmediateParity{.geometry = {2, 1}, .sync_mode = SyncMode::kImmediate};
+
 class InterruptedUpload : public FileCluster {
  protected:
   Task<> create_old_file() {
@@ -47,14 +49,15 @@ class InterruptedUpload : public FileCluster {
       co_await *interruption;
       interruption.reset();
     }
+    ++read_count;
     co_return co_await read_chunk_record("new", range);
   }
 
-  Task<> expect_complete_put(std::string path, ChunkIndex chunk_count, Task<> task) {
+  Task<> expect_complete_put(std::string path, ChunkIndex chunk_count, Task<> task, PutOptions options = {}) {
     interruption.emplace(std::move(task));
     const FileSource source{chunk_count * kChunkSize,
                             std::bind_front(&InterruptedUpload::read_record, this, chunk_count)};
-    CO_ASSERT_OK(co_await client->put_file({}, path, source));
+    CO_ASSERT_OK(co_await client->put_file({}, path, source, options));
     co_await expect_chunk_records(*client, path, "new", chunk_count);
   }
 
@@ -68,12 +71,25 @@ class InterruptedUpload : public FileCluster {
   }
 
   TestFile file;
+  int read_count = 0;
   std::optional<Task<>> interruption;
 };
 
 SIMULATION_TEST_F(InterruptedUpload, PutStoresTheChunksOfADownServerAgain) {
   co_await create_old_file();
   co_await expect_complete_put(file.name, 40, wipe_server());
+}
+
+SIMULATION_TEST_F(InterruptedUpload, PutKeepsChunksThatParityMakesReadable) {
+  co_await create_old_file();
+  co_await expect_complete_put("new", 40, wipe_server(), {.policy = kImmediateParity});
+  EXPECT_EQ(read_count, 40);
+}
+
+SIMULATION_TEST_F(InterruptedUpload, PutDoesNotRelyOnParityThatTheExistingFileDiscards) {
+  co_await create_old_file();
+  co_await expect_complete_put(file.name, 40, wipe_server(),
+                               {.create_mode = CreateMode::kOpenExisting, .policy = kImmediateParity});
 }
 
 SIMULATION_TEST_F(InterruptedUpload, OversizedPutStoresTheChunksOfADownServerAgain) {
