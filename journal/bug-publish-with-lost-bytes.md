@@ -11,3 +11,4 @@ Found by a model that did not write the code.
 **Tests.** `InterruptedUpload.FileWithLostBytesIsNotPublished` and `FileIsPublishedOnlyOnceItsServerIsBack`.
 
 **Cost.** One request for each 1,024 chunks, and one to the root group for a file of several chunks. Not measured. Such an upload fails, and is not repeated.
+That includes `cp -` beside a server that is only down for those 60 s and has an intact disk, although a pipe cannot be read again.
