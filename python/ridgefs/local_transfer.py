@@ -94,7 +94,9 @@ def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursiv
     visitor.run_copy(recursive, **options)
     if not _DOES_PUT_PAIR_LIKE_COPY and isinstance(store_path, str):
         sources = [source for source, _ in recorder.pairs]
-        destinations = other_paths(sources, store_path, exists=fs.isdir(store_path))
+        # It appends the last component of the common directory, which must not be "..".
+        normalized_sources = [os.path.abspath(source) for source in sources]
+        destinations = other_paths(normalized_sources, store_path, exists=fs.isdir(store_path))
         recorder.pairs = list(zip(sources, destinations))
     mode_option = {"mode": options["mode"]} if "mode" in options else {}
     for batch in recorder.iterate_batches(callback):

@@ -175,6 +175,17 @@ def test_listed_source_with_two_dots_stays_inside_the_destination(transfer):
         assert [name.partition("/")[0] for name in transfer.read_destinations()] == ["output"] * 2
 
 
+@pytest.mark.parametrize("source", ["../*.nc", ["../a.nc", "../b.nc"]], ids=["pattern", "list"])
+def test_sources_in_the_parent_directory_stay_inside_the_destination(transfer, source):
+    transfer.write_sources(["a.nc", "b.nc", "run/file"])
+    prefix = f"{transfer.source}/run/"
+    transfer.copy_files(prefix + source if isinstance(source, str) else [prefix + name for name in source],
+                        f"{transfer.destination}/output/")
+    assert transfer.read_destinations() == {"output/a.nc": "a.nc", "output/b.nc": "b.nc"}
+    transfer.copy_files(prefix + "../*.nc", f"{transfer.destination}/output/")
+    assert all(name.startswith("output/") for name in transfer.read_destinations())
+
+
 def test_source_that_ends_in_two_dots_is_refused(transfer):
     transfer.write_sources(["file", "child/file"])
     with pytest.raises(ValueError, match="ends in"):
