@@ -14,6 +14,9 @@ an exception on, and their state is not written to survive one, so catching it c
 The `ridge` program now prints "out of memory" and exits with 1. A library may not end its program that way. Stopping only its event loop was
 considered and not built: helper threads and destructors allocate too, so the abort would remain.
 
+In a few percent of loaded runs the command crashed in `pthread_mutex_trylock`, at a small offset from a null pointer. That fits jemalloc using an arena that it could not create;
+there is no backtrace. Neither `narenas:1` nor `tcache:false` prevented it. It stays open, and is that test's only expected failure.
+
 **Test:** `test_tree_is_copied_without_helper_threads` and `test_failed_allocation_is_an_error` failed before.
 `test_failed_allocation_in_the_library_is_an_error` is expected to fail.
 

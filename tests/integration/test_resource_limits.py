@@ -1,6 +1,7 @@
 """Commands in a process that cannot start a thread, allocate memory, or open a descriptor."""
 
 import resource
+import signal
 import subprocess
 import sys
 
@@ -27,6 +28,7 @@ def test_tree_is_copied_without_helper_threads(shared_cluster, store_directory, 
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+@mark_known_issue("a helper thread rarely crashes without memory", is_deterministic=False)
 def test_failed_allocation_is_an_error(shared_cluster, store_directory):
     shared_cluster.write_file(f"{store_directory}/small", b"\n")
     shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
@@ -37,6 +39,7 @@ def test_failed_allocation_is_an_error(shared_cluster, store_directory):
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_AS):
         resource.prlimit(process.pid, limit, (0, 0))
     _, errors = process.communicate(f"ridge:{store_directory}/large\n".encode())
+    check_outcome(process.returncode == -signal.SIGSEGV, False)
     assert process.returncode == 1 and b"out of memory" in errors
 
 
