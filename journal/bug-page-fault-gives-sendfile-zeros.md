@@ -12,8 +12,12 @@ Found by a model that did not write the code.
 Sending the notifications at once instead failed `test_splice_during_resizes_returns_only_written_bytes` in 21 of 24 runs. The suspected cause is an older, larger size
 whose reply follows the read. A drop now waits for such a read as long as the open did, but on no thread.
 
+**Regression.** A model that did not write the fix found that with 20 files, 35 of 60 calls returned zeros and each fault took 6 s.
+A read that still waits for its lease or data does not count as delayed yet, so the opens again blocked all 16 threads.
+At most four drops now open a file at a time. Each keeps its permit until its thread returns, also after its caller's timeout.
+
 **Open.** A page fault must not fail, so its single page is delivered after another 3 s. It is delivered at once if no path leads to the mount. Neither case has a test.
 
-**Test.** `test_sendfile_beside_a_page_fault_gets_no_zeros_after_a_pause`.
+**Test.** `test_sendfile_beside_a_page_fault_gets_no_zeros_after_a_pause`, with more files than refresh threads.
 
-**Cost.** One local lookup for a fault in the last pages of a file whose size has just changed. Not measured.
+**Cost.** One local lookup for a fault in the last pages of a file whose size has just changed. A drop that gets no permit within 150 ms uses notifications. Not measured.

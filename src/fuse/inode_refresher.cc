@@ -79,6 +79,11 @@ Task<Result<CachedAttributes>> look_up_path(ThreadPool& threads, std::string pat
       std::bind_front(access_path, std::move(path), Access::kLookUp, std::make_shared<std::atomic<pid_t>>()));
 }
 
+Task<bool> run_with_permit(Semaphore::Permit permit, Task<bool> task) {
+  const Semaphore::Permit held_permit = std::move(permit);
+  co_return co_await task;
+}
+
 }  // namespace
 
 InodeRefresher::InodeRefresher(Client& client, ThreadPool& threads, std::string mount_point)
@@ -210,9 +215,11 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
 }
 
 Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
+  const Access access = may_be_dirty ? Access::kWriteBackAndOpen : Access::kOpen;
+  Semaphore::Permit permit = co_await drop_permits_.acquire();
   // The thread's requests must be recognized even if the caller stops waiting.
-  const auto is_opened = SharedResult<bool>::start_task(
-      tasks_, open_file(inode_id, may_be_dirty ? Access::kWriteBackAndOpen : Access::kOpen));
+  const auto is_opened =
+      SharedResult<bool>::start_task(tasks_, run_with_permit(std::move(permit), open_file(inode_id, access)));
   co_await is_opened->wait();
   co_return is_opened->get_value();
 }

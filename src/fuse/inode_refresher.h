@@ -190,6 +190,8 @@ class InodeRefresher {
   Semaphore stat_permits_{8};
   // For ensure_kernel_size(). Fewer than the threads, because a refresh may wait for a drop, which needs one.
   Semaphore getattr_permits_{4};
+  // Fewer than the threads, because a drop blocks at a locked page, whose read may wait for a refresh.
+  Semaphore drop_permits_{4};
   TaskGroup tasks_;
 };
 

@@ -115,7 +115,8 @@ input()
 """
     statements = ("while True: os.stat(sys.argv[1])", "mapping[0]", "os.sendfile(1, descriptor, 0, 20_000)")
     process = mount_in_foreground(shared_cluster, mount_point)
-    paths = [directories[0] / str(index) for index in range(8)]
+    # More files than the mount's 16 refresh threads.
+    paths = [directories[0] / str(index) for index in range(32)]
     with contextlib.ExitStack() as stack:
         callers = []
         for path in paths:
