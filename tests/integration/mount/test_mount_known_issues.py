@@ -5,7 +5,8 @@ import os
 import time
 
 from known_issues import check_outcome, mark_known_issue
-from mount_support import mount_in_pid_namespace, open_descriptor, requires_root
+from mount_support import (mount_in_foreground, mount_in_pid_namespace, open_descriptor, requires_root,
+                           start_python)
 
 
 @mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace",
@@ -43,3 +44,28 @@ def test_former_parent_moves_into_a_working_directory(directories):
         with contextlib.suppress(OSError):
             os.rename(directories[0] / "parent", "moved", dst_dir_fd=child)
     check_outcome(os.listdir(directories[1] / "child"), ["moved"])
+
+
+@mark_known_issue("the kernel decrements a link count that already reflects the unlink",
+                  is_deterministic=False)
+def test_link_succeeds_after_an_unlink_beside_fstat(shared_cluster, directories, mount_point):
+    source = """
+import os, random, sys, time
+descriptor = os.open(sys.argv[1], os.O_PATH)
+print("opened")
+while True:
+    os.fstat(descriptor)
+    time.sleep(random.uniform(0, 0.002))
+"""
+    mount_in_foreground(shared_cluster, mount_point, "-o", "noallow_other")
+    path, link_path = (mount_point / directories[0].name / name for name in ("file", "link"))
+    path.touch()
+    with (start_python(source, path) as poller, start_python(source, path) as other_poller,
+          open_descriptor(path, os.O_PATH) as descriptor,
+          open_descriptor("/proc/self/fd", os.O_PATH) as descriptor_directory):
+        assert poller.stdout.readline() == other_poller.stdout.readline() == "opened\n"
+        for _ in range(200):
+            with contextlib.suppress(FileNotFoundError):
+                os.link(str(descriptor), link_path, src_dir_fd=descriptor_directory)
+            check_outcome(link_path.exists(), True)
+            link_path.unlink()
