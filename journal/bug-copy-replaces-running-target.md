@@ -9,3 +9,6 @@ Found by a model that did not write the code.
 - **Tests.** `test_copy_that_replaces_a_running_target_is_reconciled` and `test_replaced_segment_takes_no_acknowledged_writes`.
 - **Cost.** One `stat` for each batch and each change of a name; not measured.
 - **Limit.** An older copy of a segment that takes no further write is damage like any other: a read or a scrub finds it.
+
+With this fix, a server with 32 targets sometimes exceeded a data limit of 4 GiB, under which it had run before. With stacks of 2 MiB it did not in 15 runs.
+The likely cause is that each disk's helper threads now start for the `stat`. Their stacks count against that limit.

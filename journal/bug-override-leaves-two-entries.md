@@ -8,3 +8,6 @@ Found by a model that did not write the code.
 - **Test.** `TwoShardIncarnations.FsckRemovesTheSecondEntryOfADirectory`.
 - **Open.** Until `fsck` runs, both names list the same files, and deleting them through one deletes them from both
   (`known_issue_two_entries_after_override`). No fix was attempted: each lookup would have to compare the entry with the inode's link.
+
+A model that did not write the code then found that `fsck` kept the entry, without its warning, if `/lost+found` existed with another mode. It now asks the shard
+for the removal after any failed relink (`FsckRemovesASecondEntryWithoutAPrivateLostAndFound`, which failed before).

@@ -125,15 +125,18 @@ Task<> relink_inodes(NamespaceClient& client, CheckNamespaceReply& names) {
   std::vector<LostLink> duplicates;
   for (const LostLink& lost : names.lost_links) {
     const Result<std::string> path = co_await move_to_lost_and_found(client, lost);
+    if (!path) duplicates.push_back(lost);  // The shard decides whether it is one.
+    if (path.has_error_code(ErrorCode::kNotFound)) continue;
     outcomes[lost.violation] =
         path ? "; it is now " + *path : "; it cannot get a new name: " + path.error().message;
-    if (path.has_error_code(ErrorCode::kNotFound)) duplicates.push_back(lost);
   }
   // These come last, because the shard removes an entry only if the directory's own link has one.
   for (const LostLink& lost : duplicates) {
     const Result<EmptyReply> removal = co_await client.relink_inode(lost, {});
-    outcomes[lost.violation] = removal ? "; it is now removed, and the directory keeps its other name"
-                                       : "; do not remove it, but run fsck again: " + removal.error().message;
+    outcomes[lost.violation] =
+        removal
+            ? "; it is now removed, and the directory keeps its other name"
+            : outcomes[lost.violation] + "; do not remove it, but run fsck again: " + removal.error().message;
   }
   for (std::string& violation : names.violations) violation += outcomes[violation];
 }

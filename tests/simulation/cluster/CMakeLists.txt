@@ -25,6 +25,8 @@ set_target_properties(cluster_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 
 set(simulate ${PROJECT_SOURCE_DIR}/scripts/simulate --program $<TARGET_FILE:cluster_simulation>)
 add_test(NAME simulation_replay COMMAND ${simulate} --jobs 1 --seed-count 20 --replay)
+add_test(NAME simulation_page_cache
+         COMMAND ${simulate} --jobs 1 --seed-count 100 --fault isolate-leader --page-cache-only)
 foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation_seeds_${first_seed} COMMAND ${simulate} --jobs 1 --first-seed ${first_seed} --seed-count 50)
 endforeach()

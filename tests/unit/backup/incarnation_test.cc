@@ -323,6 +323,23 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesTheSecondEntryOfADirectory) {
   EXPECT_EQ(report.violations, std::vector<std::string>());
 }
 
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesASecondEntryWithoutAPrivateLostAndFound) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, kRootInode, "lost+found", 0755));
+  CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, parent.second, "tree", 0755));
+  co_await stop_survivor();
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent.second, "tree"}, {kRootInode, "tree"}));
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  co_await wait_for_restore();
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await check_cluster(names, client->get_connection(), false));
+  const bool has_old_entry = (co_await names.lookup({}, parent.second, "tree")).has_value();
+  EXPECT_NE((co_await names.lookup({}, kRootInode, "tree")).has_value(), has_old_entry);
+}
+
 SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_DirectoryHasOneEntryBeforeFsck) {
   co_await start_cluster();
   CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
