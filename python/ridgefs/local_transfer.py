@@ -82,6 +82,12 @@ class _PairRecorder:
             callback.relative_update(len(batch))
 
 
+def _remove_parent_components(path: str) -> str:
+    """Unlike abspath, it keeps a later ".", which selects the contents of a directory."""
+    head, separator, tail = path.rpartition("/../")
+    return os.path.abspath(head + "/..").rstrip("/") + "/" + tail if separator else path
+
+
 def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursive: bool, callback: Any,
                  options: dict[str, Any]) -> None:
     recorder = _PairRecorder()
@@ -95,7 +101,7 @@ def upload_files(fs: RidgeFileSystem, local_path: Any, store_path: Any, recursiv
     if not _DOES_PUT_PAIR_LIKE_COPY and isinstance(store_path, str):
         sources = [source for source, _ in recorder.pairs]
         # It appends the last component of the common directory, which must not be "..".
-        normalized_sources = [os.path.abspath(source) for source in sources]
+        normalized_sources = [_remove_parent_components(source) for source in sources]
         destinations = other_paths(normalized_sources, store_path, exists=fs.isdir(store_path))
         recorder.pairs = list(zip(sources, destinations))
     mode_option = {"mode": options["mode"]} if "mode" in options else {}

@@ -186,6 +186,15 @@ def test_sources_in_the_parent_directory_stay_inside_the_destination(transfer, s
     assert all(name.startswith("output/") for name in transfer.read_destinations())
 
 
+@pytest.mark.parametrize("source", ["./*", ["./a", "./b"]], ids=["pattern", "list"])
+def test_put_does_not_append_the_working_directory(fs, store_directory, tmp_path, monkeypatch, source):
+    monkeypatch.chdir(tmp_path)
+    for name in "ab":
+        (tmp_path / name).touch()
+    fs.put(source, f"{store_directory}/", recursive=True)
+    assert fs.find(store_directory) == [f"{store_directory}/a", f"{store_directory}/b"]
+
+
 def test_source_that_ends_in_two_dots_is_refused(transfer):
     transfer.write_sources(["file", "child/file"])
     with pytest.raises(ValueError, match="ends in"):
