@@ -6,4 +6,4 @@
 
 **Cause:** a put stores again only the chunks that are unreadable. Storing all of that server's chunks again [gave ENOSPC](bug-put-repeats-redundant-chunks.md).
 
-**Open.** It has no test yet. Storing those chunks again that have no redundancy left is untried.
+**Open.** Its test is `known_issue_unprotected_immediate_put`. Storing those chunks again that have no redundancy left is untried.

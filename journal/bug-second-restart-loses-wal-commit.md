@@ -6,4 +6,4 @@
 
 **Cause:** both make the mount forget the records of the killed mount's locks before those expire.
 
-**Open.** Keeping the records for 40 s is untried. The expected failure of `test_commit_survives_a_kill_and_restart_of_the_mount` covers only another mount point.
+**Open.** Keeping the records for 40 s is untried. `test_commit_survives_a_kill_and_restart_of_the_mount` is expected to fail with two restarts.

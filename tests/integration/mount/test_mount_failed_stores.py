@@ -162,10 +162,11 @@ os._exit(0)
 """
 
 
-@pytest.mark.parametrize("is_same_path", [
-    pytest.param(True, marks=pytest.mark.slow),
-    pytest.param(False, marks=mark_known_issue("a killed mount's locks prevent SQLite's recovery"))])
-def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point, is_same_path):
+@pytest.mark.parametrize("restart_count", [
+    pytest.param(1, marks=pytest.mark.slow),
+    pytest.param(2, marks=mark_known_issue("a restart removes the lock records", is_deterministic=False)),
+    pytest.param(0, marks=mark_known_issue("a killed mount's locks prevent SQLite's recovery"))])
+def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point, restart_count):
     cluster = start_cluster(storage_count=1)
     mount_process = mount_in_foreground(cluster, mount_point)
     with start_python(DELAYED_UNLOCK_SCRIPT, mount_point / "database") as writer:
@@ -173,7 +174,12 @@ def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_po
         kill_mount(mount_process)
         assert writer.communicate("\n")[0] == "committed\n"
     run_program("fusermount3", "-u", "-z", mount_point)
-    if is_same_path:
+    if restart_count == 2:
+        mount_process = mount_in_foreground(cluster, mount_point)
+        assert (mount_point / "database").exists()
+        kill_mount(mount_process)
+        run_program("fusermount3", "-u", "-z", mount_point)
+    if restart_count > 0:
         mount_in_foreground(cluster, mount_point)
     else:
         mount_point = cluster.mount()

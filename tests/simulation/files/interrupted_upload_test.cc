@@ -86,6 +86,13 @@ SIMULATION_TEST_F(InterruptedUpload, PutKeepsChunksThatParityMakesReadable) {
   EXPECT_EQ(read_count, 40);
 }
 
+SIMULATION_TEST_F(InterruptedUpload, DISABLED_ImmediatePutIsProtectedWhenItReturns) {
+  co_await create_old_file();
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, file.name));
+  co_await expect_complete_put("new", 40, wipe_server(), {.policy = kImmediateParity});
+  EXPECT_EQ(co_await wait_for_resync(10s), WaitOutcome::kProtected) << "the put returned unprotected";
+}
+
 SIMULATION_TEST_F(InterruptedUpload, PutDoesNotRelyOnParityThatTheExistingFileDiscards) {
   co_await create_old_file();
   co_await expect_complete_put(file.name, 40, wipe_server(),
