@@ -227,7 +227,13 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
     state_.chunks.queue_dropped_blobs();
     return attempt;
   }
-  edit.finish_and_store();
+  QueueUpdate update;
+  // A move finds no lost bytes, so it does not return their file to the backlog.
+  if (const std::optional<QueueEntry>& entry = inode->contents.queue_entry;
+      !task.scope.evacuated_target_ids.empty() && entry && entry->section == QueueSection::kLost) {
+    update.parked_section = QueueSection::kLost;
+  }
+  edit.finish_and_store(update);
   outcome.is_file_dequeued = !inode->contents.queue_entry;
   outcome.moved_bytes += replaced_bytes;
   state_.statistics.written_bytes += written_bytes + replaced_bytes;

@@ -354,6 +354,26 @@ SIMULATION_TEST_F(Rebalancing, NeverLowersAFaultTolerance) {
     EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 3);
 }
 
+SIMULATION_TEST_F(Rebalancing, MovesOfALostFileAreNoBacklog) {
+  co_await start_cluster({.storage_count = 4, .meta = {.files = {.rebalance_interval = 0s}}});
+  std::vector<TestFile> files = co_await put_files(100, 16 * kKiB, kOneMirror);
+  for (TestFile& file : files) co_await write_range(file, 64 * kMiB, 16 * kKiB);
+  co_await destroy_server("storage-0");
+  CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
+  for (int index = 4; index < 8; ++index) cluster->start_node(fmt::format("storage-{}", index));
+  co_await sleep_for(30s);
+  uint64_t max_repairing_count = 0;
+  const auto sample_queue = [&]() -> Task<> {
+    for (;; co_await sleep_for(5ms))
+      max_repairing_count =
+          std::max(max_repairing_count, (co_await get_counters()).counts.repairing_file_count);
+  };
+  TaskGroup tasks;
+  tasks.spawn(sample_queue());
+  EXPECT_GT((co_await rebalance_targets(get_connection())).value().moved_bytes, 0);
+  EXPECT_EQ(max_repairing_count, 0);
+}
+
 SIMULATION_TEST_F(Rebalancing, NewServersFillByThemselves) {
   co_await grow_full_cluster(FileOptions().rebalance_interval);
   co_await expect_even_targets();
