@@ -63,8 +63,9 @@ class FileSystem {
   virtual Task<Status> sync_directory(std::string path) = 0;
   // Creates the directory with mode 0700, and its missing parents, durably.
   virtual Task<Status> create_directories(std::string path) = 0;
-  // See DiskFile::get_identity().
-  virtual Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string path) = 0;
+  // See DiskFile::get_identity(). The `name` "." means `directory` itself.
+  virtual Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string directory,
+                                                                   std::string name) = 0;
   // Returns the sorted names.
   virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
   virtual Task<Result<DiskSpace>> query_space(std::string directory) = 0;

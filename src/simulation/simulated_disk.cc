@@ -132,8 +132,9 @@ Task<Result<std::unique_ptr<DiskFile>>> SimulatedDisk::open(std::string path, Di
 }
 
 // A simulated directory cannot be renamed or covered by a mount, so its path identifies it.
-Task<Result<std::pair<uint64_t, uint64_t>>> SimulatedDisk::get_identity(std::string path) {
-  path = normalize_path(path);
+Task<Result<std::pair<uint64_t, uint64_t>>> SimulatedDisk::get_identity(std::string directory,
+                                                                        std::string name) {
+  const std::string path = normalize_path(name == "." ? directory : directory + "/" + name);
   if (const auto file = visible_files_.find(path); file != visible_files_.end())
     co_return std::pair<uint64_t, uint64_t>(0, reinterpret_cast<uintptr_t>(file->second.get()));
   if (!directories_.contains(path)) co_return make_system_error(ENOENT, path);

@@ -41,7 +41,7 @@ class SimulatedDisk final : public FileSystem {
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
-  Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string path) override;
+  Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string directory, std::string name) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
 
   Result<std::vector<std::string>> list_names(const std::string& path) const;

@@ -41,7 +41,7 @@ Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string
   auto directory = std::make_unique<TargetDirectory>();
   directory->path_ = std::move(path);
   RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
-  RIDGE_CO_ASSIGN(directory->identity_, co_await get_file_system().get_identity(directory->path_));
+  RIDGE_CO_ASSIGN(directory->identity_, co_await get_file_system().get_identity(directory->path_, "."));
   RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id, may_format));
   co_return directory;
 }
@@ -93,7 +93,7 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 
 Task<Status> TargetDirectory::check_presence() const {
   // A copy has the same disk id, but lacks what is written to the open segments.
-  if (const auto identity = co_await get_file_system().get_identity(path_);
+  if (const auto identity = co_await get_file_system().get_identity(path_, ".");
       identity && *identity != identity_)
     co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or replaced", path_);
   const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
@@ -147,7 +147,7 @@ Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId 
 
 Task<Status> TargetDirectory::check_segment_identity(SegmentId segment_id, DiskFile& file) const {
   const std::string path = get_segment_path(segment_id);
-  const auto identity = co_await get_file_system().get_identity(path);
+  const auto identity = co_await get_file_system().get_identity(path_, get_segment_name(segment_id));
   if (!identity.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(identity);
   RIDGE_CO_ASSIGN(const auto expected_identity, file.get_identity());
   if (identity && *identity == expected_identity) co_return {};

@@ -277,8 +277,10 @@ Task<Result<std::vector<std::string>>> RealFileSystem::list_directory(std::strin
   return get_queues(path).threads.run([path] { return list_directory_blocking(path); });
 }
 
-Task<Result<std::pair<uint64_t, uint64_t>>> RealFileSystem::get_identity(std::string path) {
-  return get_queues(path).threads.run([path]() -> Result<std::pair<uint64_t, uint64_t>> {
+Task<Result<std::pair<uint64_t, uint64_t>>> RealFileSystem::get_identity(std::string directory,
+                                                                         std::string name) {
+  const std::string path = directory + "/" + name;
+  return get_queues(directory).threads.run([path]() -> Result<std::pair<uint64_t, uint64_t>> {
     struct stat status{};
     RIDGE_TRY(check_system_call(::stat(path.c_str(), &status), "get the inode of", path));
     return std::pair<uint64_t, uint64_t>(status.st_dev, status.st_ino);

@@ -28,7 +28,7 @@ class RealFileSystem final : public FileSystem {
   Task<Status> sync_directory(std::string path) override;
   Task<Status> create_directories(std::string path) override;
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
-  Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string path) override;
+  Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string directory, std::string name) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
   Buffer allocate_buffer(size_t size) override;
 
