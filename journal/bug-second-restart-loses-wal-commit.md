@@ -6,4 +6,6 @@
 
 **Cause:** both make the mount forget the records of the killed mount's locks before those expire.
 
-**Open.** Keeping the records for 40 s is untried. `test_commit_survives_a_kill_and_restart_of_the_mount` is expected to fail with two restarts.
+**Fix:** the shard [asks the lock's holder](bug-killed-mount-loses-wal-commit.md), so the wait needs no records.
+
+**Test:** `test_commit_survives_a_kill_and_restart_of_the_mount` with two restarts failed before.

@@ -31,6 +31,7 @@ bool is_leader_lost(const Error& error) {
 
 // These wait for an event, so their duration is no latency.
 constexpr std::array kLongPollMethods = {PollRecallsRequest::kMethod, SetLockRequest::kMethod,
+                                         TestLockRequest::kMethod,    ConfirmLocksRequest::kMethod,
                                          WaitForFileRequest::kMethod, WaitForShardRequest::kMethod};
 
 }  // namespace

@@ -12,9 +12,6 @@ namespace {
 // description. The RELEASE usually arrives within this time.
 constexpr Duration kReleaseDelay = 50ms;
 constexpr Duration kLockCheckTimeout = 2s;
-// Above the session timeout.
-constexpr Duration kEarlierLockTimeout = 40s;
-constexpr Duration kEarlierLockPollInterval = 500ms;
 
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
@@ -108,6 +105,22 @@ Task<> save_writes_of_receiver(const Request& request, const FileHandle& handle)
     co_await save_unflushed_handles(context, owner_id);
 }
 
+Task<Status> store_conflict(NamespaceClient& names, InodeId inode_id, FileLock lock,
+                            std::optional<FileLock>& conflict) {
+  RIDGE_CO_ASSIGN(conflict, co_await names.test_lock(make_lock_credentials(), inode_id, lock));
+  co_return {};
+}
+
+// Programs infer from a shared lock that its holder is alive: SQLite and LMDB then skip their recovery. A
+// killed mount's locks last until its session expires, so this can take that long.
+Task<Result<std::optional<FileLock>>> find_conflict(Request& request, InodeId inode_id, FileLock lock) {
+  request.mark_as_repeatable();
+  std::optional<FileLock> conflict;
+  RIDGE_CO_TRY(co_await request.run_until_abandoned(
+      store_conflict(request.get_namespace(), inode_id, lock, conflict)));
+  co_return conflict;
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -134,31 +147,19 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
           request.get_namespace().wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock)));
     } else if (lock.kind == LockKind::kFlock && !is_retry) {
       co_await sleep_for(kReleaseDelay);
+    } else if (lock.mode == LockMode::kExclusive && !request.is_abandoned()) {
+      RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
+                      co_await find_conflict(request, file.get_inode_id(), lock));
+      if (conflict) co_return status;
+      request.mark_as_lock_change(/*is_lock_wait=*/false);
     } else {
       co_return status;
     }
   }
 }
 
-// Programs infer from F_GETLK that a holder is alive: SQLite then trusts its -shm file. The locks of a killed
-// mount last until its session expires.
-Task<Status> wait_for_earlier_locks(Request& request, InodeId inode_id, FileLock lock) {
-  MountContext& context = request.get_context();
-  while (context.lock_records.has_earlier_record(inode_id)) {
-    RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
-                    co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock));
-    if (!conflict || get_time() >= context.start_time + kEarlierLockTimeout) break;
-    co_await sleep_for(kEarlierLockPollInterval);
-  }
-  context.lock_records.forget_earlier_records(inode_id);
-  co_return {};
-}
-
 Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
-  request.mark_as_repeatable();
-  RIDGE_CO_TRY(co_await wait_for_earlier_locks(request, inode_id, lock));
-  RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
-                  co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock));
+  RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict, co_await find_conflict(request, inode_id, lock));
   struct flock result = to_flock(conflict.value_or(lock));
   if (!conflict) result.l_type = F_UNLCK;
   request.reply(fuse_reply_lock, &result);

@@ -33,12 +33,6 @@ LockRecords::LockRecords(const std::string& mount_point)
   }
 }
 
-bool LockRecords::has_earlier_record(InodeId inode_id) const { return has_inode(earlier_records_, inode_id); }
-
-void LockRecords::forget_earlier_records(InodeId inode_id) {
-  std::erase_if(earlier_records_, [inode_id](const auto& record) { return record.first == inode_id; });
-}
-
 std::string LockRecords::get_record_prefix(MountedFile file) const {
   return fmt::format("{}{}-{}-", path_prefix_, to_integer(file.first), file.second);
 }

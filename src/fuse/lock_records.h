@@ -31,9 +31,6 @@ class LockRecords {
   // removes the other records of earlier mounts. It blocks.
   LostLocks find_lost_locks() const;
   bool has_earlier_records() const { return !earlier_records_.empty(); }
-  bool has_earlier_record(InodeId inode_id) const;
-  // It removes no file.
-  void forget_earlier_records(InodeId inode_id);
 
  private:
   std::string get_record_prefix(MountedFile file) const;

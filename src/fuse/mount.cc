@@ -105,6 +105,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   tasks.spawn(hold_private_mount(context, options.mount_point));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
+  client.get_namespace().stop_lock_confirmations();
   // The mount still reads requests, because a page invalidation can wait for a write-back.
   co_await with_timeout(kDrainTimeout, context.requests.join());
   if (!status && !co_await with_timeout(kWriteBackTimeout, context.page_cache.write_back_all_pages()))

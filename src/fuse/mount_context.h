@@ -160,7 +160,6 @@ struct MountContext {
   BoundedCache<pid_t, TimePoint> stale_error_times;
   QueryService queries{client};
   LoadRecorder load_recorder{client.get_connection().get_load_reporter()};
-  TimePoint start_time = get_time();
   TimePoint next_log_time = TimePoint::min();
 
   TaskGroup background_tasks;

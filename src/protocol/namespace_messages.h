@@ -283,9 +283,12 @@ struct AnnounceCloseRequest {
 
 struct TestLockReply {
   std::optional<FileLock> conflict;
+  // All conflicts are shared locks of other sessions that have not confirmed them since the request arrived.
+  bool is_unconfirmed = false;
 };
 
-// A read. With `should_wait`, the reply is delayed for a few seconds or until there is no conflict.
+// A read. The reply is delayed, for a few seconds at most, while it would have `is_unconfirmed`. With
+// `should_wait`, it is delayed while there is any conflict, and no holder is asked to confirm.
 struct TestLockRequest {
   static constexpr MethodId kMethod = 426;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -295,6 +298,29 @@ struct TestLockRequest {
   InodeId inode_id{};
   FileLock lock;
   bool should_wait = false;
+};
+
+// Orders the checks of lock holders in one term of a shard's leader.
+struct LockCheckId {
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+};
+
+struct ConfirmLocksReply {
+  LockCheckId check_id;
+};
+
+// A long poll that a client repeats while it may hold a lock on the shard. It proves that the client ran
+// after the earlier reply with `check_id`. The reply is delayed for a few seconds or until a TestLockRequest
+// needs a newer proof. It does not renew the session, and is kSessionExpired unless that is active. Safe to
+// retry.
+struct ConfirmLocksRequest {
+  static constexpr MethodId kMethod = 428;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ConfirmLocksReply;
+
+  SessionId session_id{};
+  LockCheckId check_id;
 };
 
 // After an override: a name that only its inode records, or an entry of a directory that has another link.

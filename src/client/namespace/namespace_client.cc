@@ -326,6 +326,35 @@ Task<Status> NamespaceClient::set_xattr(Credentials credentials, InodeId inode_i
   co_return {};
 }
 
+void NamespaceClient::add_lock_owner(const LockOwner& owner) {
+  lock_owners_.insert(owner);
+  const ShardId shard_id = get_shard_id(std::get<InodeId>(owner));
+  if (confirms_locks_ && confirming_shard_ids_.insert(shard_id).second)
+    lock_confirmations_.spawn(confirm_locks(shard_id));
+}
+
+Task<> NamespaceClient::confirm_locks(ShardId shard_id) {
+  constexpr Duration kRetryDelay = 1s;
+  const auto has_lock_owner = [&] {
+    const auto owner = lock_owners_.lower_bound({make_inode_id(shard_id, 0), LockKind{}, 0});
+    return owner != lock_owners_.end() && get_shard_id(std::get<InodeId>(*owner)) == shard_id;
+  };
+  ConfirmLocksRequest request{caller_.get_session_id()};
+  while (has_lock_owner()) {
+    const Result<ConfirmLocksReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
+    if (reply)
+      request.check_id = reply->check_id;
+    else
+      co_await sleep_for(kRetryDelay);
+  }
+  confirming_shard_ids_.erase(shard_id);
+}
+
+void NamespaceClient::stop_lock_confirmations() {
+  confirms_locks_ = false;
+  lock_confirmations_.cancel_all();
+}
+
 Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id, FileLock lock,
                                        bool should_wait) {
   const ShardId shard_id = get_shard_id(inode_id);
@@ -338,15 +367,15 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
     if (lock.begin_offset == 0 && lock.end_offset == UINT64_MAX) lock_owners_.erase(owner);
     const uint64_t acquisition_count = fences.get_acquisition_count(inode_id);
     const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false);
-    if (!reply) lock_owners_.insert(owner);
+    if (!reply) add_lock_owner(owner);
     RIDGE_CO_TRY(reply);
     co_return fences.record_release(inode_id, *reply, acquisition_count);
   }
   while (true) {
-    lock_owners_.insert(owner);
+    add_lock_owner(owner);
     const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request);
     if (reply) {
-      lock_owners_.insert(owner);
+      add_lock_owner(owner);
       co_return fences.record_acquisition(inode_id, *reply);
     }
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
@@ -370,10 +399,11 @@ Task<Status> NamespaceClient::wait_for_lock(Credentials credentials, InodeId ino
 
 Task<Result<std::optional<FileLock>>> NamespaceClient::test_lock(Credentials credentials, InodeId inode_id,
                                                                  FileLock lock) {
-  RIDGE_CO_ASSIGN(const TestLockReply reply,
-                  co_await caller_.call_read(get_shard_id(inode_id),
-                                             TestLockRequest{{std::move(credentials)}, inode_id, lock}));
-  co_return reply.conflict;
+  const TestLockRequest request{{std::move(credentials)}, inode_id, lock};
+  while (true) {
+    RIDGE_CO_ASSIGN(const TestLockReply reply, co_await caller_.call_read(get_shard_id(inode_id), request));
+    if (!reply.is_unconfirmed) co_return reply.conflict;
+  }
 }
 
 Task<Status> NamespaceClient::check_shard(ShardId shard_id, CheckNamespaceReply& totals) {

@@ -91,7 +91,10 @@ class NamespaceClient {
   Task<> announce_close(InodeId inode_id, bool is_finished);
   // Returns once no other owner's lock conflicts with `lock`. It takes no lock.
   Task<Status> wait_for_lock(Credentials credentials, InodeId inode_id, FileLock lock);
-  // Returns a lock of another owner that conflicts with `lock`.
+  // Other clients' test_lock() then waits for this client's shared locks to end.
+  void stop_lock_confirmations();
+  // Returns a lock of another owner that conflicts with `lock`. If all of those are shared locks of other
+  // clients, it waits until one of these clients has answered, or the locks have ended.
   Task<Result<std::optional<FileLock>>> test_lock(Credentials credentials, InodeId inode_id, FileLock lock);
 
   // Returns the totals and violations of all shards. Needs Role::kAdmin.
@@ -119,12 +122,19 @@ class NamespaceClient {
   [[nodiscard]] ShardCaller::PendingOpen begin_open(ShardId shard_id, const OpenOptions& open);
   void finish_open(const Result<InodeReply>& reply, const OpenOptions& open);
 
+  using LockOwner = std::tuple<InodeId, LockKind, uint64_t>;
+  void add_lock_owner(const LockOwner& owner);
+  Task<> confirm_locks(ShardId shard_id);
+
   ShardCaller& caller_;
   DirectoryRouter router_;
-  absl::btree_set<std::tuple<InodeId, LockKind, uint64_t>> lock_owners_;  // That may hold a lock.
+  absl::btree_set<LockOwner> lock_owners_;  // That may hold a lock.
   absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};
   DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
+  bool confirms_locks_ = true;
+  absl::btree_set<ShardId> confirming_shard_ids_;  // Each has a task in `lock_confirmations_`.
+  TaskGroup lock_confirmations_;
 };
 
 }  // namespace ridge

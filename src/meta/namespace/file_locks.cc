@@ -1,5 +1,6 @@
 #include "meta/namespace/file_locks.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 
@@ -143,20 +144,71 @@ Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, 
       [&](RequestContext& context) { return set_lock(context, request); });
 }
 
+std::shared_ptr<FileLocks::HolderCheck> FileLocks::get_holder_check(SessionId session_id) {
+  std::shared_ptr<HolderCheck>& check = holder_checks_[session_id];
+  if (check == nullptr) check = std::make_shared<HolderCheck>();
+  return check;
+}
+
+Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& identity,
+                                                                ConfirmLocksRequest request) {
+  const SessionTable::Session* session = shard_.get_sessions().find_active(request.session_id);
+  if (session == nullptr || session->key_id != identity.key_id)
+    co_return make_error(ErrorCode::kSessionExpired, "this key has no active session {}", request.session_id);
+  const uint64_t term = shard_.get_leadership().get_term();
+  const std::shared_ptr<HolderCheck> check = get_holder_check(request.session_id);
+  if (request.check_id.term == term && request.check_id.sequence > check->confirmed_sequence &&
+      request.check_id.sequence <= check_sequence_) {
+    check->confirmed_sequence = request.check_id.sequence;
+    for (const InodeId inode_id : std::exchange(check->waiting_inode_ids, {})) {
+      if (const auto entry = change_conditions_.find(inode_id); entry != change_conditions_.end())
+        entry->second->notify_all();
+    }
+  }
+  if (check->requested_sequence <= check->confirmed_sequence)
+    co_await check->requested.wait_for(kMaxLockWait);
+  co_return ConfirmLocksReply{{term, check_sequence_}};
+}
+
+TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockRequest& request,
+                                   uint64_t check_sequence) {
+  TestLockReply reply;
+  std::vector<SessionId> unconfirmed_ids;
+  for (const HeldLock& held : load_locks(transaction, request.inode_id)) {
+    if (!is_lock_conflict(held, {request.header.session_id, request.lock})) continue;
+    if (request.should_wait || held.lock.mode == LockMode::kExclusive ||
+        held.session_id == request.header.session_id ||
+        get_holder_check(held.session_id)->confirmed_sequence >= check_sequence ||
+        RIDGE_IS_BUG_PLANTED("shared-lock-not-confirmed"))
+      return {held.lock};
+    reply = {.conflict = held.lock, .is_unconfirmed = true};
+    unconfirmed_ids.push_back(held.session_id);
+  }
+  for (const SessionId session_id : unconfirmed_ids) {
+    const std::shared_ptr<HolderCheck> check = get_holder_check(session_id);
+    check->requested_sequence = std::max(check->requested_sequence, check_sequence);
+    check->waiting_inode_ids.insert(request.inode_id);
+    check->requested.notify_all();
+  }
+  return reply;
+}
+
 Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity, TestLockRequest request) {
   RIDGE_CO_TRY(validate_lock(request.lock));
-  const auto test_lock = [&](Transaction& transaction) {
-    return TestLockReply{find_lock_conflict(load_locks(transaction, request.inode_id),
-                                            {request.header.session_id, request.lock})};
+  const uint64_t check_sequence = ++check_sequence_;
+  const auto should_delay_reply = [&] {
+    const BackgroundTransaction transaction(shard_.get_leadership());
+    const TestLockReply reply = test_lock(*transaction, request, check_sequence);
+    return request.should_wait ? reply.conflict.has_value() : reply.is_unconfirmed;
   };
   const TimePoint deadline = get_time() + kMaxLockWait;
-  while (request.should_wait && test_lock(*BackgroundTransaction(shard_.get_leadership())).conflict) {
+  while (should_delay_reply()) {
     const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
     if (!co_await condition->wait_until(deadline)) break;
   }
   co_return co_await shard_.run_read<TestLockReply>(
       identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return test_lock(context.transaction); });
+      [&](RequestContext& context) { return test_lock(context.transaction, request, check_sequence); });
 }
 
 void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
@@ -166,6 +218,7 @@ void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
 }
 
 void FileLocks::end_session(Transaction& transaction, SessionId session_id) {
+  if (const auto check = holder_checks_.extract(session_id)) check.mapped()->requested.notify_all();
   while (true) {
     const auto holder = holders_.lower_bound({session_id, InodeId{}});
     if (holder == holders_.end() || holder->first != session_id) return;

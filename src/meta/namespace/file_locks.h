@@ -24,11 +24,23 @@ class FileLocks {
   Task<Result<SetLockReply>> handle_set_lock(const Identity& identity, SetLockRequest request);
   Task<Result<TestLockReply>> handle_test_lock(const Identity& identity, TestLockRequest request);
   Task<Result<EmptyReply>> handle_announce_close(const Identity& identity, AnnounceCloseRequest request);
+  Task<Result<ConfirmLocksReply>> handle_confirm_locks(const Identity& identity, ConfirmLocksRequest request);
 
   // The inode is being erased.
   void erase_locks(Transaction& transaction, InodeId inode_id);
 
  private:
+  // The sequence numbers are those of LockCheckId.
+  struct HolderCheck {
+    uint64_t requested_sequence = 0;
+    uint64_t confirmed_sequence = 0;
+    absl::btree_set<InodeId> waiting_inode_ids;
+    Condition requested;
+  };
+
+  std::shared_ptr<HolderCheck> get_holder_check(SessionId session_id);
+  // If the reply has `is_unconfirmed`, the holders have been asked to confirm `check_sequence`.
+  TestLockReply test_lock(Transaction& transaction, const TestLockRequest& request, uint64_t check_sequence);
   Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
@@ -41,6 +53,8 @@ class FileLocks {
   absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;
   // For each inode that has locks. Waiters share the condition, which outlives the entry.
   absl::flat_hash_map<InodeId, std::shared_ptr<Condition>> change_conditions_;
+  absl::flat_hash_map<SessionId, std::shared_ptr<HolderCheck>> holder_checks_;  // Only for active sessions.
+  uint64_t check_sequence_ = 0;
 };
 
 }  // namespace ridge

@@ -12,15 +12,16 @@ bool has_same_owner(const HeldLock& left, const HeldLock& right) {
 
 }  // namespace
 
+bool is_lock_conflict(const HeldLock& held, const HeldLock& request) {
+  return request.lock.mode != LockMode::kUnlocked && held.lock.kind == request.lock.kind &&
+         !has_same_owner(held, request) && held.lock.begin_offset < request.lock.end_offset &&
+         request.lock.begin_offset < held.lock.end_offset &&
+         (held.lock.mode == LockMode::kExclusive || request.lock.mode == LockMode::kExclusive);
+}
+
 std::optional<FileLock> find_lock_conflict(const std::vector<HeldLock>& locks, const HeldLock& request) {
-  if (request.lock.mode == LockMode::kUnlocked) return std::nullopt;
   for (const HeldLock& held : locks) {
-    if (held.lock.kind == request.lock.kind && !has_same_owner(held, request) &&
-        held.lock.begin_offset < request.lock.end_offset &&
-        request.lock.begin_offset < held.lock.end_offset &&
-        (held.lock.mode == LockMode::kExclusive || request.lock.mode == LockMode::kExclusive)) {
-      return held.lock;
-    }
+    if (is_lock_conflict(held, request)) return held.lock;
   }
   return std::nullopt;
 }

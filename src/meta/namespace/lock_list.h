@@ -16,6 +16,8 @@ struct HeldLock {
   bool operator==(const HeldLock&) const = default;
 };
 
+// True if `held` belongs to another owner and prevents `request`.
+bool is_lock_conflict(const HeldLock& held, const HeldLock& request);
 // Returns a lock of another owner that prevents `request`.
 std::optional<FileLock> find_lock_conflict(const std::vector<HeldLock>& locks, const HeldLock& request);
 

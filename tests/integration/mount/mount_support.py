@@ -57,7 +57,8 @@ def mount_in_foreground(cluster: Cluster, mount_point: Path, *options: Argument)
 
 
 def read_watchdog_pid(mount_process: subprocess.Popen[bytes]) -> int:
-    return int(Path(f"/proc/{mount_process.pid}/task/{mount_process.pid}/children").read_text())
+    """The watchdog is the oldest child. A new mount briefly has another."""
+    return int(Path(f"/proc/{mount_process.pid}/task/{mount_process.pid}/children").read_text().split()[0])
 
 
 def kill_mount(process: subprocess.Popen[bytes]) -> None:

@@ -162,10 +162,8 @@ os._exit(0)
 """
 
 
-@pytest.mark.parametrize("restart_count", [
-    pytest.param(1, marks=pytest.mark.slow),
-    pytest.param(2, marks=mark_known_issue("a restart removes the lock records", is_deterministic=False)),
-    pytest.param(0, marks=mark_known_issue("a killed mount's locks prevent SQLite's recovery"))])
+@pytest.mark.slow
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
 def test_commit_survives_a_kill_and_restart_of_the_mount(start_cluster, mount_point, restart_count):
     cluster = start_cluster(storage_count=1)
     mount_process = mount_in_foreground(cluster, mount_point)

@@ -10,7 +10,9 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
-from mount_support import Directories, expect_error, open_descriptor, start_python
+from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked
+from mount_support import (Directories, expect_error, kill_mount, mount_in_foreground, open_descriptor,
+                           start_python, wait_for_blocked_request)
 
 FLOCK_FORMAT = "hhqqi4x"
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
@@ -107,3 +109,43 @@ def test_lock_wait_ends_by_a_signal_or_the_death_of_the_owner(directories: Direc
             owner.kill()
             assert owner.wait(COMMAND_TIMEOUT_S) == -signal.SIGKILL
             assert waiter.stdout.readline() == "locked\n"
+
+
+SHARED_LOCK_SCRIPT = """
+import fcntl, sys
+file = open(sys.argv[1], "w+")
+fcntl.flock(file, fcntl.LOCK_SH)
+fcntl.lockf(file, fcntl.LOCK_SH)
+print("locked")
+sys.stdin.read()
+"""
+LOCK_QUERY_SCRIPT = SCRIPT_PREFIX + f"""
+import fcntl, struct
+signal.signal(signal.SIGINT, lambda *_: os._exit(3))
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+print("started")
+if sys.argv[2] == "F_GETLK":
+    fcntl.fcntl(descriptor, fcntl.F_GETLK, struct.pack({FLOCK_FORMAT!r}, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+else:
+    try_lock(descriptor, "posix")
+"""
+
+
+# LMDB skips its recovery if its request for an exclusive lock fails.
+@pytest.mark.slow
+def test_shared_lock_of_a_killed_mount_refuses_no_request(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    path = cluster.mount() / "file"
+    with start_python(SHARED_LOCK_SCRIPT, mount_point / "file") as holder:
+        assert holder.stdout.readline() == "locked\n"
+        assert all(is_locked(path, kind) for kind in LOCK_KINDS)
+        kill_mount(mount_process)
+    for command in ("F_GETLK", "F_SETLK"):
+        with start_python(LOCK_QUERY_SCRIPT, path, command) as caller:
+            assert caller.stdout.readline() == "started\n"
+            wait_for_blocked_request(caller)
+            caller.send_signal(signal.SIGINT)
+            assert caller.wait(COMMAND_TIMEOUT_S) == 3
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(is_locked, [path, path], ["flock", "posix"])) == [False, False]

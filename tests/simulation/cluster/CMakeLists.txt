@@ -95,6 +95,7 @@ ridge_add_planted_bug_test(restore-ignores-late-targets "backup diff omits|data 
 ridge_add_planted_bug_test(restore-ignores-log-positions "backup diff omits a change")
 ridge_add_planted_bug_test(retry-applied-twice "already committed|wrong names|duplicate effect" --fault reset-connections)
 ridge_add_planted_bug_test(seal-with-prepared-changes "backup diff omits")
+ridge_add_planted_bug_test(shared-lock-not-confirmed "shared lock of an ended client")
 ridge_add_planted_bug_test(spare-follower-counts-as-durable "stale read|wrong names" --fault isolate-leader)
 ridge_add_planted_bug_test(split-from-cached-layout "stale read|two versions|last copy|hidden loss|fsck|no convergence")
 ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read|fsck")

@@ -23,7 +23,29 @@ class LockWorkload final : public Workload {
     RIDGE_CO_ASSIGN(const Attributes guarded,
                     co_await client.put_file({}, {directory_id, link_.name}, ByteChain()));
     guarded_inode_id_ = guarded.inode_id;
+    RIDGE_CO_ASSIGN(const Attributes shared,
+                    co_await client.put_file({}, {directory_id, "shared"}, ByteChain()));
+    shared_inode_id_ = shared.inode_id;
     co_return {};
+  }
+
+  // Each client holds a shared lock while it runs, and tests for those of the others.
+  Task<> run_background_task(Client& client) override {
+    NamespaceClient& names = client.get_namespace();
+    FileLock lock{.mode = LockMode::kShared, .owner_id = ++owner_count_};
+    const absl::Cleanup end_holder = [&] {
+      names.stop_lock_confirmations();
+      ended_holder_ids_.insert(lock.owner_id);
+    };
+    std::ignore = co_await names.set_lock({}, shared_inode_id_, lock);
+    lock.mode = LockMode::kExclusive;
+    while (true) {
+      co_await sleep_for(get_random_duration(1s, 5s));
+      const std::set<uint64_t> ended_ids = ended_holder_ids_;
+      const auto conflict = co_await names.test_lock({}, shared_inode_id_, lock);
+      if (!conflict || !conflict->has_value()) continue;
+      EXPECT_FALSE(ended_ids.contains((*conflict)->owner_id)) << "shared lock of an ended client reported";
+    }
   }
 
   Task<> run_operation(Client& client) override {
@@ -96,7 +118,9 @@ class LockWorkload final : public Workload {
   Link link_{.name = "counter"};
   InodeId inode_id_{};
   InodeId guarded_inode_id_{};
+  InodeId shared_inode_id_{};
   uint64_t owner_count_ = 0;
+  std::set<uint64_t> ended_holder_ids_;
   std::map<SessionId, std::set<uint64_t>> finished_owner_ids_;  // They may still hold the lock.
   std::set<uint64_t> incremented_sizes_;
   std::set<uint64_t> guarded_sizes_;

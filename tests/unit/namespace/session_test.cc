@@ -429,6 +429,30 @@ SIMULATION_TEST_F(Sessions, LockSurvivesFailoverAndEndsWithItsSession) {
   EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 2 * kSessionTimeout));
 }
 
+SIMULATION_TEST_F(Sessions, SharedLockIsReportedOnlyIfItsHolderAnswers) {
+  constexpr FileLock kSharedLock{.mode = LockMode::kShared};
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> crashing = co_await connect_client();
+  std::unique_ptr<TestClient> holder = co_await connect_client();
+  CO_ASSERT_OK(co_await crashing->names.set_lock(kRoot, file_id, {.mode = LockMode::kShared, .owner_id = 7}));
+  CO_ASSERT_OK(co_await holder->names.set_lock(kRoot, file_id, kSharedLock));
+  co_await sleep_for(kSessionTimeout);
+  crashing.reset();
+  const TimePoint start_time = get_time();
+  for (int round = 0; round < 3; ++round) {
+    CO_ASSERT_ASSIGN(const auto conflict, co_await names->test_lock(kRoot, file_id, kExclusiveLock));
+    EXPECT_EQ(conflict, kSharedLock);
+  }
+  EXPECT_LT(get_time() - start_time, kKeepAliveInterval);
+  co_await fail_over(kShard);
+  CO_ASSERT_ASSIGN(auto conflict, co_await names->test_lock(kRoot, file_id, kExclusiveLock));
+  EXPECT_EQ(conflict, kSharedLock);
+  holder.reset();
+  CO_ASSERT_ASSIGN(conflict, co_await names->test_lock(kRoot, file_id, kExclusiveLock));
+  EXPECT_EQ(conflict, std::nullopt);
+}
+
 SIMULATION_TEST_F(Sessions, FailoverDoesNotFenceALockHolder) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");

@@ -270,6 +270,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                SetLockRequest::kMethod,
                                                TestLockRequest::kMethod,
                                                AnnounceCloseRequest::kMethod,
+                                               ConfirmLocksRequest::kMethod,
                                                GetIncarnationRequest::kMethod,
                                                AcquireGrantRequest::kMethod,
                                                RenewGrantsRequest::kMethod,

@@ -83,6 +83,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<SetXattrRequest>,
                                 &RequestFuzzer::send_to_shard<TestLockRequest>,
                                 &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
+                                &RequestFuzzer::send_to_shard<ConfirmLocksRequest>,
                                 &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
                                 &RequestFuzzer::send_to_shard<ListMovedInodesRequest>,
