@@ -303,7 +303,8 @@ std::optional<OpenFile> Client::defer_create(const Credentials& credentials, con
                                 .name = link.name,
                                 .mode = mode,
                                 .open = {.access = kWriteAccess, .should_keep_open = true},
-                                .reserved_id = *inode_id});
+                                .reserved_id = *inode_id,
+                                .should_claim_writes = true});
   return OpenFile(std::move(handle));
 }
 
@@ -333,6 +334,13 @@ Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
   if (writer == nullptr) co_return;
   const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
   co_await writer->wait_for_concurrent_commit(attributes);
+}
+
+Task<> Client::flush_file(InodeId inode_id) {
+  FileWriter* writer = implementation_->find_writer(inode_id);
+  if (writer == nullptr) co_return;
+  const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
+  co_await writer->flush();
 }
 
 Generation Client::get_written_generation(InodeId inode_id) {

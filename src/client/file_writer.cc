@@ -142,6 +142,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   last_write_time_ = std::max(get_runtime().get_wall_time(),
                               std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);
   if (buffer.get_byte_count() == 0) change.first_write_time = last_write_time_;
+  change.last_write_time = last_write_time_;
   if (offset + data.size() > buffer.get_end_offset()) change.last_growth_time = last_write_time_;
   buffer.write(offset, data);
   change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);
@@ -193,19 +194,31 @@ void FileWriter::enqueue_buffer(Change& change) {
 }
 
 // The write-back check. It seals the buffers that existed at the previous check, except for those that a
-// streaming writer is about to fill: a chunk that is stored in pieces has to be folded.
+// streaming writer is about to fill: a chunk that is stored in pieces has to be folded. It seals all
+// earlier writes with them, so that a header is not saved before the records that it counts.
 void FileWriter::seal_idle_buffers() {
   const bool is_throttled = std::exchange(has_throttled_write_, throttled_write_count_ > 0);
   std::vector<Change*> changes;
   if (open_append_) changes.push_back(open_append_.get());
   for (const auto& [index, change] : open_chunks_) changes.push_back(change.get());
-  std::erase_if(changes, [&](Change* change) {
+  const auto is_idle = [&](Change* change) {
     const uint64_t byte_count = change->buffer.get_byte_count();
     const std::optional<uint64_t> previous_count = std::exchange(change->checked_byte_count, byte_count);
-    return !previous_count || byte_count - *previous_count >= kMinStreamingGrowthBytes ||
-           (is_throttled && byte_count >= kMinThrottledStreamBytes &&
-            change->chunk_index == last_written_index_);
-  });
+    return previous_count && byte_count - *previous_count < kMinStreamingGrowthBytes &&
+           (!is_throttled || byte_count < kMinThrottledStreamBytes ||
+            change->chunk_index != last_written_index_);
+  };
+  WallTime sealed_until = WallTime::min();
+  for (Change* change : changes) {
+    if (is_idle(change)) sealed_until = std::max(sealed_until, change->last_write_time);
+  }
+  std::ranges::sort(changes, {}, &Change::first_write_time);
+  for (const Change* change : changes) {
+    if (change->first_write_time <= sealed_until)
+      sealed_until = std::max(sealed_until, change->last_write_time);
+  }
+  std::erase_if(changes, [&](const Change* change) { return change->first_write_time > sealed_until; });
+  std::ranges::sort(changes, {}, &Change::chunk_index);
   write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
   for (Change* change : changes) {
     change->is_grouped_with_next = change != changes.back();

@@ -34,8 +34,9 @@ struct FileWriter::Change {
   // Each write's caller id and range of `buffer`. Empty while there is only one caller.
   std::vector<std::pair<uint64_t, ByteRange>> caller_ranges;
   std::optional<WriteBudget::Account> account;
-  // These three are values of `last_write_time_`.
+  // These four are values of `last_write_time_`.
   WallTime first_write_time;
+  WallTime last_write_time;
   WallTime last_growth_time;          // Of the last write that raised the end offset of `buffer`.
   WallTime write_time;                // For the commit.
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.

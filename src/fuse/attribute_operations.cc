@@ -164,7 +164,11 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
       request.is_from_root() && lacks_set_id_capability(request.get_thread_id());
   RIDGE_CO_ASSIGN(const bool may_be_rollback,
                   co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
-  if (!may_be_rollback) co_return co_await handle_setattr(request, inode_id, change);
+  if (!may_be_rollback) {
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        context.page_cache.get_write_claims().wait_for_other_writes(inode_id, {*change.size, kMaxFileSize})));
+    co_return co_await handle_setattr(request, inode_id, change);
+  }
   ForcedSizeTracker::Scope reply_scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true));

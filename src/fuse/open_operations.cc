@@ -291,7 +291,7 @@ std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t hand
   auto handle = context.files.remove(handle_id);
   context.read_write_handle_ids.erase({handle->leased_inode_id, handle_id});
   record_handle_use(context, *handle, handle_id);
-  context.page_cache.remove_file(handle->leased_inode_id);
+  context.page_cache.remove_file(handle->leased_inode_id, handle->file.is_writable());
   return handle;
 }
 

@@ -48,8 +48,11 @@ std::shared_ptr<PageCache::File> PageCache::find_file(InodeId inode_id) const {
 Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
                                        pid_t thread_id, bool is_read_write) {
   const InodeId inode_id = file.get_inode_id();
+  const WriteAccess access = !file.is_writable()                          ? WriteAccess::kNone
+                             : client_.find_deferred_attributes(inode_id) ? WriteAccess::kDeferredCreate
+                                                                          : WriteAccess::kWrite;
   RIDGE_CO_ASSIGN(const bool has_changed,
-                  co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open));
+                  co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access));
   std::shared_ptr<File>& state = files_[inode_id];
   if (!state) state = std::make_shared<File>();
   ++state->handle_count;
@@ -108,8 +111,8 @@ void PageCache::File::add_thread(pid_t thread_id) {
   thread_ids.insert(thread_id);
 }
 
-void PageCache::remove_file(InodeId inode_id) {
-  leases_.remove_file(inode_id);
+void PageCache::remove_file(InodeId inode_id, bool is_writable) {
+  leases_.remove_file(inode_id, is_writable);
   if (--files_.at(inode_id)->handle_count > 0) return;
   files_.erase(inode_id);
   mapped_inode_ids_.erase(inode_id);

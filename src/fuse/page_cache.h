@@ -35,12 +35,13 @@ class PageCache final : private ExternalCache {
   uint64_t get_recall_count() const { return leases_.get_recall_count(); }
   Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id,
                               bool is_read_write);
-  void remove_file(InodeId inode_id);
+  void remove_file(InodeId inode_id, bool is_writable);
   bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
   ForcedSizeTracker& get_forced_sizes() { return forced_sizes_; }
+  WriteClaims& get_write_claims() { return leases_.get_write_claims(); }
 
   // False if an open must drop the file's pages, because they may be from before its lease.
   bool may_keep_pages(InodeId inode_id) const;
@@ -71,6 +72,7 @@ class PageCache final : private ExternalCache {
   void record_possible_sizes(InodeId inode_id, ByteRange sizes);
   Task<> drop_pages(InodeId inode_id) override;
   Task<> refresh_size(InodeId inode_id) override;
+  Task<> save_writes(InodeId inode_id) override { return client_.flush_file(inode_id); }
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
   Task<> write_back_all_pages();

@@ -337,6 +337,7 @@ Task<> LeaseTable::maintain_record() {
 }
 
 void LeaseTable::expire_leases() {
+  write_claims_.remove_closed_writers(opens_);
   const TimePoint now = get_time();
   for (auto state = keys_.begin(); state != keys_.end();) {
     auto& leases = state->second.leases;

@@ -11,6 +11,7 @@
 
 #include "meta/open_table.h"
 #include "meta/shard_options.h"
+#include "meta/write_claim_table.h"
 #include "protocol/lease_messages.h"
 #include "replica/transaction.h"
 #include "runtime/task_group.h"
@@ -73,6 +74,8 @@ class LeaseTable {
   // These two concern the recalled content leases of the sessions other than `writer_id`.
   bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const;
   Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
+  // Its recalls count as invalidations of the file.
+  ClaimRangeReply claim_range(SessionId session_id, const ClaimRangeRequest& request);
 
   // Runs when a recalled exclusive lease has ended.
   void set_exclusive_release_hook(std::function<void()> hook) { exclusive_release_hook_ = std::move(hook); }
@@ -163,7 +166,7 @@ class LeaseTable {
   void load_content_holders(Transaction& transaction);
   void extend_content_validity(Transaction& transaction, HolderKey key, Holder& holder);
   static void erase_content_holder(Transaction& transaction, HolderKey key, Holder& holder);
-  void recall_contents(SessionId session_id, InodeId inode_id);
+  void recall_contents(SessionId session_id, InodeId inode_id, LeaseKind kind = LeaseKind::kContents);
   std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
   Task<> end_exclusive_lease(Invalidation invalidation);
 
@@ -198,6 +201,7 @@ class LeaseTable {
   // The last one of each file and holder. Those of kAllFiles apply to every file.
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
   absl::flat_hash_map<InodeId, ExclusiveLease> exclusive_leases_;
+  WriteClaimTable write_claims_;
 
   // Of the present request.
   const RequestHeader* header_ = nullptr;  // Null outside a request.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "layout/file_layout.h"
 #include "meta/lease_table.h"
 #include "meta/records.h"
 
@@ -75,13 +76,13 @@ void LeaseTable::erase_content_holder(Transaction& transaction, HolderKey key, H
   if (std::exchange(holder.is_stored, false)) transaction.erase(make_holder_key(key));
 }
 
-void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id) {
+void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id, LeaseKind kind) {
   for (auto entry = holders_.lower_bound({session_id, 0});
        entry != holders_.end() && entry->first.first == session_id; ++entry) {
     const auto& [key, holder] = *entry;
     if (!holder->has_content_leases) continue;
     RIDGE_RECORD_BRANCH("content lease recalled");
-    send_recall(*holder, {inode_id, LeaseKind::kContents});
+    send_recall(*holder, {inode_id, kind});
     // A later renewal does not move the deadline, because the client processes the recall first.
     // A recall of kAllFiles gets no extension, because it delays all saves on the shard.
     invalidations_[{inode_id, key}] = {holder,
@@ -98,6 +99,20 @@ void LeaseTable::recall_content_leases(InodeId inode_id) {
     if (header_ == nullptr || session_id != header_->session_id) recall_contents(session_id, inode_id);
   }
   if (header_ != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
+}
+
+ClaimRangeReply LeaseTable::claim_range(SessionId session_id, const ClaimRangeRequest& request) {
+  const InodeId inode_id = request.inode_id;
+  if (request.kind == ClaimKind::kRelease)
+    write_claims_.remove_writer(inode_id, session_id, request.open_number);
+  if (request.kind == ClaimKind::kRelease || !opens_.has_open(inode_id, session_id)) return {};
+  const bool is_only_writer = write_claims_.add_writer(inode_id, session_id, request.open_number);
+  for (const SessionId recalled_id : write_claims_.claim_range(
+           inode_id, session_id, is_only_writer ? ByteRange{0, kMaxFileSize} : request.range,
+           is_only_writer || request.kind != ClaimKind::kAccess)) {
+    recall_contents(recalled_id, inode_id, LeaseKind::kWrites);
+  }
+  return {.is_granted = true, .has_whole_file = is_only_writer && request.kind != ClaimKind::kReclaim};
 }
 
 void LeaseTable::recall_session_content_leases(SessionId session_id) {

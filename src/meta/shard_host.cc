@@ -34,6 +34,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
+    service_.add_handler(this, &ShardService::handle_claim_range);
     leaders_[shard_.get_id()] = this;
     tasks_.spawn(handle_deferred_reports());
   }
@@ -110,6 +111,20 @@ class ShardService final : public LeaderService {
                                                       [](RequestContext&) { return EmptyReply{}; }));
     co_await shard_.get_leases().wait_for_invalidation(request.inode_id, request.header.session_id);
     co_return EmptyReply{};
+  }
+
+  Task<Result<ClaimRangeReply>> handle_claim_range(const Identity& identity, ClaimRangeRequest request) {
+    LeaseTable& leases = shard_.get_leases();
+    const SessionId session_id = request.header.session_id;
+    const bool should_wait = request.kind == ClaimKind::kAccess || request.kind == ClaimKind::kWrite;
+    // A new leader knows the earlier claims once their holders have answered the recall of all files.
+    if (should_wait) co_await leases.wait_for_invalidation(kAllFiles, session_id);
+    const auto claim_range = [&](RequestContext&) { return leases.claim_range(session_id, request); };
+    const Result<ClaimRangeReply> reply =
+        co_await shard_.run_read<ClaimRangeReply>(identity, request.header, InodeId{}, claim_range);
+    if (should_wait && !request.range.empty())
+      co_await leases.wait_for_invalidation(request.inode_id, session_id);
+    co_return reply;
   }
 
   Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(

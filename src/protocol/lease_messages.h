@@ -16,6 +16,7 @@
 #include <optional>
 #include <vector>
 
+#include "layout/ranges.h"
 #include "protocol/namespace_types.h"
 #include "protocol/session_messages.h"
 
@@ -41,6 +42,7 @@ enum class LeaseKind : uint8_t {
   kContents,      // No other session changes the contents of a file that the session has open.
   kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
                   // removes it.
+  kWrites,        // Only in a recall: the session saves the file's buffered writes, and loses its claims.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -112,6 +114,33 @@ struct WaitForInvalidationRequest {
 
   RequestHeader header;
   InodeId inode_id{};
+};
+
+enum class ClaimKind : uint8_t {
+  kAccess = 0,  // Before a read, or a change that is not buffered. It only recalls. An open has no range.
+  kWrite,       // Before a buffered write.
+  kReclaim,     // The same in answer to a recall of kAllFiles, without waiting.
+  kRelease,     // The last writable handle is closed.
+};
+
+struct ClaimRangeReply {
+  bool is_granted = false;      // False if the shard does not know that the session has the file open.
+  bool has_whole_file = false;  // The session is the only writer, and needs no further claim until a recall.
+};
+
+// A mount claims a range before it buffers a write to it. The shard recalls the overlapping claims of other
+// sessions with LeaseKind::kWrites, and replies once those have saved, or their content leases have expired.
+// Safe to retry.
+struct ClaimRangeRequest {
+  static constexpr MethodId kMethod = 440;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ClaimRangeReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  uint64_t open_number = 0;  // Rises with each first writable handle, so a late release has no effect.
+  ClaimKind kind = ClaimKind::kAccess;
+  ByteRange range;
 };
 
 struct LeaseNameSetReply {

@@ -137,6 +137,8 @@ struct CreateRequest {
   InodeId reserved_id{};
   // If it names a shard, a new directory is placed there.
   ShardId directory_shard_id{};
+  // The session gets a write claim on all of a new file that it keeps open (ClaimRangeRequest).
+  bool should_claim_writes = false;
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

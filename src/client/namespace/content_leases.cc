@@ -30,22 +30,28 @@ ContentLeases::ShardState& ContentLeases::get_shard(ShardId shard_id) {
   return shard;
 }
 
-Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_t recall_count_before_open) {
+Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_t recall_count_before_open,
+                                           WriteAccess access) {
   const InodeId inode_id = attributes.inode_id;
   const FileVersion version{attributes.data_generation, attributes.change_time};
   RIDGE_CO_TRY(co_await wait_until_valid(inode_id));
   std::shared_ptr<File>& file = get_shard(get_shard_id(inode_id)).files[inode_id];
   if (!file) file = std::make_shared<File>(0, version);
   ++file->reference_count;
-  if (recall_count_ == recall_count_before_open) co_return false;
-
-  absl::Cleanup remove_reference = [&] { remove_file(inode_id); };
-  RIDGE_CO_ASSIGN(const FileVersion current_version, co_await reopen_file(inode_id));
+  const bool is_writable = access != WriteAccess::kNone;
+  if (is_writable) write_claims_.add_file(inode_id, access == WriteAccess::kDeferredCreate);
+  absl::Cleanup remove_reference = [&] { remove_file(inode_id, is_writable); };
+  if (is_writable) RIDGE_CO_TRY(co_await write_claims_.register_writer(inode_id));
+  FileVersion current_version = version;
+  if (recall_count_ != recall_count_before_open) {
+    RIDGE_CO_ASSIGN(current_version, co_await reopen_file(inode_id));
+  }
   std::move(remove_reference).Cancel();
   co_return current_version != version;
 }
 
-void ContentLeases::remove_file(InodeId inode_id) {
+void ContentLeases::remove_file(InodeId inode_id, bool is_writable) {
+  if (is_writable) write_claims_.remove_file(inode_id);
   auto& files = get_shard(get_shard_id(inode_id)).files;
   const auto file = files.find(inode_id);
   RIDGE_ASSERT(file != files.end(), "inode {} has no content lease", inode_id);
@@ -121,7 +127,12 @@ void ContentLeases::handle_recall(ShardId shard_id, ContentRecall recall) {
   if (shard == nullptr) return;
   ++recall_count_;
   if (recall.inode_id == kAllFiles ? shard->files.empty() : !shard->files.contains(recall.inode_id)) return;
-  tasks_.spawn(finish_recall(*shard, recall));
+  tasks_.spawn(finish_recall(*shard, recall, LeaseKind::kContents));
+}
+
+void ContentLeases::handle_write_recall(ShardId shard_id, ContentRecall recall) {
+  if (ShardState* shard = find_shard(shard_id))
+    tasks_.spawn(finish_recall(*shard, recall, LeaseKind::kWrites));
 }
 
 std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_id) {
@@ -132,9 +143,11 @@ std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_
   return recalls;
 }
 
-Task<> ContentLeases::finish_recall(ShardState& shard, ContentRecall recall) {
+Task<> ContentLeases::finish_recall(ShardState& shard, ContentRecall recall, LeaseKind kind) {
   shard.unfinished_recalls.insert(recall);
-  if (recall.inode_id == kAllFiles) {
+  if (kind == LeaseKind::kWrites) {
+    co_await write_claims_.handle_recall(recall.inode_id);
+  } else if (recall.inode_id == kAllFiles) {
     TaskGroup revalidations;
     for (const auto& [inode_id, file] : shard.files)
       revalidations.spawn(revalidate_file(shard, inode_id, file));
@@ -158,15 +171,21 @@ Task<> ContentLeases::invalidate_file(InodeId inode_id, std::shared_ptr<File> fi
 
 Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file) {
   ++shard.reopening_file_count;
-  Result<FileVersion> version = co_await reopen_file(inode_id);
+  Result<FileVersion> version = co_await reopen_and_reclaim_file(inode_id);
   while (version.has_error_code(ErrorCode::kTimeout) || version.has_error_code(ErrorCode::kUnreachable)) {
     co_await sleep_for(kRetryDelay);
-    version = co_await reopen_file(inode_id);
+    version = co_await reopen_and_reclaim_file(inode_id);
   }
   if (--shard.reopening_file_count == 0) shard.changed.notify_all();
   // After any other error the file cannot be read either.
   if (!version || std::exchange(file->version, *version) != *version)
     co_await invalidate_file(inode_id, file);
+}
+
+Task<Result<ContentLeases::FileVersion>> ContentLeases::reopen_and_reclaim_file(InodeId inode_id) {
+  RIDGE_CO_ASSIGN(const FileVersion version, co_await reopen_file(inode_id));
+  RIDGE_CO_TRY(co_await write_claims_.reclaim_file(inode_id));
+  co_return version;
 }
 
 // Tells the leader that the file is open, and returns its version.

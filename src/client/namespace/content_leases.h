@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/namespace/lease_cache.h"
+#include "client/namespace/write_claims.h"
 
 namespace ridge {
 
@@ -17,11 +18,15 @@ class ExternalCache {
   virtual Task<> drop_pages(InodeId inode_id) = 0;
   // Gives the cache the file's current size, mode and owner.
   virtual Task<> refresh_size(InodeId inode_id) = 0;
+  // For WriteClaims.
+  virtual Task<> save_writes(InodeId inode_id) = 0;
 };
 
+enum class WriteAccess : uint8_t { kNone, kWrite, kDeferredCreate };
+
 // Keeps an ExternalCache coherent (protocol/lease_messages.h, specs/contents.pml). Another client's save
-// returns only after both functions of the cache have finished, or after this client's lease has expired. The
-// pages are dropped before that happens.
+// returns only after drop_pages() and refresh_size() have finished, or after this client's lease has expired.
+// The pages are dropped before that happens.
 //
 // A client has at most one. Cancel all calls before destroying it.
 class ContentLeases final : private ContentRecallHandler {
@@ -33,14 +38,16 @@ class ContentLeases final : private ContentRecallHandler {
   uint64_t get_recall_count() const { return recall_count_; }
   // Leases an open file until the matching remove_file(). `attributes` are those of the open. Returns true if
   // the file has changed since, in which case the cache is not told.
-  Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open);
-  void remove_file(InodeId inode_id);
+  Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open,
+                              WriteAccess access = WriteAccess::kNone);
+  void remove_file(InodeId inode_id, bool is_writable = false);
 
   // Call it before reading bytes for the cache. They may be cached only if is_valid() then holds for the
   // result, which identifies an uninterrupted time of validity.
   Task<Result<uint64_t>> wait_until_valid(InodeId inode_id);
   bool is_valid(InodeId inode_id, uint64_t epoch);
   TimePoint get_expiry_time(InodeId inode_id) { return get_shard(get_shard_id(inode_id)).valid_until; }
+  WriteClaims& get_write_claims() { return write_claims_; }
 
  private:
   // The data generation, and the change time, which covers the mode and the owner.
@@ -69,6 +76,7 @@ class ContentLeases final : private ContentRecallHandler {
   };
 
   void handle_recall(ShardId shard_id, ContentRecall recall) override;
+  void handle_write_recall(ShardId shard_id, ContentRecall recall) override;
   std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id) override;
   void handle_lost_holder(ShardId shard_id) override;
 
@@ -77,14 +85,16 @@ class ContentLeases final : private ContentRecallHandler {
   Task<> renew_leases(ShardState& shard);
   Task<> expire_leases(ShardState& shard);
   void check_expiry(ShardState& shard);
-  Task<> finish_recall(ShardState& shard, ContentRecall recall);
+  Task<> finish_recall(ShardState& shard, ContentRecall recall, LeaseKind kind);
   Task<> invalidate_file(InodeId inode_id, std::shared_ptr<File> file);
   Task<> revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file);
   Task<Result<FileVersion>> reopen_file(InodeId inode_id);
+  Task<Result<FileVersion>> reopen_and_reclaim_file(InodeId inode_id);
 
   ShardCaller& caller_;
   LeaseCache& leases_;
   ExternalCache& cache_;
+  WriteClaims write_claims_{caller_, [this](InodeId inode_id) { return cache_.save_writes(inode_id); }};
   uint64_t recall_count_ = 0;
   Semaphore reopen_permits_{256};
   absl::btree_map<ShardId, std::unique_ptr<ShardState>> shards_;

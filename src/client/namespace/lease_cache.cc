@@ -341,6 +341,10 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
     case LeaseKind::kExclusive:
       shard.exclusive_releases.spawn(release_exclusive_lease(shard, key.inode_id));
       break;
+    case LeaseKind::kWrites:
+      if (content_handler_ != nullptr)
+        content_handler_->handle_write_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
+      break;
     case LeaseKind::kContents:
       if (key.inode_id == kAllFiles) shard.inodes.clear();
       if (content_handler_ != nullptr)

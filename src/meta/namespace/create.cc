@@ -72,6 +72,10 @@ Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context,
                                          request.contents ? &*request.contents : nullptr));
   }
   InodeReply reply = open_inode(services, context, inode, request.open);
+  if (request.should_claim_writes) {
+    services.shard.get_leases().claim_range(
+        context.session_id, {.inode_id = inode.id, .kind = ClaimKind::kWrite, .range = {0, kMaxFileSize}});
+  }
   reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();

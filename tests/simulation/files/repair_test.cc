@@ -323,6 +323,11 @@ class Rebalancing : public FileCluster {
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
   }
 
+  Task<> track_repairing_count(uint64_t& max_count) {
+    for (;; co_await sleep_for(5ms))
+      max_count = std::max(max_count, (co_await get_counters()).counts.repairing_file_count);
+  }
+
   Task<> expect_even_targets() {
     co_await sleep_for(1min);
     CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
@@ -363,13 +368,8 @@ SIMULATION_TEST_F(Rebalancing, MovesOfALostFileAreNoBacklog) {
   for (int index = 4; index < 8; ++index) cluster->start_node(fmt::format("storage-{}", index));
   co_await sleep_for(30s);
   uint64_t max_repairing_count = 0;
-  const auto sample_queue = [&]() -> Task<> {
-    for (;; co_await sleep_for(5ms))
-      max_repairing_count =
-          std::max(max_repairing_count, (co_await get_counters()).counts.repairing_file_count);
-  };
   TaskGroup tasks;
-  tasks.spawn(sample_queue());
+  tasks.spawn(track_repairing_count(max_repairing_count));
   EXPECT_GT((co_await rebalance_targets(get_connection())).value().moved_bytes, 0);
   EXPECT_EQ(max_repairing_count, 0);
 }

@@ -292,6 +292,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,
+                                               ClaimRangeRequest::kMethod,
                                                GetQuotaRequest::kMethod,
                                                ReportLoadRequest::kMethod,
                                                GetLoadRequest::kMethod,

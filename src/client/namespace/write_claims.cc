@@ -1,0 +1,72 @@
+#include "client/namespace/write_claims.h"
+
+namespace ridge {
+
+std::shared_ptr<WriteClaims::File> WriteClaims::find_file(InodeId inode_id) const {
+  const auto entry = files_.find(inode_id);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+Task<Result<ClaimRangeReply>> WriteClaims::send_claim(InodeId inode_id, File& file, ClaimKind kind,
+                                                      ByteRange range) {
+  const uint64_t recall_count = file.recall_count;
+  const ClaimRangeRequest request{
+      .inode_id = inode_id, .open_number = file.open_number, .kind = kind, .range = range};
+  RIDGE_CO_ASSIGN(const ClaimRangeReply reply, co_await caller_.call_read(get_shard_id(inode_id), request));
+  // A recall can overtake the reply.
+  file.has_whole_file |= reply.has_whole_file && file.recall_count == recall_count;
+  co_return reply;
+}
+
+void WriteClaims::add_file(InodeId inode_id, bool is_create_deferred) {
+  std::shared_ptr<File>& file = files_[inode_id];
+  if (!file) file = std::make_shared<File>(++open_count_);
+  ++file->reference_count;
+  file->has_whole_file |= is_create_deferred && file->recall_count == 0;
+}
+
+void WriteClaims::remove_file(InodeId inode_id) {
+  if (--files_.at(inode_id)->reference_count == 0)
+    releases_.spawn(send_release(inode_id, files_.extract(inode_id).mapped()));
+}
+
+// After a failure the claims end with the file's entry in the shard's OpenTable.
+Task<> WriteClaims::send_release(InodeId inode_id, std::shared_ptr<File> file) {
+  std::ignore = co_await send_claim(inode_id, *file, ClaimKind::kRelease, {});
+}
+
+Task<Status> WriteClaims::wait_for_other_writes(InodeId inode_id, ByteRange range) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && !file->has_whole_file)
+    RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kAccess, range));
+  co_return {};
+}
+
+Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range, Task<Status> write) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return co_await write;
+  const uint64_t recall_count = file->recall_count;
+  ClaimRangeReply reply{.is_granted = true};
+  if (!file->has_whole_file) {
+    RIDGE_CO_ASSIGN(reply, co_await send_claim(inode_id, *file, ClaimKind::kWrite, range));
+  }
+  RIDGE_CO_TRY(co_await write);
+  if (!reply.is_granted || file->recall_count != recall_count) co_await save_writes_(inode_id);
+  co_return {};
+}
+
+Task<> WriteClaims::handle_recall(InodeId inode_id) {
+  if (const std::shared_ptr<File> file = find_file(inode_id)) {
+    ++file->recall_count;
+    file->has_whole_file = false;
+  }
+  co_await save_writes_(inode_id);
+}
+
+Task<Status> WriteClaims::reclaim_file(InodeId inode_id) {
+  if (const std::shared_ptr<File> file = find_file(inode_id))
+    RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kReclaim, {0, kMaxFileSize}));
+  co_return {};
+}
+
+}  // namespace ridge

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "layout/ranges.h"
+#include "meta/open_table.h"
+
+namespace ridge {
+
+// Which mounts have a file open for writing, and where each may have unsaved writes (ClaimRangeRequest).
+// It is only in the leader's memory.
+class WriteClaimTable {
+ public:
+  // Returns true if the file has no other writer.
+  bool add_writer(InodeId inode_id, SessionId session_id, uint64_t open_number);
+  void remove_writer(InodeId inode_id, SessionId session_id, uint64_t open_number);
+  void remove_closed_writers(const OpenTable& opens);
+
+  // Removes the claims that overlap `range`, or all of the file's if the table is full. Then adds one, if
+  // `is_write`. Returns the sessions that must save their writes. Call add_writer() first.
+  absl::btree_set<SessionId> claim_range(InodeId inode_id, SessionId session_id, ByteRange range,
+                                         bool is_write);
+
+ private:
+  struct Claim {
+    uint64_t begin_offset = 0;
+    SessionId session_id{};
+  };
+  struct File {
+    absl::btree_map<SessionId, uint64_t> open_numbers;
+    absl::btree_map<uint64_t, Claim> claims;  // Disjoint, by their end offsets.
+  };
+  using FileMap = absl::btree_map<InodeId, File>;
+
+  FileMap::iterator erase_if_unused(FileMap::iterator file);
+
+  FileMap files_;
+  size_t claim_count_ = 0;
+};
+
+}  // namespace ridge

@@ -1,0 +1,72 @@
+"""Calls on two mounts that have a file open for writing take effect in their order, without fsync."""
+
+import contextlib
+import os
+import time
+
+import pytest
+
+MIB = 1 << 20
+
+
+@contextlib.contextmanager
+def open_on_both(directories, contents=b""):
+    (directories[0] / "file").write_bytes(contents)
+    with open(directories[0] / "file", "r+b", 0) as first, open(directories[1] / "file", "r+b", 0) as second:
+        yield first.fileno(), second.fileno()
+
+
+def test_later_write_replaces_an_unsaved_fill(directories):
+    """Parallel HDF5 has one rank write fill values, and only a barrier before the ranks' data."""
+    with open_on_both(directories) as descriptors:
+        for index in range(10):
+            filler, writer = descriptors if index % 3 else reversed(descriptors)
+            os.pwrite(filler, b"fillfill", 8 * index)
+            os.pwrite(writer, b"data", 8 * index + 4)
+            os.fsync(writer)
+            os.fsync(filler)
+    assert (directories[0] / "file").read_bytes() == b"filldata" * 10
+
+
+def test_rewritten_span_keeps_an_unsaved_write(directories):
+    """ROMIO's data sieving reads and rewrites the bytes between its own."""
+    with open_on_both(directories, b"...") as (first, second):
+        os.pwrite(first, b"b", 1)
+        span = os.pread(second, 3, 0)
+        os.fsync(first)
+        os.pwrite(second, b"a" + span[1:2] + b"c", 0)
+    assert (directories[0] / "file").read_bytes() == b"abc"
+
+
+@pytest.mark.parametrize(
+    ("change_file", "expected"),
+    [
+        (lambda descriptor, _: os.ftruncate(descriptor, 2), b"ab"),
+        (lambda descriptor, source: os.copy_file_range(source, descriptor, 4, 0, 0), b"copy"),
+    ],
+    ids=["truncate", "copy"],
+)
+def test_later_change_replaces_an_unsaved_write(directories, change_file, expected):
+    (directories[1] / "source").write_bytes(b"copy")
+    with open_on_both(directories) as (first, second), open(directories[1] / "source", "rb") as source:
+        os.pwrite(first, b"abcd", 0)
+        change_file(second, source.fileno())
+        os.fsync(second)
+    assert (directories[0] / "file").read_bytes() == expected
+
+
+def test_header_is_not_saved_before_its_records(directories):
+    """Classic netCDF and HDF5's SWMR mode append a record, and then count it in the header."""
+    record = b"r" * 200_000
+    (directories[0] / "file").write_bytes(bytes(8))
+    with open(directories[0] / "file", "r+b", 0) as writer, open(directories[1] / "file", "rb", 0) as reader:
+        saved_offsets = {0}
+        offset = 8 * MIB
+        while len(saved_offsets) < 4:
+            os.pwrite(writer.fileno(), record, offset)
+            os.pwrite(writer.fileno(), offset.to_bytes(8, "big"), 0)
+            offset += len(record)
+            time.sleep(0.05)
+            if saved_offset := int.from_bytes(os.pread(reader.fileno(), 8, 0), "big"):
+                assert os.pread(reader.fileno(), len(record), saved_offset).count(b"r") == len(record)
+                saved_offsets.add(saved_offset)
