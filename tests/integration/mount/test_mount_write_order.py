@@ -5,6 +5,8 @@ import os
 import time
 
 import pytest
+from known_issues import check_outcome, mark_known_issue
+from mount_support import mount_in_foreground, pause_processes
 
 MIB = 1 << 20
 
@@ -53,6 +55,17 @@ def test_later_change_replaces_an_unsaved_write(directories, change_file, expect
         change_file(second, source.fileno())
         os.fsync(second)
     assert (directories[0] / "file").read_bytes() == expected
+
+
+@mark_known_issue("the claims of a silent mount end, but its writes are still saved", is_deterministic=False)
+def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with open_on_both((mount_point / directories[0].name, directories[1])) as (first, second):
+        os.pwrite(first, b"fill", 0)
+        with pause_processes(process.pid):
+            os.pwrite(second, b"data", 0)
+            os.fsync(second)
+    check_outcome((directories[0] / "file").read_bytes(), b"data")
 
 
 def test_header_is_not_saved_before_its_records(directories):
