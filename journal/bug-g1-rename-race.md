@@ -22,8 +22,14 @@ A rename onto that name is unprotected in that interval, because its lookup look
 rename if name and inode are read on two shards: 24 of 200 directories were claimed twice. An entry notification could replace the 2 s, because it
 waits for the directory's lock. It was not built: a killed mount cannot end a thread that waits there.
 
-**Open.** An alias of a FIFO or socket would be another channel, so special files get one only if the mount sees that the call is a rename, and otherwise only the ESTALE. A caller with thread id 0 that stalls for 2 s
-between its two lookups is missed.
+**Special files.** An alias of a FIFO or socket would be another channel, so they get one only if the mount sees that the call is a rename, and otherwise ESTALE.
+With `default_permissions`, a repeated call first sends a getattr of the directory, and a repeated lookup does not. So for thread id 0 the ESTALE now lasts until that getattr.
+The FIFO test failed 2 of 3 runs before, and none of 63 after. It still failed 1 of 3 beside a thread that polled the directory, whose getattr looks the same.
+
+An alias whose getattr gives ESTALE was built too, and passed 3 runs beside that thread. It was dropped: `connect` checks permissions after its last retry, so it failed with ESTALE on a renamed socket.
+
+**Open.** Without `default_permissions`, a rename onto a cached name and two relative opens both send a lookup of the old name and then two of the new one, and nothing else. The rename needs an error or an alias for
+the last, and the open needs the real node. A caller with thread id 0 that stalls for 2 s between its two lookups is missed.
 
 **Test.** `test_mount_rename_races.py`.
 

@@ -42,6 +42,12 @@ std::vector<Link> AnonymousLookups::list_earlier_links(const Link& link, const A
   return links;
 }
 
+void AnonymousLookups::record_getattr(InodeId directory_id) {
+  if (const auto entry = refused_inode_ids_.extract(directory_id)) {
+    for (const InodeId inode_id : entry.mapped()) erase_lookups(inode_id);
+  }
+}
+
 Task<> AnonymousLookups::wait_for_expiry(InodeId inode_id) {
   const auto is_earlier = [sequence = sequence_](const Record& record) {
     return record.stamp.sequence <= sequence;
@@ -86,6 +92,7 @@ Task<> AnonymousLookups::expire_records() {
     absl::erase_if(exclusive_requests_, [&](const auto& entry) { return is_expired(entry.second); });
     records_expired_.notify_all();
   }
+  refused_inode_ids_.clear();
 }
 
 }  // namespace ridge

@@ -30,6 +30,13 @@ class AnonymousLookups {
   // Returns the recorded names other than `link` that the inode may have lost.
   std::vector<Link> list_earlier_links(const Link& link, const Attributes& attributes) const;
   void erase_lookups(InodeId inode_id) { records_.erase(inode_id); }
+  // After ESTALE for a cached name, the kernel repeats only that lookup, which must fail too. With
+  // `default_permissions`, a repeated call first sends a getattr of the directory. These two erase the
+  // inode's records at that request.
+  void record_refusal(InodeId directory_id, InodeId inode_id) {
+    refused_inode_ids_[directory_id].insert(inode_id);
+  }
+  void record_getattr(InodeId directory_id);
   // Returns when the present records of the inode have expired or were renewed.
   Task<> wait_for_expiry(InodeId inode_id);
 
@@ -63,6 +70,7 @@ class AnonymousLookups {
 
   BoundedCache<InodeId, Link> alias_links_;
   std::vector<Retry> retries_;
+  absl::flat_hash_map<InodeId, absl::btree_set<InodeId>> refused_inode_ids_;  // By directory.
   absl::flat_hash_map<InodeId, std::vector<Record>> records_;
   absl::flat_hash_map<NodeId, Stamp> exclusive_requests_;
   absl::btree_multiset<uint64_t> request_ticks_;

@@ -75,6 +75,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
   context.recent_lookups.erase(thread_id);
+  if (thread_id == 0) context.anonymous_lookups.record_getattr(inode_id);
   if (const std::optional<Attributes> placeholder =
           make_placeholder_attributes(context, inode_id, thread_id)) {
     const struct stat status = to_stat(*placeholder);

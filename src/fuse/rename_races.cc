@@ -69,9 +69,13 @@ Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& l
       co_return true;
     }
     context.recent_lookups.erase(thread_id);
-    if (thread_id == 0) context.anonymous_lookups.erase_lookups(attributes.inode_id);
     // An alias of a FIFO or socket would be another channel. Any call repeats its lookups once after ESTALE.
-    if (attributes.type != FileType::kDirectory)
+    const bool is_special_file = attributes.type != FileType::kDirectory;
+    if (thread_id == 0 && is_special_file && context.has_default_permissions)
+      context.anonymous_lookups.record_refusal(link.directory_id, attributes.inode_id);
+    else if (thread_id == 0)
+      context.anonymous_lookups.erase_lookups(attributes.inode_id);
+    if (is_special_file)
       co_return Error{ErrorCode::kStaleHandle, "another client has moved the file since its last lookup"};
     context.directory_nodes.detach_node(attributes.inode_id, request.get_node_id());
   }

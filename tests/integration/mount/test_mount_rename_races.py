@@ -116,10 +116,30 @@ def test_one_rename_onto_a_cached_name_succeeds(shared_cluster, store_directory,
 
 
 @requires_root
-@mark_known_issue("a FIFO that may be opened cannot have an alias", is_deterministic=False)
-def test_one_rename_of_a_fifo_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path):
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
+@pytest.mark.parametrize("options", [
+    "defaults",
+    pytest.param("noallow_other", marks=mark_known_issue("a FIFO that may be opened cannot have an alias",
+                                                         is_deterministic=False)),
+])
+def test_one_rename_of_a_fifo_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path,
+                                                                 options):
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options):
         check_renames_onto_a_cached_name([*directories, tmp_path / "mount" / directories[0].name], os.mkfifo)
+
+
+@requires_root
+@pytest.mark.parametrize("options", ["defaults", "noallow_other"])
+def test_renamed_fifo_stays_connected_outside_the_pid_namespace(shared_cluster, directories, tmp_path,
+                                                                options):
+    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options),
+          contextlib.chdir(tmp_path / "mount" / directories[0].name)):
+        for _ in range(2):  # The second time, the kernel has cached the new name.
+            os.mkfifo("old")
+            with open_descriptor(Path("old"), os.O_RDONLY | os.O_NONBLOCK) as reader:
+                (directories[0] / "old").rename(directories[0] / "new")
+                with open_descriptor(Path("new"), os.O_WRONLY | os.O_NONBLOCK) as writer:
+                    os.write(writer, b"x")
+                assert os.read(reader, 1) == b"x"
 
 
 def check_renames_onto_a_cached_name(parents, create_job):
