@@ -37,8 +37,8 @@ Task<Result<ByteChain>> read_chunk(OpenFile* file, std::optional<uint64_t> gener
 Task<Result<FileSource>> make_file_source(OpenFile& file) {
   co_await file.flush();
   const Attributes attributes = file.get_committed_attributes();
-  FileSource source{.size = attributes.size};
-  if (attributes.allocated_bytes < attributes.size) {
+  FileSource source{.size = attributes.size, .is_sparse = attributes.allocated_bytes < attributes.size};
+  if (source.is_sparse) {
     RIDGE_CO_ASSIGN(source.data_chunk_indexes, co_await list_data_chunks(file, attributes));
   }
   source.read_range =

@@ -54,6 +54,7 @@ struct FileSource {
   std::function<Task<Result<ByteChain>>(ByteRange)> read_range;
   // If set, all other chunks are holes, and do not count against the limit of a commit.
   std::optional<std::vector<ChunkIndex>> data_chunk_indexes;
+  bool is_sparse = false;  // If true, runs of zeros inside a chunk may be stored as holes.
 };
 
 struct FileContents {

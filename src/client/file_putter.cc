@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxPutChunkCount = 2 * size_t{RIDGE_STEP_SIZE(kMaxCommitChunkCount / 2)};
 // After this time, the process may have been paused while the cluster map changed.
 constexpr Duration kLongUploadTime = 1s;
+// Bounds the size of the commit of a sparse source, whose shortest holes are stored as zeros.
+constexpr uint64_t kMaxPutHoleCount = 16384;
 constexpr size_t kMaxHintCount = 8192;
 // Bounds the number of small puts in flight, by charging each at least this much of the budget.
 constexpr uint64_t kMinChargedBytes = 16 * kKiB;
@@ -65,6 +67,19 @@ std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {
   return indexes;
 }
 
+uint64_t get_data_size(const FileSource& source) {
+  return source.data_chunk_indexes ? source.data_chunk_indexes->size() * kChunkSize : source.size;
+}
+
+ChunkData make_chunk_data(const FileSource& source, ChunkIndex index, ByteChain data) {
+  if (!source.is_sparse) return {index, {{0, data.size()}}, std::move(data)};
+  const uint64_t min_hole_size = std::max(kAllocationBlockSize, get_data_size(source) / kMaxPutHoleCount);
+  ChunkData chunk_data{index, fill_gaps(find_nonzero_ranges(data), min_hole_size)};
+  for (const ByteRange range : chunk_data.ranges)
+    chunk_data.data.append(data.slice(range.begin, range.size()));
+  return chunk_data;
+}
+
 bool is_layer_readable(const Layer& layer, const ClusterMap& map) {
   size_t available_count = 0;
   visit_blobs(layer, [&](const BlobRef& blob) { available_count += is_blob_available(blob, map); });
@@ -91,7 +106,8 @@ struct Upload {
     if (!data) status = data.error();
     if (!data || data->empty()) co_return;
     RIDGE_ASSERT(data->size() <= range.size());
-    ChunkData chunk_data{range.begin / kChunkSize, {{0, data->size()}}, std::move(*data)};
+    ChunkData chunk_data = make_chunk_data(source, range.begin / kChunkSize, std::move(*data));
+    if (chunk_data.ranges.empty()) co_return;
     auto chunk = co_await write_path.store_chunk(shard_id, layout, std::move(chunk_data));
     if (chunk) {
       chunks.push_back(std::move(*chunk));
@@ -168,9 +184,7 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
     hints_.erase(link.directory_id);
     co_return layout.error();
   }
-  const uint64_t data_size =
-      source.data_chunk_indexes ? source.data_chunk_indexes->size() * kChunkSize : source.size;
-  if (data_size > get_max_commit_size(*layout))
+  if (get_data_size(source) > get_max_commit_size(*layout))
     co_return co_await overwrite_with_oversized_source(context_, credentials, link, source, options);
 
   RIDGE_CO_ASSIGN(const InodeReply reply,

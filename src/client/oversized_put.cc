@@ -13,12 +13,14 @@ bool should_upload_again(ErrorCode code) {
 
 Task<Status> copy_source(OpenFile& file, const FileSource& source) {
   for (uint64_t offset = 0; offset < source.size; offset += kChunkSize) {
-    RIDGE_CO_ASSIGN(ByteChain data,
+    RIDGE_CO_ASSIGN(const ByteChain data,
                     co_await source.read_range({offset, std::min(offset + kChunkSize, source.size)}));
-    const bool is_hole = data.empty();
-    RIDGE_CO_TRY(co_await file.write(offset, std::move(data)));
+    const RangeList ranges = source.is_sparse ? fill_gaps(find_nonzero_ranges(data), kAllocationBlockSize)
+                                              : RangeList{{0, data.size()}};
+    for (const ByteRange range : ranges)
+      RIDGE_CO_TRY(co_await file.write(offset + range.begin, data.slice(range.begin, range.size())));
     // A long hole would otherwise keep the event loop from its timers.
-    if (is_hole && offset % kGiB == 0) co_await yield_now();
+    if (data.empty() && offset % kGiB == 0) co_await yield_now();
   }
   RIDGE_CO_TRY(co_await file.truncate(source.size));
   co_return co_await file.sync();

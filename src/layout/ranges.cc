@@ -2,11 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <iterator>
 
 #include "base/simulation_hooks.h"
+#include "base/units.h"
 
 namespace ridge {
+namespace {
+
+constexpr size_t kHoleGranularity = 64 * kKiB;
+
+bool is_all_zeros(std::string_view bytes) {
+  return bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+}  // namespace
 
 bool is_valid_range_list(const RangeList& ranges) {
   return std::ranges::none_of(ranges, &ByteRange::empty) &&
@@ -97,6 +108,19 @@ RangeList unpack_range(const RangeList& ranges, ByteRange packed_range) {
     packed_offset += range.size();
   }
   return result;
+}
+
+RangeList find_nonzero_ranges(const ByteChain& data) {
+  RangeList ranges;
+  uint64_t offset = 0;
+  for (const Bytes& slice : data.get_slices()) {
+    for (size_t index = 0; index < slice.size(); index += kHoleGranularity) {
+      const std::string_view block = slice.view().substr(index, kHoleGranularity);
+      if (!is_all_zeros(block)) append_range(ranges, {offset, offset + block.size()});
+      offset += block.size();
+    }
+  }
+  return ranges;
 }
 
 std::string format_ranges(const RangeList& ranges) {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/bytes.h"
+
 namespace ridge {
 
 // The half-open interval [begin, end).
@@ -43,6 +45,8 @@ RangeList pack_ranges(const RangeList& ranges, const RangeList& subset);
 // Returns the offsets at the positions `packed_range`.
 RangeList unpack_range(const RangeList& ranges, ByteRange packed_range);
 
+// Returns the ranges of `data` that remain without its blocks of zeros.
+RangeList find_nonzero_ranges(const ByteChain& data);
 // Returns text such as "[0, 4096), [8192, 9000)", shortened if there are many ranges.
 std::string format_ranges(const RangeList& ranges);
 

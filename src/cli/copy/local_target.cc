@@ -8,13 +8,11 @@
 #include <sys/xattr.h>
 
 #include <array>
-#include <cstring>
 #include <filesystem>
 
 namespace ridge {
 namespace {
 
-constexpr size_t kHoleGranularity = 64 * kKiB;
 constexpr char kAclAttribute[] = "system.posix_acl_access";
 
 std::string make_temporary_path(const std::string& path) {
@@ -34,24 +32,6 @@ Status set_modification_time(const std::string& path, std::optional<WallTime> ti
   if (::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0)
     return make_write_error(errno, path);
   return {};
-}
-
-bool is_all_zeros(std::string_view bytes) {
-  return bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
-}
-
-// Returns the ranges of `data` that remain without its blocks of zeros.
-RangeList find_nonzero_ranges(const ByteChain& data) {
-  RangeList ranges;
-  uint64_t offset = 0;
-  for (const Bytes& slice : data.get_slices()) {
-    for (size_t index = 0; index < slice.size(); index += kHoleGranularity) {
-      const std::string_view block = slice.view().substr(index, kHoleGranularity);
-      if (!is_all_zeros(block)) append_range(ranges, {offset, offset + block.size()});
-      offset += block.size();
-    }
-  }
-  return ranges;
 }
 
 Status rename_temporary_file(const std::string& temporary_path, const std::string& path,

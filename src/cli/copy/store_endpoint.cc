@@ -168,8 +168,7 @@ class StoreEndpoint final : public Endpoint {
     SourceFile* const source = contents.file.get();
     if (source == nullptr) co_return co_await client_.put_file(credentials_, link, contents.data, options);
 
-    // A put is atomic and keeps an existing inode, but needs the size, and stores holes inside chunks as
-    // zeros.
+    // A put is atomic and keeps an existing inode, but needs the size, and reads each chunk with data whole.
     const Result<InodeReply> existing =
         co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
     if (!existing && !existing.has_error_code(ErrorCode::kNotFound)) co_return existing.error();
@@ -177,6 +176,7 @@ class StoreEndpoint final : public Endpoint {
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     if (!source->is_stream() && (existing || !source->is_sparse())) {
       FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
+      file_source.is_sparse = source->is_sparse();
       RIDGE_CO_ASSIGN(file_source.data_chunk_indexes,
                       co_await source->list_data_chunks(kMaxCommitChunkCount));
       co_return co_await client_.put_file(credentials_, link, file_source, options);
