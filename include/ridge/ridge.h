@@ -171,7 +171,7 @@ int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ri
 // Syncs the file, and atomically replaces whatever has its name.
 int ridge_publish(ridge_file* file);
 // Like ridge_publish() if the name is free. Otherwise it stores a copy of the contents there as a put does,
-// so the existing file keeps its inode, mode and mirrors.
+// so the existing file keeps its inode, mode and mirrors. Later changes through `file` then fail with EACCES.
 int ridge_put_unnamed(ridge_file* file);
 
 // Returns the number of bytes read, which is less than `size` only at the end of the file. They are at least

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <atomic>
+
 #include "api/boundary.h"
 #include "api/open_file_source.h"
 #include "client/link_resolver.h"
@@ -13,8 +15,9 @@ struct ridge_file {
   const std::shared_ptr<ClientThread> thread;
   const int flags = 0;  // Of open(2).
   const std::string path;
-  std::optional<OpenFile> handle;  // For the loop thread only.
-  Link destination;                // Of an unnamed file: `path` as it was resolved at the open.
+  std::optional<OpenFile> handle;       // For the loop thread only.
+  Link destination;                     // Of an unnamed file: `path` as it was resolved at the open.
+  std::atomic<bool> is_copied = false;  // True if ridge_put_unnamed() has left the file without a name.
 };
 
 namespace {
@@ -58,6 +61,11 @@ int create_file(ridge_client* client, const char* path, int flags, ridge_file** 
 template <typename Function>
 int call_with_writable_file(ridge_file* file, Function function) {
   return call_with_object(file, [&] {
+    if (file->is_copied) {
+      return report_failure(
+          EACCES,
+          fmt::format("{}: ridge_put_unnamed() has stored a copy; open the path to change it", file->path));
+    }
     if ((file->flags & O_ACCMODE) != O_RDONLY) return function();
     return report_failure(EACCES, "the file is not open for writing");
   });
@@ -78,10 +86,8 @@ Task<Result<Attributes>> fetch_attributes(ridge_file& file) {
   co_return reply.attributes;
 }
 
-Task<Result<Attributes>> put_unnamed_file(ridge_file& file) {
+Task<Result<Attributes>> put_copy(ridge_file& file) {
   OpenFile& handle = *file.handle;
-  const Result<Attributes> published = co_await handle.publish(CreateMode::kExclusive);
-  if (!published.has_error_code(ErrorCode::kAlreadyExists)) co_return published;
   RIDGE_CO_ASSIGN(const FileSource source, co_await make_file_source(handle));
   Client& client = file.thread->get_client();
   const Credentials& credentials = file.thread->get_credentials();
@@ -92,6 +98,14 @@ Task<Result<Attributes>> put_unnamed_file(ridge_file& file) {
                   co_await resolve_parent(client.get_namespace(), credentials, file.destination.name,
                                           SymlinkMode::kFollow, file.destination.directory_id));
   co_return co_await client.put_file(credentials, referent, source, options);
+}
+
+Task<Result<Attributes>> put_unnamed_file(ridge_file& file) {
+  const Result<Attributes> published = co_await file.handle->publish(CreateMode::kExclusive);
+  if (!published.has_error_code(ErrorCode::kAlreadyExists)) co_return published;
+  const Result<Attributes> stored = co_await put_copy(file);
+  if (stored) file.is_copied = true;
+  co_return stored;
 }
 
 Task<Status> stop_reporting(ridge_file& file) {

@@ -77,6 +77,18 @@ TEST_F(CApi, UnnamedFileRefusesTrailingSlash) {
   EXPECT_EQ(get_thrown_error_number([&] { client.open_unnamed(path + "/").publish(); }), EISDIR);
 }
 
+TEST_F(CApi, UnnamedFileRefusesChangesAfterItsCopyWasStored) {
+  File existing_file = client.open(path, O_RDONLY | O_CREAT);
+  File file = client.open_unnamed(path);
+  file.write("new", 0);
+  file.put_unnamed();
+  EXPECT_EQ(get_thrown_error_number([&] { file.write("later", 3); }), EACCES);
+  EXPECT_EQ(get_thrown_error_number([&] { file.truncate(1); }), EACCES);
+  EXPECT_EQ(get_thrown_error_number([&] { file.punch_hole(0, 1); }), EACCES);
+  file.close();
+  EXPECT_EQ(existing_file.get_attributes().size, 3);
+}
+
 TEST_F(CApi, ReadOnlyFileRefusesChangesAfterTruncatingOpen) {
   for (const int flags : {O_RDONLY | O_CREAT, O_RDONLY | O_TRUNC}) {
     File file = client.open(path, flags);
