@@ -95,7 +95,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     @property
     def transaction(self) -> RidgeTransaction:
         if os.getpid() not in self._transactions:
-            self._transactions[os.getpid()] = RidgeTransaction(self)
+            self._transactions.setdefault(os.getpid(), RidgeTransaction(self))
         return self._transactions[os.getpid()]
 
     @property
@@ -104,7 +104,10 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     @_intrans.setter
     def _intrans(self, is_active: bool) -> None:
-        self.transaction.is_active = is_active
+        if is_active:
+            self.transaction.start(should_nest=False)
+        else:
+            self.transaction.discard_own_state()
 
     def start_transaction(self) -> RidgeTransaction:
         self._intrans = True
@@ -282,9 +285,17 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def open(self, path: Path, mode: str = "rb", block_size: int | None = None, cache_options: Any = None,
              compression: str | None = None, **options: Any) -> Any:
-        # The inherited method gives a transaction only one layer of the file.
-        if "r" in mode or not self._intrans or options.get("autocommit"):
-            return super().open(path, mode, block_size, cache_options, compression, **options)
+        if "r" not in mode and not options.get("autocommit"):
+            with self.transaction.track_call() as files:
+                if files is not None:
+                    file = self._open_unnamed(files, path, mode, block_size, compression, **options)
+                    return file.layers[-1]
+            options.setdefault("autocommit", True)
+        return super().open(path, mode, block_size, cache_options, compression, **options)
+
+    def _open_unnamed(self, files: list[Any], path: Path, mode: str, block_size: int | None = None,
+                      compression: str | None = None, **options: Any) -> LayeredFile:
+        """Adds a file to a transaction's `files`. The inherited `open` would add only one layer of it."""
         compression = get_compression(self._strip_protocol(path), compression)
         binary_mode = mode if "b" in mode else mode.replace("t", "") + "b"
         file = LayeredFile(self._open(path, binary_mode, block_size, autocommit=False))
@@ -294,8 +305,8 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if "b" not in mode:
                 file.layers.append(io.TextIOWrapper(file.layers[-1], options.get("encoding"),
                                                     options.get("errors"), options.get("newline")))
-        self.transaction.files.append(file)
-        return file.layers[-1]
+        files.append(file)
+        return file
 
     def _open(self, path: Path, mode: str = "rb", block_size: int | None = None, autocommit: bool = True,
               **options: Any) -> io.IOBase:
@@ -359,11 +370,13 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if value is None:
                 raise TypeError("value is required with a single path")
             return self.pipe({path: value}, mode=mode)
-        if self._intrans:
-            for name, data in path.items():
-                with _discard_on_error(self.open(name, "xb" if mode == "create" else "wb")) as file:
-                    file.write(data)
-            return
+        with self.transaction.track_call() as files:
+            if files is not None:
+                file_mode = "xb" if mode == "create" else "wb"
+                for name, data in path.items():
+                    with _discard_on_error(self._open_unnamed(files, name, file_mode)) as file:
+                        file.write(data)
+                return
         flags = self._create_flags | (_binding.EXCLUSIVE if mode == "create" else 0)
         raise_first_error(self._execute_requests(
             Request(_binding.PUT, self._encode_path(name), flags, 0, 0, data) for name, data in path.items()))
@@ -381,11 +394,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return
         if self.exists(path2) and self.info(path2)["ino"] == source_info["ino"]:
             raise shutil.SameFileError(f"{path1} and {path2} are the same file")
-        if self._intrans:
-            with _discard_on_error(self.open(path2, "wb")) as destination, destination:
-                self.get_file(path1, destination)
-        else:
-            self._store_copy(_binding.COPY, self._encode_path(path1), path2, self._create_flags)
+        with self.transaction.track_call() as files:
+            if files is not None:
+                with _discard_on_error(self._open_unnamed(files, path2, "wb")) as destination, destination:
+                    self.get_file(path1, destination)
+            else:
+                self._store_copy(_binding.COPY, self._encode_path(path1), path2, self._create_flags)
 
     def _store_copy(self, operation: int, source: bytes, destination: Path, flags: int) -> None:
         request = Request(operation, source, flags, new_path=self._encode_path(destination))
@@ -393,11 +407,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def write_text(self, path: Path, value: str, encoding: str | None = None, errors: str | None = None,
                    newline: str | None = None, **options: Any) -> Any:
-        # A nested transaction discards the file after an error.
-        with contextlib.ExitStack() as stack:
-            if self._intrans:
-                stack.enter_context(self.transaction)
-            return super().write_text(path, value, encoding, errors, newline, **options)
+        options.update(encoding=encoding, errors=errors, newline=newline)
+        with self.transaction.track_call() as files:
+            if files is None or options.get("autocommit"):
+                return super().write_text(path, value, **{"autocommit": True, **options})
+            with _discard_on_error(self._open_unnamed(files, path, "w", **options)) as file, file:
+                return file.write(value)
 
     def put_file(self, lpath: Path, rpath: Path, callback: Any = None, mode: str = "overwrite",
                  **options: Any) -> None:
@@ -407,13 +422,15 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         size = os.path.getsize(lpath)
         callback = Callback.as_callback(callback)
         callback.set_size(size)
-        if self._intrans:
-            file_mode = "xb" if mode == "create" else "wb"
-            with open(lpath, "rb") as source, _discard_on_error(self.open(rpath, file_mode)) as file, file:
-                shutil.copyfileobj(source, file, local_transfer.COPY_BUFFER_BYTES)
-        else:
-            flags = _binding.CREATE_PARENTS | (_binding.EXCLUSIVE if mode == "create" else 0)
-            self._store_copy(_binding.UPLOAD, os.fsencode(lpath), rpath, flags)
+        with self.transaction.track_call() as files:
+            if files is not None:
+                file_mode = "xb" if mode == "create" else "wb"
+                with (open(lpath, "rb") as source,
+                      _discard_on_error(self._open_unnamed(files, rpath, file_mode)) as file, file):
+                    shutil.copyfileobj(source, file, local_transfer.COPY_BUFFER_BYTES)
+            else:
+                flags = _binding.CREATE_PARENTS | (_binding.EXCLUSIVE if mode == "create" else 0)
+                self._store_copy(_binding.UPLOAD, os.fsencode(lpath), rpath, flags)
         callback.relative_update(size)
 
     def get_file(self, rpath: Path, lpath: Any = None, callback: Any = None, outfile: Any = None,
@@ -434,10 +451,10 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
 
 @contextlib.contextmanager
-def _discard_on_error(file: Any) -> Iterator[Any]:
-    """Keeps the transaction from committing `file` if its caller handles the exception."""
+def _discard_on_error(file: LayeredFile) -> Iterator[Any]:
+    """Yields the top layer. The transaction does not commit `file` if its caller handles an exception."""
     try:
-        yield file
+        yield file.layers[-1]
     except BaseException:
         with contextlib.suppress(OSError):
             file.discard()

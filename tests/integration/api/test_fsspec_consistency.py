@@ -14,7 +14,7 @@ import pytest
 
 from api_environment import connect_file_system, fsspec, ridgefs
 from file_trees import MIB
-from known_issues import check_outcome, mark_known_issue
+from harness import wait_until
 
 
 @pytest.fixture
@@ -159,13 +159,27 @@ def test_transaction_and_copy_keep_holes(fs, shared_mounts, path, data_offsets):
         assert fs.cat(name) == expected
 
 
-@mark_known_issue("a library copy stores the holes inside a chunk with data as zeros")
-def test_copy_keeps_holes_inside_a_chunk(fs, shared_mounts, path):
-    with fs.open(path, "wb") as file:
-        file.seek(7 * MIB)
-        file.write(b"x")
-    fs.copy(path, f"{path}-copy")
-    check_outcome((shared_mounts[0] / f"{path[1:]}-copy").stat().st_blocks * 512 < MIB, True)
+@pytest.mark.parametrize("method", ["copy", "transaction", "command"])
+def test_copy_keeps_holes_inside_a_chunk(fs, shared_cluster, shared_mounts, path, method):
+    # The second chunk has only zeros, and the third has more extents than one layer can describe.
+    extents = {MIB + 1: random.randbytes(70000), 7 * MIB: b"x", 9 * MIB: bytes(10), 24 * MIB - 1: b"ab",
+               **{17 * MIB + 2 * index: b"y" for index in range(5000)}}
+    expected = bytearray(30 * MIB)
+    destination = f"{path}-copy"
+    fs.pipe(destination, b"old" * 4 * MIB)
+    with fs.transaction, fs.open(destination if method == "transaction" else path, "wb") as file:
+        file.truncate(len(expected))
+        for offset, data in extents.items():
+            file.seek(offset)
+            file.write(data)
+            expected[offset:offset + len(data)] = data
+    if method == "copy":
+        fs.copy(path, destination)
+    elif method == "command":
+        shared_cluster.run("cp", f"ridge:{path}", f"ridge:{destination}")
+    assert (shared_mounts[0] / destination[1:]).stat().st_blocks * 512 < MIB
+    shared_cluster.run("resync", "wait", f"ridge:{destination}")
+    assert fs.cat(destination) == expected
 
 
 def test_transaction_commits_into_its_renamed_directory(fs, shared_mounts, path):
@@ -188,6 +202,54 @@ def test_nested_transaction_commits_with_outer_one(fs, path):
             fs.pipe(f"{path}-failed", b"")
             raise ZeroDivisionError
     assert fs.glob(f"{path}*") == [f"{path}-inner", f"{path}-outer"]
+
+
+def test_transactions_of_two_threads_are_independent(fs, path):
+    def write_in_transaction(name, divisor):
+        with fs.transaction:
+            fs.pipe(f"{path}-{name}", b"data")
+            return 1 / divisor
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        with pytest.raises(KeyError), fs.transaction:
+            fs.pipe(f"{path}-discarded", b"data")
+            pool.submit(write_in_transaction, "worker", 1).result()
+            raise KeyError
+        with fs.transaction:
+            fs.pipe(f"{path}-main", b"data")
+            assert isinstance(pool.submit(write_in_transaction, "failed", 0).exception(), ZeroDivisionError)
+    assert fs.glob(f"{path}*") == [f"{path}-main", f"{path}-worker"]
+
+
+def test_worker_joins_only_an_unambiguous_transaction(fs, path):
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, concurrent.futures.ThreadPoolExecutor(1) as other:
+        with fs.transaction:
+            pool.submit(fs.write_text, path, "joined").result()
+            assert not fs.exists(path)
+            other.submit(fs.start_transaction).result()
+            with pytest.raises(RuntimeError, match="2 other threads"):
+                pool.submit(fs.pipe, path, b"refused").result()
+            other.submit(fs.end_transaction).result()
+    assert fs.cat(path) == b"joined"
+
+
+def test_commit_waits_for_a_call_of_another_thread(fs, path):
+    is_started = threading.Event()
+
+    class SlowMapping(dict):
+        def items(self):
+            yield f"{path}-first", b"first"
+            is_started.set()
+            wait_until(lambda: not fs.transaction.is_active, "the commit has begun")
+            yield f"{path}-second", b"second"
+            assert not fs.exists(f"{path}-second")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        with fs.transaction:
+            call = pool.submit(fs.pipe, SlowMapping())
+            assert is_started.wait(120)
+        assert fs.cat(f"{path}-*") == {f"{path}-first": b"first", f"{path}-second": b"second"}
+        call.result()
 
 
 def test_forked_child_reads_inherited_file_and_leaves_transaction(fs, path):
