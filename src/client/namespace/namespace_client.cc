@@ -119,6 +119,7 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
   Result<InodeReply> reply = co_await leases_.call_read(get_shard_id(inode_id), request, stamp);
   if (reply) leases_.insert_reply(stamp, request.header.credentials, *reply);
   finish_open(reply, open);
+  if (reply) caller_.record_orphan(reply->attributes);
   co_return reply;
 }
 

@@ -115,9 +115,12 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
 }
 
 void ShardCaller::record_orphan_change(const Attributes& attributes) {
-  if (attributes.link_count > 0)
-    open_orphan_ids_.erase(attributes.inode_id);
-  else if (attributes.size > 0 && is_open(attributes.inode_id))
+  if (attributes.link_count > 0) open_orphan_ids_.erase(attributes.inode_id);
+  record_orphan(attributes);
+}
+
+void ShardCaller::record_orphan(const Attributes& attributes) {
+  if (attributes.link_count == 0 && attributes.size > 0 && is_open(attributes.inode_id))
     open_orphan_ids_.insert(attributes.inode_id);
 }
 

@@ -83,6 +83,8 @@ class ShardCaller {
   Task<Status> report_close(InodeId inode_id);
   // The requests for the opened file carry the reply's capabilities until its last reference is removed.
   void record_capabilities(const InodeReply& reply);
+  // If the file is open and has no name, its close is reported at once.
+  void record_orphan(const Attributes& attributes);
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
@@ -113,7 +115,7 @@ class ShardCaller {
     std::weak_ptr<const void> earlier_opens;
     PendingOpen new_opens = std::make_shared<char>();
 
-    // Orphans are the files without a name that this client changed. They count in quotas until the shard
+    // Orphans are the files that this client saw without a name. They count in quotas until the shard
     // learns of their close.
     uint64_t closed_orphan_count = 0;
     uint64_t received_orphan_count = 0;  // Closed before `received_timestamp`.

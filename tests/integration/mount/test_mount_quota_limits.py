@@ -3,7 +3,6 @@
 import errno
 import os
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
@@ -48,11 +47,7 @@ def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None
         assert get_used_bytes(shared_cluster, directory) == index << 60
 
 
-@pytest.mark.parametrize("options", [
-    pytest.param([], id="default"),
-    pytest.param(["-o", "deferred_creates"], id="leases", marks=pytest.mark.xfail(
-        reason="Known issue: a file counts as open until its lease ends", raises=OSError, strict=False)),
-])
+@pytest.mark.parametrize("options", [[], ["-o", "deferred_creates"]], ids=["default", "leases"])
 def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]) -> None:
     cluster = start_cluster(storage_count=2)
     tree = cluster.mount(*options)
@@ -65,7 +60,6 @@ def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]
         (tree / "file").unlink()
 
 
-@mark_known_issue("only a writer reports its close of an unlinked file at once", is_deterministic=False)
 def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     tree = cluster.mount()
@@ -77,7 +71,22 @@ def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
         with open(writer_path, "wb") as file:
             writer_path.unlink()
             file.write(data)
-        time.sleep(0.5)  # The writer's mount reports its close.
+        # The refusal waits until the shard knows of the writer's close.
+        with expect_error(errno.EDQUOT):
+            writer_path.with_name("refused").write_bytes(data)
+    (tree / "file").write_bytes(data)
+
+
+@mark_known_issue("a recalled lease counts its file as open until the lease's end", is_deterministic=False)
+def test_close_frees_the_quota_of_a_leased_file(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    tree, other_tree = cluster.mount("-o", "leases"), cluster.mount()
+    cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
+    data = b"x" * (LIMIT_BYTES * 3 // 4)
+    with open(tree / "temporary", "wb") as file:
+        (tree / "temporary").stat()
+        (other_tree / "temporary").unlink()
+        file.write(data)
     try:
         (tree / "file").write_bytes(data)
     except OSError as error:
