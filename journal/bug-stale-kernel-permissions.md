@@ -14,7 +14,8 @@
 
 Removing `default_permissions` would have fixed all three, but shows the names in private directories to every user again.
 
-**Open:** Case 1 remains for directories and special files, which have no content lease. From reading, a check of a directory that a call reaches without a lookup, such as its working directory, can also be displaced once by an older concurrent reply. That was not reproduced.
+**Open:** Case 1 remains for directories and special files, which have no content lease. `fchmod` gave EPERM even while the mount was stopped, so no reply can prevent it: the `chown` would have to wait for a refresh.
+The kernel opens a FIFO or device without a request, so that takes a lease on every inode that it has looked up, or for directories a stored open for each `opendir`. Neither was built. From reading, a check of a directory that a call reaches without a lookup, such as its working directory, can also be displaced once by an older concurrent reply. That was not reproduced.
 
 **Tests:** `tests/integration/mount/test_mount_permission_changes.py`, with the open case expected to fail, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
 
