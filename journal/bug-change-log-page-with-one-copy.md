@@ -10,7 +10,9 @@ Found by seed 2458 of the cluster simulation, near commit e5e95c1. On later comm
 - **Fix.** The shard keeps the bytes of up to 16 incomplete pages, and retries their missing copies for 10 s, with a delay that starts at 100 ms.
 - **Test.** `RepeatedRestore.PageSurvivesTheLossOfItsOnlyCopyWhileOtherServersRestart`, which fails without the fix.
 - **Cost.** Those pages stay in memory longer, and targets that refuse them get more puts.
-- **What stays.** A page [counts as stored with one copy](../docs/backup.md#the-change-log) if no other failure domain takes it. The retries end with the leader's term,
-  or once the other targets are marked down. If that one disk is then lost before a repair, `backup diff` fails and names the missing batches, and a restore lacks their layouts.
-  The simulation's checker is unchanged. It expects a complete log after damage in up to two failure domains, so it would report such a run.
-- **Not tried.** Requiring two copies. A shard with a sealed log would then refuse all changes while only one failure domain is writable.
+- **Second fix.** Those retries ended with the leader's term, or once the other targets were marked down. A page with one copy now also stays in the shard's keys, from the
+  log entry that erases its batches. Each repair stores it from there, and erases it once two targets have it.
+  Test: `RepeatedRestore.PageSurvivesTheLossOfItsOnlyCopyAfterAnOutageAndAFailover`, which fails without it.
+- **Cost.** Up to 64 MiB of metadata for each shard while only one failure domain takes pages. Later pages have one copy, so that the metadata disks do not fill.
+  A repaired page can have more than three copies.
+- **Rejected.** Requiring two copies on targets. A shard with a sealed log would then refuse all changes while only one failure domain is writable.

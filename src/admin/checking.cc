@@ -133,9 +133,10 @@ Task<> relink_inodes(NamespaceClient& client, CheckNamespaceReply& names) {
   // These come last, because the shard removes an entry only if the directory's own link has one.
   for (const LostLink& lost : duplicates) {
     const Result<EmptyReply> removal = co_await client.relink_inode(lost, {});
+    if (removal.has_error_code(ErrorCode::kNotFound) && outcomes.contains(lost.violation)) continue;
     outcomes[lost.violation] =
         removal
-            ? "; it is now removed, and the directory keeps its other name"
+            ? "; the directory now has one name"
             : outcomes[lost.violation] + "; do not remove it, but run fsck again: " + removal.error().message;
   }
   for (std::string& violation : names.violations) violation += outcomes[violation];

@@ -141,6 +141,10 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
   SessionTable::fence_lock_holders(transaction);
   MapTracker::schedule_full_verification(transaction);
+  if (!incarnation.marker) {
+    transaction.put(make_key(KeyPrefix::kUnannouncedOverride), {});
+    transaction.put(make_key(KeyPrefix::kPendingEntryScan), {});
+  }
 
   const std::string change_log_key = make_key(KeyPrefix::kChangeLogState);
   std::optional<ChangeLogState> log = load_record<ChangeLogState>(transaction, change_log_key);

@@ -8,8 +8,11 @@ namespace ridge {
 // to src/audit.
 enum class KeyPrefix : uint8_t {
   kActiveSession = 'a',
+  kUnannouncedOverride = 'b',
   kCommitDecision = 'c',
+  kPendingEntryScan = 'd',
   kEntry = 'e',
+  kRetainedPage = 'f',
   kOpen = 'g',
   kShardHeader = 'h',
   kInode = 'i',

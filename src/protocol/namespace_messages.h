@@ -332,8 +332,8 @@ struct LostLink {
   std::string violation;  // Its line in CheckNamespaceReply::violations.
 };
 
-// To the inode's shard. Replaces the lost link with `new_link`, or removes a second entry if that is empty.
-// Errors: kNotFound if the link is not lost; kAlreadyExists.
+// To the inode's shard. Replaces the lost link with `new_link`. If that is empty, it leaves one name to a
+// directory that does not record the entry. Errors: kNotFound if the link is not lost; kAlreadyExists.
 struct RelinkInodeRequest {
   static constexpr MethodId kMethod = 431;
   static constexpr Role kMinimumRole = Role::kAdmin;

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 
 
 def restore_backup(cluster, backup_path):
@@ -17,8 +18,7 @@ def restore_backup(cluster, backup_path):
                 "--name", "meta-0", "--data", cluster.directory / "meta-0")
 
 
-@pytest.mark.xfail(reason="Known issue: a restore cannot detect a rollback of the log's end",
-                   strict=False)
+@mark_known_issue("a restore cannot detect a rollback of the log's end", is_deterministic=False)
 def test_diff_fails_if_the_end_of_the_change_log_was_rolled_back(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/deleted", b"")
@@ -32,7 +32,7 @@ def test_diff_fails_if_the_end_of_the_change_log_was_rolled_back(start_cluster, 
     restore_backup(cluster, tmp_path / "backup")
     cluster.run_local("start", "meta-0", "storage-0")
     result = cluster.run("backup", "diff", tmp_path / "backup", exit_code=None)
-    assert result.returncode != 0 or b"/deleted" in result.stdout
+    check_outcome(result.returncode != 0 or b"/deleted" in result.stdout, True)
 
 
 def test_diff_names_files_that_were_being_renamed_by_their_restored_paths(start_cluster, tmp_path):

@@ -284,6 +284,7 @@ Task<Status> ChangeLogger::write_page() {
   may_seal_ = write_status_ && !is_marker;
   RIDGE_CO_TRY(write_status_);
   if (is_marker) RIDGE_RECORD_BRANCH("change log unsealed on full targets");
+  retained_pages_.retain_page(stored_page, data);
   last_page_ = stored_page;
   report_needed_.notify_all();
   copy_tasks_.spawn(add_page_copies(std::move(stored_page), data));
@@ -304,6 +305,7 @@ Task<> ChangeLogger::add_page_copies(StoredPage page, ByteChain data) {
   for (Backoff backoff(kMinRetryDelay, kMaxCopyRetryDelay); copy_tasks_.size() <= kMaxIncompletePageCount;
        co_await backoff.wait()) {
     std::ignore = co_await store_page_copies(state_.connection, page, data);
+    retained_pages_.release_page(page);
     if (is_complete() || get_time() >= deadline) break;
   }
   if (is_complete()) co_return;
@@ -372,8 +374,11 @@ Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuate
   // The page that is being written may still go to those targets.
   (void)co_await page_mutex_.acquire();
   const uint64_t reconcile_sum = sum_reconcile_sequences(state_.shard.get_map());
-  PageLister lister(state_.connection, get_page_blob_id(state_.shard.get_id(), log_.first_page_number));
-  const Status status = co_await complete_pages(state_.connection, lister);
+  const BlobId first_blob_id = get_page_blob_id(state_.shard.get_id(), log_.first_page_number);
+  const Status retained_status = co_await retained_pages_.store_pages(first_blob_id);
+  PageLister lister(state_.connection, first_blob_id);
+  Status status = co_await complete_pages(state_.connection, lister);
+  if (status) status = retained_status;
   // On full targets the attempts continue, but no wait depends on them.
   if ((status || status.has_error_code(ErrorCode::kNoSpace)) && log_.checked_reconcile_sum != reconcile_sum) {
     const BackgroundTransaction transaction(state_.leadership);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/change_log/page_store.h"
+#include "meta/change_log/retained_pages.h"
 #include "meta/files/file_state.h"
 #include "rpc/server.h"
 #include "runtime/task_group.h"
@@ -69,6 +70,7 @@ class ChangeLogger final : private AcknowledgementGate {
   StoredPage last_page_;  // Its `target_ids` have the page or its id.
   Condition report_needed_;
 
+  RetainedPages retained_pages_{state_.leadership, state_.connection};
   bool is_page_check_due_ = true;  // The previous leader may have left pages with one copy.
   Condition repair_needed_;
   TaskGroup copy_tasks_;

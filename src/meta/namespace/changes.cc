@@ -69,6 +69,10 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
   if (change.added_link && !inode->directory)
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
   if (!change.removed_link) return check_new_hard_link(*inode);
+  if (inode->directory && std::ranges::count(inode->links, *change.removed_link) == 0) {
+    return make_error(ErrorCode::kCorrupt, "directory inode {} does not record its name {}; run 'ridge fsck'",
+                      inode->id, quote_name(change.removed_link->name));
+  }
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
   const bool changes_parent = inode->directory && change.added_link &&
                               change.added_link->directory_id != change.removed_link->directory_id;

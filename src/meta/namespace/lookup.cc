@@ -82,6 +82,8 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
 
 Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& identity, LookupRequest& request,
                                        ReplyBarrier& barrier) {
+  if (services.entry_repairer.is_scan_pending())
+    RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
   const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
   const auto look_up = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, request.directory_id, request.name));

@@ -3,6 +3,7 @@
 #include "meta/files/file_store.h"
 #include "meta/inode_creator.h"
 #include "meta/namespace/coordinator.h"
+#include "meta/namespace/entry_repairer.h"
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/namespace/inode_lifetime.h"
@@ -43,6 +44,7 @@ struct Namespace final : InodeCreator {
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;
+  EntryRepairer entry_repairer{shard};
 };
 
 }  // namespace ridge

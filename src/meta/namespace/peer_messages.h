@@ -172,4 +172,11 @@ struct TouchDirectoryRequest {
   WallTime modification_time;
 };
 
+// Tells a shard that the sender was overridden: see EntryRepairer. Safe to retry.
+struct StartEntryRepairRequest {
+  static constexpr MethodId kMethod = 458;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+};
+
 }  // namespace ridge

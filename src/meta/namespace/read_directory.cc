@@ -71,9 +71,12 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request) {
   std::shared_ptr<void> wait_registration;
-  co_return co_await services.shard.run_read<DirectoryPage>(
+  Result<DirectoryPage> page = co_await services.shard.run_read<DirectoryPage>(
       identity, request.header, request.directory_id,
       [&](RequestContext& context) { return read_page(services, context, request, wait_registration); });
+  if (page && services.entry_repairer.is_scan_pending())
+    RIDGE_CO_TRY(co_await services.entry_repairer.repair_page(request.directory_id, *page));
+  co_return page;
 }
 
 }  // namespace ridge

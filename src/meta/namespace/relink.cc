@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_set.h>
+
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
@@ -45,21 +47,58 @@ Result<Link> get_only_directory_link(Namespace& services, const LostLink& lost) 
   return inode.links.front();
 }
 
-// Removes only the entry `lost.link`, and only while the directory has another path from the root.
+// Returns true if `directory_id` and its ancestors have the entries that they record, and none is `moved_id`.
+Task<Result<bool>> has_path_from_root(Namespace& services, Plan& plan, InodeId directory_id,
+                                      InodeId moved_id) {
+  for (absl::flat_hash_set<InodeId> visited_ids{moved_id}; directory_id != kRootInode;) {
+    if (!visited_ids.insert(directory_id).second) co_return false;
+    const Result<GetLinksReply> directory = co_await services.shard.get_connection().call_shard(
+        get_shard_id(directory_id), GetLinksRequest{.inode_id = directory_id});
+    if (directory.has_error_code(ErrorCode::kStaleHandle)) co_return false;
+    RIDGE_CO_TRY(directory);
+    if (directory->links.empty()) co_return false;
+    const Result<InspectEntryReply> parent = co_await inspect_entry(services, plan, directory->links.front());
+    if (parent.has_error_code(ErrorCode::kNotFound)) co_return false;
+    RIDGE_CO_TRY(parent);
+    if (parent->entry.inode_id != directory_id) co_return false;
+    directory_id = directory->links.front().directory_id;
+  }
+  co_return true;
+}
+
+// Leaves one name to a directory that does not record its entry `lost.link`. That is the recorded name if it
+// has a path from the root, and otherwise `lost.link`.
 Task<Status> plan_duplicate_removal(Namespace& services, Plan& plan, const LostLink& lost) {
+  const InodeId inode_id = lost.inode_id;
   RIDGE_CO_TRY(co_await services.coordinator.lock_directory_moves(plan));
-  RIDGE_CO_TRY(co_await inspect_inode(services, plan, lost.inode_id));
-  RIDGE_CO_ASSIGN(const Link kept_link, get_only_directory_link(services, lost));
-  RIDGE_CO_ASSIGN(const InspectEntryReply kept, co_await inspect_entry(services, plan, kept_link));
+  RIDGE_CO_TRY(co_await inspect_inode(services, plan, inode_id));
+  RIDGE_CO_ASSIGN(const Link recorded_link, get_only_directory_link(services, lost));
   RIDGE_CO_ASSIGN(const InspectEntryReply duplicate, co_await inspect_entry(services, plan, lost.link));
-  if (kept.entry.inode_id != lost.inode_id || duplicate.entry.inode_id != lost.inode_id)
-    co_return make_not_lost_error(lost);
-  RIDGE_CO_TRY(co_await check_no_cycle(services, plan, lost.inode_id, kept_link.directory_id));
-  // This only keeps the entry as it is until the decision.
-  plan_entry_change(services, plan, kept_link, kept, kept.entry);
-  plan_entry_change(services, plan, lost.link, duplicate, {});
-  plan.changes[services.shard.get_id()].link_changes.push_back({lost.inode_id, kept_link, kept_link});
-  co_return {};
+  if (duplicate.entry.inode_id != inode_id) co_return make_not_lost_error(lost);
+  const Result<InspectEntryReply> recorded = co_await inspect_entry(services, plan, recorded_link);
+  // A directory that is missing never returns.
+  if (!recorded.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(recorded);
+  const bool has_recorded_entry = recorded && recorded->entry.inode_id == inode_id;
+  for (const bool keeps_recorded_link : {true, false}) {
+    if (keeps_recorded_link && !has_recorded_entry) continue;
+    const Link& kept_link = keeps_recorded_link ? recorded_link : lost.link;
+    RIDGE_CO_ASSIGN(const bool has_path,
+                    co_await has_path_from_root(services, plan, kept_link.directory_id, inode_id));
+    if (!has_path) continue;
+    // A change to the same entry only keeps it as it is until the decision.
+    plan_entry_change(services, plan, lost.link, duplicate,
+                      keeps_recorded_link ? EntryRecord{} : duplicate.entry);
+    if (recorded) {
+      plan_entry_change(services, plan, recorded_link, *recorded,
+                        has_recorded_entry && !keeps_recorded_link ? EntryRecord{} : recorded->entry);
+    }
+    if (kept_link.directory_id != recorded_link.directory_id)
+      plan.changes[kQuotaShard].changes_quota_trees = true;
+    plan.changes[services.shard.get_id()].link_changes.push_back({inode_id, recorded_link, kept_link});
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kRefused, "no name of directory inode {} has a path from the root",
+                       inode_id);
 }
 
 }  // namespace

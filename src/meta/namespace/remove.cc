@@ -21,6 +21,8 @@ Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& r
 
 Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
                                        ReplyBarrier& barrier) {
+  if (services.entry_repairer.is_scan_pending())
+    RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
   co_return co_await run_planned<EmptyReply>(
       services.coordinator, identity, request.header, request.directory_id,
       [&](Plan& plan) { return plan_remove(services, plan, request); },

@@ -69,6 +69,8 @@ Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, I
 }
 
 Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request) {
+  if (services.entry_repairer.is_scan_pending())
+    RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
   bool changes_quota_trees = false;
   RIDGE_CO_TRY(co_await run_planned<EmptyReply>(
       services.coordinator, identity, request.header, request.directory_id,

@@ -112,13 +112,80 @@ struct TwoShardIncarnations : Incarnations {
 
   // Returns its name in the root directory, and its id.
   Task<Result<std::pair<std::string, InodeId>>> create_directory_on_shard(ShardId shard_id) {
-    for (std::string name = fmt::format("{}", shard_id);; name += 'a') {
+    while (true) {
+      const std::string name = std::to_string(++directory_count);
       RIDGE_CO_ASSIGN(const auto reply,
                       co_await client->get_namespace().make_directory({}, kRootInode, name, 0755));
       if (get_shard_id(reply.attributes.inode_id) == shard_id)
         co_return std::pair(name, reply.attributes.inode_id);
     }
   }
+
+  // Creates a directory with the file "inner" on `shard_id`, gives it the name `link`, and stops the
+  // survivor.
+  Task<> create_tree(ShardId shard_id, Link link) {
+    CO_ASSERT_ASSIGN(const auto tree, co_await create_directory_on_shard(shard_id));
+    CO_ASSERT_OK(co_await put_file(fmt::format("/{}/inner", tree.first), "inner"));
+    CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, tree.first}, link));
+    CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+    co_await stop_survivor();
+  }
+
+  // Starts the cluster with "/parent", which is on shard 2 and is the root of a quota tree.
+  Task<> create_parent() {
+    co_await start_cluster();
+    CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
+    parent_id = parent.second;
+    CO_ASSERT_OK(
+        co_await client->get_namespace().rename({}, {kRootInode, parent.first}, {kRootInode, "parent"}));
+    CO_ASSERT_OK(co_await client->get_shard_caller().call_mutation(kQuotaShard,
+                                                                   SetQuotaRequest{.tree_id = parent_id}));
+  }
+
+  Task<> override_shard(ShardId shard_id) {
+    co_await sleep_for(2s);
+    overridden_shard_ids = {shard_id};
+    co_await override_survivor(true);
+    co_await wait_for_restore();
+  }
+
+  // The override of shard 2 discards its half of a rename from "/parent/tree" to "/tree".
+  Task<> expect_one_name(ShardId tree_shard_id, std::string present_path, std::string absent_path) {
+    co_await create_parent();
+    co_await create_tree(tree_shard_id, {parent_id, "tree"});
+    CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+    co_await override_shard(ShardId{2});
+    EXPECT_EQ(co_await read_file(absent_path), describe_error(ErrorCode::kNotFound));
+    EXPECT_EQ(co_await read_file(present_path), "inner");
+    co_await expect_consistency();
+  }
+
+  // These two wait for the leader that the override creates, and so precede its scan of the entries.
+  Task<> expect_failed_lookup() {
+    co_await sleep_for(3s);
+    EXPECT_ERROR(co_await client->get_namespace().lookup({}, parent_id, "tree"), ErrorCode::kNotFound);
+  }
+  Task<> expect_empty_listing() {
+    co_await sleep_for(3s);
+    CO_ASSERT_ASSIGN(const DirectoryPage page,
+                     co_await client->get_namespace().read_directory({}, parent_id, 0, false));
+    EXPECT_EQ(page.entries.size(), 0);
+  }
+
+  Task<> run_during_override(Task<> check) {
+    co_await create_parent();
+    co_await create_tree(ShardId{1}, {parent_id, "tree"});
+    CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+    co_await sleep_for(2s);
+    overridden_shard_ids = {ShardId{2}};
+    TaskGroup tasks;
+    tasks.spawn(std::move(check));
+    co_await override_survivor(true);
+    co_await tasks.join();
+  }
+
+  InodeId parent_id{};
+  size_t directory_count = 0;
 };
 
 SIMULATION_TEST_F(Incarnations, OverrideReusesNoInodeIdBlobIdOrEpoch) {
@@ -302,57 +369,57 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckRelinksWhatWasMovedIntoADiscardedDir
   EXPECT_EQ(report.violations, std::vector<std::string>());
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesTheSecondEntryOfADirectory) {
-  co_await start_cluster();
-  CO_ASSERT_ASSIGN(const auto tree, co_await create_directory_on_shard(ShardId{2}));
-  CO_ASSERT_OK(co_await put_file(fmt::format("/{}/inner", tree.first), "inner"));
-  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
-  co_await stop_survivor();
-  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, tree.first}, {kRootInode, "moved"}));
-  co_await sleep_for(2s);
-  overridden_shard_ids = {ShardId{2}};
-  co_await override_survivor(true);
-  co_await wait_for_restore();
-  NamespaceClient& names = client->get_namespace();
-
-  CO_ASSERT_ASSIGN(CheckReport report, co_await check_cluster(names, client->get_connection(), false));
-  EXPECT_EQ(report.violations.size(), 2);
-  EXPECT_TRUE((co_await names.lookup({}, kRootInode, "moved")).has_error_code(ErrorCode::kNotFound));
-  CO_ASSERT_EQ(co_await read_file(fmt::format("/lost+found/{}/inner", tree.second)), "inner");
-  CO_ASSERT_ASSIGN(report, co_await check_cluster(names, client->get_connection(), false));
-  EXPECT_EQ(report.violations, std::vector<std::string>());
+SIMULATION_TEST_F(TwoShardIncarnations, OverrideLeavesOnlyTheNewNameThatTheInodeRecords) {
+  co_await expect_one_name(ShardId{1}, "/tree/inner", "/parent/tree/inner");
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesASecondEntryWithoutAPrivateLostAndFound) {
+SIMULATION_TEST_F(TwoShardIncarnations, OverrideLeavesOnlyTheOldNameThatTheInodeRecords) {
+  co_await expect_one_name(ShardId{2}, "/parent/tree/inner", "/tree/inner");
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FirstLookupAfterAnOverrideFindsNoSecondEntry) {
+  co_await run_during_override(expect_failed_lookup());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FirstListingAfterAnOverrideHasNoSecondEntry) {
+  co_await run_during_override(expect_empty_listing());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, DirectoryKeepsItsOnlyEntry) {
   co_await start_cluster();
+  co_await create_tree(ShardId{2}, {kRootInode, "tree"});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, "tree"}, {kRootInode, "moved"}));
+  co_await override_shard(ShardId{2});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {kRootInode, "moved"}, {kRootInode, "final"}));
+  co_await expect_consistency();
+  EXPECT_EQ(co_await read_file("/final/inner"), "inner");
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, DirectoryKeepsTheEntryThatHasAPath) {
+  co_await create_parent();
+  co_await create_tree(ShardId{2}, {parent_id, "tree"});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+  CO_ASSERT_OK(co_await client->get_namespace().remove_directory({}, kRootInode, "parent"));
+  co_await override_shard(ShardId{2});
+  CO_ASSERT_ASSIGN(const CheckReport report,
+                   co_await check_cluster(client->get_namespace(), client->get_connection(), false));
+  EXPECT_THAT(report.violations,
+              testing::ElementsAre(testing::EndsWith(fmt::format("it is now /lost+found/{}", parent_id))));
+  EXPECT_EQ(co_await read_file("/tree/inner"), "inner");
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FsckNamesALostAndFoundThatIsNotPrivate) {
+  co_await create_parent();
   CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, kRootInode, "lost+found", 0755));
-  CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
-  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, parent.second, "tree", 0755));
   co_await stop_survivor();
-  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent.second, "tree"}, {kRootInode, "tree"}));
-  co_await sleep_for(2s);
-  overridden_shard_ids = {ShardId{2}};
-  co_await override_survivor(true);
-  co_await wait_for_restore();
-  NamespaceClient& names = client->get_namespace();
-  CO_ASSERT_OK(co_await check_cluster(names, client->get_connection(), false));
-  const bool has_old_entry = (co_await names.lookup({}, parent.second, "tree")).has_value();
-  EXPECT_NE((co_await names.lookup({}, kRootInode, "tree")).has_value(), has_old_entry);
-}
-
-SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_DirectoryHasOneEntryBeforeFsck) {
-  co_await start_cluster();
-  CO_ASSERT_ASSIGN(const auto parent, co_await create_directory_on_shard(ShardId{2}));
-  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, parent.second, "tree", 0755));
-  co_await stop_survivor();
-  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent.second, "tree"}, {kRootInode, "tree"}));
-  co_await sleep_for(2s);
-  overridden_shard_ids = {ShardId{2}};
-  co_await override_survivor(true);
-  co_await wait_for_restore();
-  NamespaceClient& names = client->get_namespace();
-  CO_ASSERT_OK(co_await names.lookup({}, kRootInode, "tree"));
-  EXPECT_FALSE(co_await names.lookup({}, parent.second, "tree")) << "the directory has two entries";
+  CO_ASSERT_OK(co_await client->get_namespace().remove_directory({}, kRootInode, "parent"));
+  co_await override_shard(ShardId{2});
+  CO_ASSERT_ASSIGN(const CheckReport report,
+                   co_await check_cluster(client->get_namespace(), client->get_connection(), false));
+  EXPECT_THAT(
+      report.violations,
+      testing::ElementsAre(testing::EndsWith("/lost+found is not a directory of root with mode 0700")));
 }
 
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {

@@ -171,6 +171,29 @@ SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyWhileOtherSer
   EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
 }
 
+SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyAfterAnOutageAndAFailover) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/deleted", ""));
+  co_await back_up("/backups/1");
+  co_await sleep_for(5s);
+  SimulatedHost& host = cluster.get_host("storage-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  for (const char* name : {"storage-1", "storage-2", "storage-3"}) cluster.get_host(name).kill();
+  co_await sleep_for(20s);
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
+  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+  co_await sleep_for(30s);
+  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
+  host.kill();
+  host.get_disk().restore_snapshot(old_disk);
+  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  co_await sleep_for(30s);
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+}
+
 SIMULATION_TEST_F(RepeatedRestore, DiffFailsWhileEveryCopyOfTheLastPageIsRolledBack) {
   co_await start_cluster();
   CO_ASSERT_OK(co_await put_file("/deleted", ""));

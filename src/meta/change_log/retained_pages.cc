@@ -1,0 +1,67 @@
+#include "meta/change_log/retained_pages.h"
+
+#include "base/checksum.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+// A long outage of the other failure domains must not fill the metadata disks.
+constexpr uint64_t kMaxRetainedBytes = 64 * kMiB;
+
+std::string make_page_key(BlobId blob_id) { return make_key(KeyPrefix::kRetainedPage, blob_id); }
+
+}  // namespace
+
+RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connection)
+    : leadership_(leadership), connection_(connection) {
+  scan_prefix(*BackgroundTransaction(leadership_), make_key(KeyPrefix::kRetainedPage),
+              [&](std::string_view key, std::string_view value) {
+                sizes_by_blob_id_[take_key_component<BlobId>(key)] = value.size();
+                total_bytes_ += value.size();
+              });
+}
+
+void RetainedPages::retain_page(const StoredPage& page, const ByteChain& data) {
+  if (page.target_ids.size() > 1 || total_bytes_ + data.size() > kMaxRetainedBytes) return;
+  const ClusterMap& map = *connection_.get_map();
+  const DomainId domain_id = map.find_target(page.target_ids.front())->domain_id;
+  const auto is_in_other_domain = [&](const TargetInfo& target) {
+    return target.domain_id != domain_id && !target.is_declared_lost;
+  };
+  if (std::ranges::none_of(map.targets, is_in_other_domain)) return;
+  BackgroundTransaction(leadership_)->put(make_page_key(page.blob.blob_id), data.to_string());
+  sizes_by_blob_id_[page.blob.blob_id] = data.size();
+  total_bytes_ += data.size();
+}
+
+void RetainedPages::release_page(const StoredPage& page) {
+  if (page.target_ids.size() > 1) erase_page(page.blob.blob_id);
+}
+
+void RetainedPages::erase_page(BlobId blob_id) {
+  const auto node = sizes_by_blob_id_.extract(blob_id);
+  if (!node) return;
+  total_bytes_ -= node.mapped();
+  BackgroundTransaction(leadership_)->erase(make_page_key(blob_id));
+}
+
+Task<Status> RetainedPages::store_pages(BlobId first_blob_id) {
+  for (BlobId blob_id{};; co_await leadership_.yield_to_requests()) {
+    const auto next_page = sizes_by_blob_id_.upper_bound(blob_id);
+    if (next_page == sizes_by_blob_id_.end()) co_return {};
+    blob_id = next_page->first;
+    if (blob_id < first_blob_id) {
+      erase_page(blob_id);
+      continue;
+    }
+    const ByteChain data =
+        Bytes::take_string(BackgroundTransaction(leadership_)->get(make_page_key(blob_id)).value());
+    StoredPage page{.blob = {blob_id, static_cast<uint32_t>(data.size()), compute_checksum(data)}};
+    const Status status = co_await store_page_copies(connection_, page, data);
+    release_page(page);
+    if (sizes_by_blob_id_.contains(blob_id)) RIDGE_CO_TRY(status);
+  }
+}
+
+}  // namespace ridge
