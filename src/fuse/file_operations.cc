@@ -220,9 +220,10 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   record_handle_use(request.get_context(), *handle, info.fh);
   const auto tracking = request.get_context().page_cache.track_locked_request(transfer.inode_id);
   // A failed write does not raise the kernel's size.
+  uint64_t min_kernel_size = 0;
   absl::Cleanup restore_sizes = [&] {
     request.get_context().page_cache.record_possible_sizes(transfer.inode_id,
-                                                           {0, offset + transfer.size + 1});
+                                                           {min_kernel_size, offset + transfer.size + 1});
   };
   // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
   std::optional<bool> is_append;
@@ -232,15 +233,23 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
   co_await inspection.join();
-  RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
+  Status status = co_await prepare_change(request, handle->file);
   const size_t size = data.size();
-  if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
-    std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
-  request.count_written_bytes(size);
-  record_writer(request.get_context(), info.lock_owner, info.fh, handle);
-  const Status status = co_await report_save(
-      request, *handle, write_bytes(request, *handle, info.flags, *is_append, offset, std::move(data)));
-  RIDGE_CO_TRY(status);
+  if (status) {
+    if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
+      std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
+    request.count_written_bytes(size);
+    record_writer(request.get_context(), info.lock_owner, info.fh, handle);
+    status = co_await report_save(
+        request, *handle, write_bytes(request, *handle, info.flags, *is_append, offset, std::move(data)));
+  }
+  if (!status) {
+    const Result<uint64_t> kernel_size =
+        co_await request.get_context().refresher.read_kernel_size(transfer.inode_id);
+    // An extending write holds the inode's lock until its reply, so no append has chosen an earlier size.
+    if (kernel_size && !request.is_abandoned()) min_kernel_size = std::min(*kernel_size, offset + size);
+    co_return status;
+  }
   handle->has_failed_write = had_failed_write;
   if (request.reply(fuse_reply_write, size)) std::move(restore_sizes).Cancel();
   co_return {};
@@ -283,7 +292,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   if (!data.empty() && has_partial_page(range, destination_handle->file.get_cached_attributes().size)) {
     // After a copy the kernel discards whole pages, with the stores to their other bytes. After this error it
     // reads the source's pages and sends writes instead.
-    co_await page_cache.drop_pages(source_handle->leased_inode_id);
+    co_await page_cache.drop_outdated_pages(source_handle->leased_inode_id);
     co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
   }
   if (!data.empty()) {

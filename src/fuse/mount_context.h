@@ -96,6 +96,12 @@ struct RecentLookups {
   Lookup last;
 };
 
+struct PrivateMountState {
+  bool is_closed = false;   // False also if it cannot be opened.
+  uint32_t open_count = 0;  // Of the running opens that PageCache does not count yet.
+  Condition changed;
+};
+
 struct MountContext;
 // A FenceFinder::HandleLister.
 FenceFinder::OwnHandles list_own_handles(const MountContext& context, pid_t process_id);
@@ -110,6 +116,7 @@ struct MountContext {
   LockRecords lock_records;
 
   PageCache page_cache{client, session, refresher, notification_threads, page_watchdog};
+  PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
   DirectoryPlacer directory_placer;
   // The node that the reply to each thread's last request asked the kernel to move.

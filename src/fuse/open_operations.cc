@@ -34,6 +34,12 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
 
 Task<Result<ContentLease>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
                                           uint64_t recall_count_before_open) {
+  // A recall needs the private mount, which hold_private_mount() opens again after a lazy unmount.
+  PrivateMountState& private_mount = request.get_context().private_mount;
+  ++private_mount.open_count;
+  const absl::Cleanup decrement_count = [&] { --private_mount.open_count; };
+  private_mount.changed.notify_all();
+  while (private_mount.is_closed) co_await private_mount.changed.wait();
   ContentLease lease{file.get_inode_id()};
   RIDGE_CO_ASSIGN(lease.has_changed, co_await request.get_context().page_cache.add_file(
                                          file, recall_count_before_open, request.get_thread_id(),

@@ -470,6 +470,12 @@ Task<> PageCache::drop_pages(InodeId inode_id) {
   }
 }
 
+// The renewal of an expired lease starts a drop.
+Task<> PageCache::drop_outdated_pages(InodeId inode_id) {
+  const Result<uint64_t> epoch = co_await leases_.wait_until_valid(inode_id);
+  if (!epoch || !may_keep_pages(inode_id)) co_await drop_pages(inode_id);
+}
+
 std::shared_ptr<Event> PageCache::start_drop(InodeId inode_id, std::shared_ptr<File> file) {
   auto dropped = std::make_shared<Event>();
   tasks_.spawn(run_drop(inode_id, std::move(file), dropped));

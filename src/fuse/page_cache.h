@@ -37,6 +37,7 @@ class PageCache final : private ExternalCache {
                               bool is_read_write);
   void remove_file(InodeId inode_id, bool is_writable);
   bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
+  bool has_open_files() const { return !files_.empty(); }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
@@ -71,6 +72,8 @@ class PageCache final : private ExternalCache {
   // For `sizes` that the kernel may take without one of the calls above.
   void record_possible_sizes(InodeId inode_id, ByteRange sizes);
   Task<> drop_pages(InodeId inode_id) override;
+  // Returns once no page lacks a save that has returned, even right after a pause of the mount.
+  Task<> drop_outdated_pages(InodeId inode_id);
   Task<> refresh_size(InodeId inode_id) override;
   Task<> save_writes(InodeId inode_id) override { return client_.flush_file(inode_id); }
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "api/mount_table.h"
+#include "fuse/session.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
@@ -42,6 +43,20 @@ Result<UniqueDescriptor> clone_mount(const std::string& mount_point) {
   return root;
 }
 
+// For a `device` that already has a connection, the kernel mounts that connection's superblock.
+Result<UniqueDescriptor> mount_connection(int device) {
+  const UniqueDescriptor configuration(::fsopen("fuse", FSOPEN_CLOEXEC));
+  if (!configuration.is_valid()) return make_system_error(errno, "fsopen");
+  const std::string device_text = std::to_string(device);
+  if (::fsconfig(configuration.get(), FSCONFIG_SET_STRING, "fd", device_text.c_str(), 0) != 0 ||
+      ::fsconfig(configuration.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0)
+    return make_system_error(errno, "fsconfig");
+  UniqueDescriptor root(::fsmount(configuration.get(), FSMOUNT_CLOEXEC,
+                                  MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOEXEC));
+  if (!root.is_valid()) return make_system_error(errno, "fsmount");
+  return root;
+}
+
 // Keeps `path` in the kernel's cache until the result is destroyed. The thread has its own descriptor table,
 // for the reason in isolated_thread.h.
 std::promise<void> pin_path(std::string path) {
@@ -67,6 +82,19 @@ Task<> wait_for_unmount(int root) {
   }
 }
 
+Task<> hold_while_used(MountContext& context, UniqueDescriptor root, std::string mount_point) {
+  // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
+  context.refresher.set_mount_point(fmt::format("/proc/self/fd/{}", root.get()));
+  const std::promise<void> directory_pin = pin_path(context.refresher.get_directory_path());
+  co_await wait_for_unmount(root.get());
+  while (context.private_mount.open_count > 0 || context.page_cache.has_open_files())
+    co_await sleep_for(kUnmountPollInterval);
+  context.refresher.set_mount_point(std::move(mount_point));
+  context.private_mount.is_closed = true;
+  // The end of the file system may wait for the loop.
+  context.notification_threads.run_detached([root = std::move(root)]() mutable { root = {}; });
+}
+
 }  // namespace
 
 Task<> hold_private_mount(MountContext& context, std::string mount_point) {
@@ -75,14 +103,16 @@ Task<> hold_private_mount(MountContext& context, std::string mount_point) {
     spdlog::info("the mount point {} must not be moved or covered: {}", mount_point, root.error().message);
     co_return;
   }
-  // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
-  context.refresher.set_mount_point(fmt::format("/proc/self/fd/{}", root->get()));
-  const std::promise<void> directory_pin = pin_path(context.refresher.get_directory_path());
-  co_await wait_for_unmount(root->get());
-  while (!context.files.get_entries().empty()) co_await sleep_for(kUnmountPollInterval);
-  context.refresher.set_mount_point(std::move(mount_point));
-  // The end of the file system may wait for the loop.
-  context.notification_threads.run_detached([root = std::move(*root)]() mutable { root = {}; });
+  PrivateMountState& state = context.private_mount;
+  while (root) {
+    co_await hold_while_used(context, std::move(*root), mount_point);
+    while (state.open_count == 0) co_await state.changed.wait();
+    root = co_await context.notification_threads.run(
+        std::bind_front(mount_connection, context.session.get_descriptor()));
+    state.is_closed = false;
+    state.changed.notify_all();
+  }
+  spdlog::info("cannot mount the detached file system of {} again: {}", mount_point, root.error().message);
 }
 
 }  // namespace ridge

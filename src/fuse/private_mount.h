@@ -11,7 +11,7 @@ namespace ridge {
 // directory stays open in it, so that the kernel cannot evict that directory.
 //
 // The bind mount keeps the file system alive. It is closed once the file system has no open file and no mount
-// point in this namespace.
+// point in this namespace. The next open of a file makes another, which needs CAP_SYS_ADMIN.
 Task<> hold_private_mount(MountContext& context, std::string mount_point);
 
 }  // namespace ridge

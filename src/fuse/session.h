@@ -31,6 +31,7 @@ class FuseSession {
   // request.
   Task<Status> serve(std::function<void()> report_ready);
 
+  int get_descriptor() const { return fuse_session_fd(session_); }
   // Returns the node of the request that is being dispatched.
   fuse_ino_t get_request_node_id() const { return request_node_id_; }
   // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.

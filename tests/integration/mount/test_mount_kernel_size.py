@@ -8,6 +8,7 @@ import itertools
 import os
 import random
 import re
+import signal
 import struct
 import subprocess
 import threading
@@ -20,8 +21,8 @@ from harness import COMMAND_TIMEOUT_S, make_command, wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (KERNEL_VERSION, expect_error, mount_in_foreground, open_descriptor, requires_root,
-                           run_program, start_python, wait_for_blocked_request)
+from mount_support import (KERNEL_VERSION, expect_error, is_mounted, mount_in_foreground, open_descriptor,
+                           requires_root, run_program, start_python, wait_for_blocked_request)
 from test_mount_kernel_copies import get_kernel_size
 
 IORING_OP_WRITE = 23
@@ -46,15 +47,34 @@ def write_with_io_uring(descriptor, data, offset, flags=0):
                                             get_address(buffer), len(buffer), flags))
 
 
+def wait_until_private_mount_is_closed(process):
+    wait_until(lambda: not any(path.is_dir() for path in Path(f"/proc/{process.pid}/fd").iterdir()),
+               "the mount has closed its private mount")
+
+
 @contextlib.contextmanager
-def mount_and_detach(cluster, mount_point):
-    """Yields the root of a mount that has no path through which it could lower the kernel's sizes."""
-    process = mount_in_foreground(cluster, mount_point)
+def detach_mount(process, mount_point):
+    """Yields a path of the mount's root."""
     with open_descriptor(mount_point, os.O_RDONLY) as root:
         run_program("fusermount3", "-uz", mount_point)
-        wait_until(lambda: not any(path.is_dir() for path in Path(f"/proc/{process.pid}/fd").iterdir()),
-                   "the mount has closed its private mount")
+        wait_until_private_mount_is_closed(process)
         yield Path(f"/proc/self/fd/{root}")
+
+
+def mount_without_fsopen(cluster, mount_point, *strace_options):
+    """Once it is detached, it has no path through which it could lower the kernel's sizes, like a user's."""
+    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=fsopen:error=EPERM",
+               *strace_options, *make_command("mount", "--foreground", mount_point)]
+    process = subprocess.Popen(command, env=cluster.environment)
+    wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
+    assert process.poll() is None
+    return process
+
+
+def parametrize_detached_mount(is_deterministic):
+    known_issue = mark_known_issue("a user's detached mount has no path to its files", is_deterministic)
+    return pytest.mark.parametrize(
+        "start_mount", [mount_in_foreground, pytest.param(mount_without_fsopen, marks=known_issue)])
 
 
 @contextlib.contextmanager
@@ -152,10 +172,25 @@ def test_asynchronous_rwf_noappend_overwrites_at_an_earlier_size(directories, ex
     assert (directories[1] / "file").read_bytes() == b"new"
 
 
-@mark_known_issue("the mount cannot rule out an append at that offset", is_deterministic=False)
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
-def test_asynchronous_rwf_noappend_overwrites_on_a_detached_mount(shared_cluster, directories, mount_point):
-    with (mount_and_detach(shared_cluster, mount_point) as root,
+@pytest.mark.parametrize("write_data", [write_with_pwritev2, write_with_libaio])
+def test_asynchronous_rwf_noappend_overwrites_after_a_failed_write(shared_cluster, directories, write_data):
+    shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
+    (directories[0] / "file").write_bytes(b"old")
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND) as writer:
+        with expect_error(errno.EDQUOT), open(directories[0] / "file", "ab") as failing_writer:
+            write_data(failing_writer.fileno(), bytes(500_000), 0, os.RWF_DSYNC)
+        write_with_libaio(writer, b"new", 0, RWF_NOAPPEND)
+        write_with_libaio(writer, b" record", 0)
+    assert (directories[1] / "file").read_bytes() == b"new record"
+
+
+@requires_root
+@parametrize_detached_mount(is_deterministic=False)
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_asynchronous_rwf_noappend_overwrites_on_a_detached_mount(shared_cluster, directories, mount_point,
+                                                                  start_mount):
+    with (detach_mount(start_mount(shared_cluster, mount_point), mount_point) as root,
           open(root / directories[0].name / "file", "ab") as writer):
         (directories[0] / "file").write_bytes(b"old")
         write_with_libaio(writer.fileno(), b"new", 0, RWF_NOAPPEND)
@@ -171,28 +206,40 @@ def test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes(dir
     assert (directories[1] / "file").read_bytes() == b"same" * 21
 
 
+@requires_root
 @pytest.mark.parametrize("write_data", [write_with_libaio, write_with_io_uring])
-def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, store_directory, mount_point,
-                                                     write_data):
-    shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "64K")
-    with mount_and_detach(shared_cluster, mount_point) as root:
-        writer = os.open(f"{root}{store_directory}/file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
-    try:
-        os.write(writer, b"x" * 16384)
-        os.fsync(writer)
-        shared_cluster.write_file(f"{store_directory}/file", b"saved" * 2000)
-        os.lseek(writer, 0, os.SEEK_SET)
-        assert get_kernel_size(writer) == 16384
-        with expect_error(errno.EDQUOT):
-            write_data(writer, bytes(1 << 20), 16384, os.RWF_DSYNC)
-        assert shared_cluster.read_file(f"{store_directory}/file") == b"saved" * 2000
-    finally:
-        with contextlib.suppress(OSError):
-            os.close(writer)
+@pytest.mark.parametrize("old_size", [4096, 16384])
+def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories, mount_point, write_data,
+                                                     old_size):
+    """While strace runs, it blocks the threads that send notifications, so the kernel keeps `old_size`."""
+    path, expected = f"/{directories[0].name}/file", b"saved" * 2000
+    shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
+    process = mount_without_fsopen(shared_cluster, mount_point,
+                                   "-e", "inject=close_range:delay_enter=600s:when=2")
+    tracer_pid = int(re.search(r"TracerPid:\s+([1-9]\d*)", Path(f"/proc/{process.pid}/status").read_text())[1])
+    with detach_mount(process, mount_point) as root:
+        writer = os.open(f"{root}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            os.pwritev(writer, [b"x" * old_size], 0, os.RWF_DSYNC)
+            save = pool.submit(shared_cluster.write_file, path, expected)
+            wait_until(lambda: (directories[0] / "file").read_bytes() == expected, "the save is committed")
+            assert get_kernel_size(writer) == old_size
+            with expect_error(errno.EDQUOT):
+                write_data(writer, bytes(500_000), old_size, os.RWF_DSYNC)
+            assert shared_cluster.read_file(path) == expected
+        finally:
+            os.kill(tracer_pid, signal.SIGKILL)
+            with contextlib.suppress(OSError):
+                os.close(writer)
+    save.result()
 
 
-def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point):
-    with (mount_and_detach(shared_cluster, mount_point) as root,
+@requires_root
+@pytest.mark.parametrize("start_mount", [mount_in_foreground, mount_without_fsopen])
+def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point,
+                                                             start_mount):
+    with (detach_mount(start_mount(shared_cluster, mount_point), mount_point) as root,
           open_descriptor(root / directories[0].name / "file", os.O_RDONLY | os.O_CREAT) as reader):
         with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_SYNC) as writer:
             for count in range(1, 4):
@@ -201,13 +248,20 @@ def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, dir
                 assert read_with_sendfile(reader) == b"saved" * count
 
 
-@mark_known_issue("no notification lowers the kernel's size of a file on a detached mount")
-def test_file_opened_on_a_detached_mount_follows_a_truncation(shared_cluster, directories, mount_point):
+@requires_root
+@parametrize_detached_mount(is_deterministic=True)
+def test_file_opened_on_a_detached_mount_follows_a_truncation(shared_cluster, directories, mount_point,
+                                                              start_mount):
     (directories[0] / "file").write_bytes(b"saved")
-    with (mount_and_detach(shared_cluster, mount_point) as root,
-          open_descriptor(root / directories[0].name / "file", os.O_RDONLY) as reader):
-        os.truncate(directories[0] / "file", 2)
-        check_outcome(get_kernel_size(reader), 2)
+    process = start_mount(shared_cluster, mount_point)
+    with detach_mount(process, mount_point) as root:
+        for size in (4, 2, 0):
+            wait_until_private_mount_is_closed(process)
+            with open_descriptor(root / directories[0].name / "file", os.O_RDONLY) as reader:
+                os.truncate(directories[0] / "file", size)
+                check_outcome(get_kernel_size(reader), size)
+                assert read_with_sendfile(reader) == b"saved"[:size]
+    assert process.wait(COMMAND_TIMEOUT_S) == 0
 
 
 STAT_LOOP = """

@@ -26,6 +26,32 @@ DESCRIPTION_HOLDERS = {
               "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]));"
               "socket.recv_fds(receiver, 1, 1)",
 }
+# The mount can drop the page at any time, and refuses the holder's fault. A system call then gets EFAULT
+# instead of SIGBUS, so the holder can ask for the page and try again.
+STORE_INTO_CACHED_PAGE = """
+source = os.memfd_create("source")
+os.write(source, b"late")
+while True:
+    try:
+        assert os.preadv(source, [mapping], 0) == 4
+        break
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+        input()
+"""
+
+
+def resume_holder(holder, second_mapping):
+    """Returns its output. With `second_mapping`, it stores into a cached page, without a request."""
+    while True:
+        assert second_mapping is None or second_mapping[:] == b"next"
+        print(file=holder.stdin, flush=True)
+        line = holder.stdout.readline()
+        if second_mapping is None or line != "EFAULT\n":
+            holder.stdin.close()
+            output = line + holder.stdout.read()
+            holder.wait()
+            return output
 
 
 def check_holders_are_fenced(cluster, mount_point, cases, has_second_mapping=False):
@@ -39,25 +65,20 @@ def check_holders_are_fenced(cluster, mount_point, cases, has_second_mapping=Fal
                 (directory / name / file_name).write_bytes(b"init")
             holders[name] = stack.enter_context(start_python(HOLDER_SCRIPT, mount_point / name, *arguments))
             assert holders[name].stdout.readline() == "ready\n"
-        mappings = []
+        mappings = {}
         for name in cases if has_second_mapping else ():
             descriptor = stack.enter_context(open_descriptor(mount_point / name / "data", os.O_RDWR))
-            mappings.append(stack.enter_context(mmap.mmap(descriptor, 4)))
+            mappings[name] = stack.enter_context(mmap.mmap(descriptor, 4))
         with pause_processes(mount_process.pid):
             for name, arguments in cases.items():
                 with open_descriptor(directory / name / "lock", os.O_RDWR) as descriptor:
                     take_lock(descriptor, arguments[0])
                     os.write(descriptor, b"next")
                     (directory / name / "data").write_bytes(b"next")
-        # The holders then store into cached pages, without a request.
-        assert all(mapping[:] == b"next" for mapping in mappings)
-        outputs = {name: holder.communicate("\n")[0] for name, holder in holders.items()}
+        outputs = {name: resume_holder(holder, mappings.get(name)) for name, holder in holders.items()}
         with contextlib.suppress(OSError):  # The second mapping shares the failed save.
             stack.close()
-    for name, output in outputs.items():
-        # The mount can drop a cached page at any time, and then refuses the holder's page fault.
-        if not (has_second_mapping and output.startswith("Fatal Python error: Bus error")):
-            assert output == ("" if name == "exit" else "EIO\n"), name
+    assert outputs == {name: "" if name == "exit" else "EIO\n" for name in cases}
     assert all((directory / name / "data").read_bytes() == b"next" for name in cases)
 
 
@@ -78,13 +99,14 @@ def test_every_holder_of_a_lost_lock_is_fenced(start_cluster, mount_point):
 
 @pytest.mark.slow
 def test_second_mapping_removes_no_fence(start_cluster, mount_point):
-    cases = {"own": ("flock", f"{LOCK}; {MAP}", STORE),
-             "thread-opens": ("flock", f"{LOCK}; continue_in_child(); {MAP_IN_THREAD}", STORE),
-             "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", STORE),
-             "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", STORE),
-             "exit": ("flock", f"{LOCK}; {MAP}", "mapping[:] = b'late'; os._exit(0)"),
+    store = f"{STORE_INTO_CACHED_PAGE}mapping.flush()"
+    cases = {"own": ("flock", f"{LOCK}; {MAP}", store),
+             "thread-opens": ("flock", f"{LOCK}; continue_in_child(); {MAP_IN_THREAD}", store),
+             "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", store),
+             "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", store),
+             "exit": ("flock", f"{LOCK}; {MAP}", f"{STORE_INTO_CACHED_PAGE}os._exit(0)"),
              "close": ("posix", f"{LOCK}; {MAP}",
-                       "mapping[:] = b'late'; os.closerange(descriptor, descriptor + 1); mapping.flush()")}
+                       f"{STORE_INTO_CACHED_PAGE}os.closerange(descriptor, descriptor + 1); mapping.flush()")}
     check_holders_are_fenced(start_cluster(storage_count=2), mount_point, cases, has_second_mapping=True)
 
 

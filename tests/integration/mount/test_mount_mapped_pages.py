@@ -137,7 +137,13 @@ def test_read_from_another_mount_into_a_mapping_is_saved(shared_cluster, directo
     check_outcome((directories[1] / "output").read_bytes(), b"new")
 
 
+def copy_to_unaligned_offset(descriptor):
+    with open(os.readlink(f"/proc/self/fd/{descriptor}") + ".copy", "wb") as copy:
+        assert os.copy_file_range(descriptor, copy.fileno(), 1, mmap.PAGESIZE, 1) == 1
+
+
 @pytest.mark.parametrize("use_file", [
+    pytest.param(copy_to_unaligned_offset, id="copy_file_range"),
     pytest.param(os.fstat, id="fstat"),
     pytest.param(lambda descriptor: Path(f"/proc/self/fd/{descriptor}").resolve().read_bytes(), id="open"),
     pytest.param(lambda descriptor: os.pwrite(descriptor, b"x", mmap.PAGESIZE), id="pwrite"),
