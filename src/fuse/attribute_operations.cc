@@ -135,7 +135,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if (attributes.type == FileType::kRegular) {
     co_await reply_with_forced_size(
         request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
-        attributes);
+        attributes, change.size.value_or(0));
   } else {
     reply_with_attributes(request, attributes);
   }
@@ -180,7 +180,8 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
         "inode {} has size {}, and is not truncated to its cached size {} after a failed write", inode_id,
         attributes.size, *change.size);
   }
-  co_await reply_with_forced_size(request, reply_scope, ForcedReplyKind::kTruncation, attributes);
+  co_await reply_with_forced_size(request, reply_scope, ForcedReplyKind::kTruncation, attributes,
+                                  *change.size);
   co_return {};
 }
 
@@ -269,11 +270,14 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
 }  // namespace
 
 Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
-                              Attributes attributes) {
+                              Attributes attributes, uint64_t requested_size) {
   MountContext& context = request.get_context();
   const InodeId inode_id = attributes.inode_id;
   if (kind != ForcedReplyKind::kTruncation) co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  uint64_t max_size = UINT64_MAX;
   while (true) {
+    if (kind != ForcedReplyKind::kLink)
+      max_size = co_await context.page_cache.find_max_setattr_size(inode_id, requested_size, attributes.size);
     if (kind == ForcedReplyKind::kTruncation) {
       co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
     } else {
@@ -289,6 +293,11 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
       attributes.size = std::max(attributes.size, max_known_size);
     }
   }
+  const bool needs_refresh = attributes.size > max_size;
+  if (needs_refresh) {
+    attributes.size = max_size;
+    context.page_cache.record_possible_sizes(inode_id, {max_size, max_size + 1});
+  }
   ForcedSizeTracker& tracker = context.page_cache.get_forced_sizes();
   tracker.add_marker(attributes);
   bool is_delivered = false;
@@ -301,6 +310,7 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
   }
   if (is_delivered)
     tracker.record_forced_reply(inode_id, attributes.size, request.get_thread_id(), attributes.access_time);
+  if (needs_refresh) context.background_tasks.spawn(context.page_cache.refresh_size(inode_id));
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

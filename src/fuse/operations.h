@@ -24,8 +24,9 @@ Task<Status> refuse_file_alias(const Request& request, InodeId inode_id);
 
 enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
 // Replies with `attributes` of a regular file, which were read during `scope`, or with newer ones.
+// `requested_size` is that of a truncation.
 Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
-                              Attributes attributes);
+                              Attributes attributes, uint64_t requested_size = 0);
 
 // Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);

@@ -333,6 +333,20 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
 }
 
+Task<uint64_t> PageCache::find_max_setattr_size(InodeId inode_id, uint64_t requested_size,
+                                                uint64_t saved_size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || !file->has_started_page_read || saved_size <= requested_size ||
+      refresher_.find_reported_size(inode_id) == saved_size)
+    co_return saved_size;
+  // All threads of `refresher_` may be waiting for the caller's reply.
+  const auto cached =
+      co_await with_timeout(kTruncationTimeout, refresher_.read_kernel_attributes(inode_id, threads_));
+  if (!cached || !*cached) co_return saved_size;
+  const uint64_t size = std::max((*cached)->size, requested_size);
+  co_return size % ::getpagesize() == 0 ? saved_size : size;
+}
+
 Task<> PageCache::write_back_pages(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file || !file->has_writable_handle || !file->has_started_page_read) co_return;

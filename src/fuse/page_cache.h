@@ -56,6 +56,10 @@ class PageCache final : private ExternalCache {
   Task<> prepare_forced_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  // If a setattr reply raises the size, the kernel zeroes the cached page from the old size on, while a
+  // splice can take it. Returns a size for that reply that zeroes no bytes of another client, or else
+  // `saved_size`.
+  Task<uint64_t> find_max_setattr_size(InodeId inode_id, uint64_t requested_size, uint64_t saved_size);
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);

@@ -177,11 +177,12 @@ def test_asynchronous_rwf_noappend_overwrites_at_an_earlier_size(directories, ex
 def test_asynchronous_rwf_noappend_overwrites_after_a_failed_write(shared_cluster, directories, write_data):
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
     (directories[0] / "file").write_bytes(b"old")
-    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND) as writer:
-        with expect_error(errno.EDQUOT), open(directories[0] / "file", "ab") as failing_writer:
-            write_data(failing_writer.fileno(), bytes(500_000), 0, os.RWF_DSYNC)
-        write_with_libaio(writer, b"new", 0, RWF_NOAPPEND)
-        write_with_libaio(writer, b" record", 0)
+    with open_descriptor(directories[0] / "file", os.O_RDONLY):
+        with expect_error(errno.EDQUOT), open(directories[0] / "file", "ab") as writer:
+            write_data(writer.fileno(), bytes(500_000), 0, os.RWF_DSYNC)
+        with open(directories[0] / "file", "ab") as writer:
+            write_with_libaio(writer.fileno(), b"new", 0, RWF_NOAPPEND)
+            write_with_libaio(writer.fileno(), b" record", 0)
     assert (directories[1] / "file").read_bytes() == b"new record"
 
 
