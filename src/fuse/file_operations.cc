@@ -422,6 +422,9 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
       {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
+  // Without the caller's lock of the inode, a later truncation could precede the new size.
+  if (request.ignore_interrupts())
+    co_await request.get_context().page_cache.prepare_fallocate_reply(handle->leased_inode_id, range.end);
   request.get_context().page_cache.record_minimum_size(handle->leased_inode_id, range.end);
   co_return {};
 }

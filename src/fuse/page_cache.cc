@@ -333,18 +333,30 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
 }
 
-Task<uint64_t> PageCache::find_max_setattr_size(InodeId inode_id, uint64_t requested_size,
-                                                uint64_t saved_size) {
+Task<std::optional<uint64_t>> PageCache::find_smaller_kernel_size(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file || !file->has_started_page_read || saved_size <= requested_size ||
-      refresher_.find_reported_size(inode_id) == saved_size)
-    co_return saved_size;
+  if (!file || !file->has_started_page_read || refresher_.find_reported_size(inode_id) == size)
+    co_return std::nullopt;
   // All threads of `refresher_` may be waiting for the caller's reply.
   const auto cached =
       co_await with_timeout(kTruncationTimeout, refresher_.read_kernel_attributes(inode_id, threads_));
-  if (!cached || !*cached) co_return saved_size;
-  const uint64_t size = std::max((*cached)->size, requested_size);
+  if (!cached || !*cached || (*cached)->size >= size) co_return std::nullopt;
+  co_return (*cached)->size;
+}
+
+Task<uint64_t> PageCache::find_max_setattr_size(InodeId inode_id, uint64_t requested_size,
+                                                uint64_t saved_size) {
+  if (saved_size <= requested_size) co_return saved_size;
+  const std::optional<uint64_t> kernel_size = co_await find_smaller_kernel_size(inode_id, saved_size);
+  const uint64_t size = std::max(kernel_size.value_or(saved_size), requested_size);
   co_return size % ::getpagesize() == 0 ? saved_size : size;
+}
+
+Task<> PageCache::prepare_fallocate_reply(InodeId inode_id, uint64_t size) {
+  const std::optional<uint64_t> kernel_size = co_await find_smaller_kernel_size(inode_id, size);
+  if (kernel_size.value_or(0) % ::getpagesize() == 0) co_return;
+  co_await prepare_size_reply(inode_id, size);
+  co_await threads_.run(session_.prepare_size_increase(inode_id, size));
 }
 
 Task<> PageCache::write_back_pages(InodeId inode_id) {

@@ -60,6 +60,9 @@ class PageCache final : private ExternalCache {
   // splice can take it. Returns a size for that reply that zeroes no bytes of another client, or else
   // `saved_size`.
   Task<uint64_t> find_max_setattr_size(InodeId inode_id, uint64_t requested_size, uint64_t saved_size);
+  // The kernel does the same if fallocate(2) extends its size to `size`, and keeps that page. This raises the
+  // size first.
+  Task<> prepare_fallocate_reply(InodeId inode_id, uint64_t size);
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);
@@ -164,6 +167,8 @@ class PageCache final : private ExternalCache {
     bool is_repeating_refresh = false;
   };
 
+  // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
+  Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
   Task<> update_kernel_size(InodeId inode_id);
   Task<Status> raise_kernel_size(InodeId inode_id);
   Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);

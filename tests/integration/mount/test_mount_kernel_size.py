@@ -217,7 +217,8 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
     process = mount_without_fsopen(shared_cluster, mount_point,
                                    "-e", "inject=close_range:delay_enter=600s:when=2")
-    tracer_pid = int(re.search(r"TracerPid:\s+([1-9]\d*)", Path(f"/proc/{process.pid}/status").read_text())[1])
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    tracer_pid = int(re.search(r"TracerPid:\s+([1-9]\d*)", status)[1])
     with detach_mount(process, mount_point) as root:
         writer = os.open(f"{root}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     with ThreadPoolExecutor(1) as pool:

@@ -28,7 +28,8 @@ SENDFILE = "zero_offsets.add(os.read(read_end, os.sendfile(write_end, descriptor
 @pytest.mark.parametrize("change", [
     pytest.param("os.utime(descriptor)", id="futimens"),
     pytest.param("os.ftruncate(descriptor, 5)", id="ftruncate"),
-    pytest.param("os.posix_fallocate(descriptor, 0, os.lseek(descriptor, 0, os.SEEK_HOLE))", id="fallocate",
+    pytest.param("os.posix_fallocate(descriptor, 0, os.lseek(descriptor, 0, os.SEEK_HOLE))", id="fallocate"),
+    pytest.param("os.ftruncate(descriptor, os.lseek(descriptor, 0, os.SEEK_HOLE))", id="extending_ftruncate",
                  marks=mark_known_issue("an extension zeroes a cached page", is_deterministic=False))])
 def test_local_change_hides_no_append_of_another_mount(directories, change):
     path, other_path = (directory / "file" for directory in directories)
@@ -68,5 +69,5 @@ def test_page_fault_on_a_detached_mount_caches_no_zeros(start_cluster, mount_poi
             # After a concurrent write, the kernel does not take its size from the short page read.
             os.write(writer, b"n")
         assert process.stdout.readline() == "n\n"
-        check_outcome(read_through_pipe(lambda pipe, size: os.sendfile(pipe, reader, offset + size, 4096))[:4],
-                      b"nnn")
+        contents = read_through_pipe(lambda pipe, size: os.sendfile(pipe, reader, offset + size, 4096))
+        check_outcome(contents[:4], b"nnn")
