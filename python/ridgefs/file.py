@@ -36,6 +36,9 @@ _MAX_READ_ATTEMPT_COUNT = 16
 # The library reads up to this many bytes with one layout, and so from one version.
 _MAX_ATOMIC_READ_BYTES = 64 * 1024 * 1024
 _PEEK_BYTES = 4096
+_FORWARDED_METHODS = ("_dealloc_warn", "close", "detach", "flush", "peek", "read", "read1", "readable",
+                      "readinto", "readinto1", "readline", "seek", "seekable", "tell", "truncate", "writable",
+                      "write")
 
 Value = TypeVar("Value")
 
@@ -223,9 +226,28 @@ class RawFile(io.RawIOBase):
 
 
 class _BufferedMixin(io.BufferedIOBase):
-    """The members that users of fsspec expect of a file, beyond those of the io module."""
+    """Forwards to a buffer of the io module, and adds the members that users of fsspec expect.
 
-    raw: RawFile
+    numpy 1.24 requires a descriptor of any subclass of io.BufferedReader or io.BufferedWriter.
+    """
+
+    _buffer_type: Any
+
+    def __init__(self, raw: RawFile, buffer_size: int) -> None:
+        self.raw: RawFile = raw
+        self.name, self.mode = raw.name, raw.mode
+        self._buffer = self._buffer_type(raw, buffer_size)
+        for name in _FORWARDED_METHODS:
+            is_overridden = getattr(type(self), name, None) is not getattr(io.BufferedIOBase, name, None)
+            if hasattr(self._buffer, name) and not is_overridden:
+                setattr(self, name, getattr(self._buffer, name))
+
+    def __del__(self) -> None:
+        """The buffer's finalizer closes the file."""
+
+    @property
+    def closed(self) -> bool:
+        return self.raw.closed
 
     @property
     def fs(self) -> RidgeFileSystem:
@@ -298,16 +320,16 @@ class _DirectReadMixin:
         return self.raw.read_range(self.raw.tell(), self.raw.tell() + _PEEK_BYTES)
 
 
-class _Reader(_PickleMixin, io.BufferedReader, _BufferedMixin):  # type: ignore[misc]
-    pass
+class _Reader(_PickleMixin, _BufferedMixin):
+    _buffer_type = io.BufferedReader
 
 
-class _Writer(_PickleMixin, io.BufferedWriter, _BufferedMixin):  # type: ignore[misc]
-    pass
+class _Writer(_PickleMixin, _BufferedMixin):
+    _buffer_type = io.BufferedWriter
 
 
-class _ReaderWriter(_PickleMixin, io.BufferedRandom, _BufferedMixin):  # type: ignore[misc]
-    pass
+class _ReaderWriter(_PickleMixin, _BufferedMixin):
+    _buffer_type = io.BufferedRandom
 
 
 class _DirectReader(_DirectReadMixin, _Reader):  # type: ignore[misc]

@@ -10,6 +10,7 @@ import pathlib
 import random
 import threading
 
+import numpy
 import pytest
 
 from api_environment import connect_file_system, fsspec, ridgefs
@@ -395,3 +396,12 @@ def test_copy_omits_appends_that_another_thread_has_not_saved(fs, path):
             stop_event.set()
         appends.result()
     assert copies and all(map(fs.cat_file(path).startswith, copies))
+
+
+@pytest.mark.parametrize("block_size", [None, 0, 4096])
+def test_numpy_saves_and_loads_an_array(fs, path, block_size):
+    expected = numpy.arange(100000)
+    with fs.open(path, "wb", block_size) as file:
+        numpy.save(file, expected)
+    with fs.open(path, "rb", block_size) as file:
+        numpy.testing.assert_array_equal(numpy.load(file), expected)
