@@ -92,6 +92,19 @@ Task<Result<BackupSummary>> read_frames(DiskFile& file, const BackupVisitor& vis
   co_return summary;
 }
 
+// Removes the file of an interrupted backup. Fails if a running one has it.
+Task<Status> remove_abandoned_file(std::filesystem::path path) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  const auto file = co_await file_system.open(path, {.should_lock = true});
+  if (file.has_error_code(ErrorCode::kNotFound)) co_return {};
+  RIDGE_CO_TRY(file);
+  RIDGE_CO_ASSIGN(const auto locked_identity, (*file)->get_identity());
+  const std::string directory = path.has_parent_path() ? path.parent_path() : ".";
+  RIDGE_CO_ASSIGN(const auto identity, co_await file_system.get_identity(directory, path.filename()));
+  if (identity == locked_identity) RIDGE_CO_TRY(co_await file_system.remove(path));
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<BackupWriter>> BackupWriter::create(std::string path) {
@@ -99,10 +112,11 @@ Task<Result<BackupWriter>> BackupWriter::create(std::string path) {
   const auto existing_file = co_await file_system.open(path, {});
   if (existing_file) co_return make_error(ErrorCode::kAlreadyExists, "{} already exists", path);
   if (!existing_file.has_error_code(ErrorCode::kNotFound)) co_return existing_file.error();
+  RIDGE_CO_TRY(co_await remove_abandoned_file(get_temporary_path(path)));
   BackupWriter writer;
-  RIDGE_CO_ASSIGN(writer.file_, co_await file_system.open(get_temporary_path(path),
-                                                          {.should_create = true, .should_lock = true}));
-  RIDGE_CO_TRY(co_await writer.file_->truncate(0));
+  RIDGE_CO_ASSIGN(writer.file_, co_await file_system.open(
+                                    get_temporary_path(path),
+                                    {.should_create = true, .should_lock = true, .is_exclusive = true}));
   writer.path_ = std::move(path);
   co_return writer;
 }

@@ -116,7 +116,6 @@ struct TargetReport {
   // From the last answer in this term of the root group. Empty for a target that is kFailed.
   TargetStatus status;
   std::string health_reason;  // Why TargetInfo::health is not kHealthy.
-  bool is_drained_by_operator = false;
   bool is_removed = false;
   // Its server answered the last probe, with or without it. False for a target that is declared lost.
   bool is_server_reachable = false;

@@ -41,7 +41,7 @@ std::vector<FailedDisk> list_failed_disks(const GetClusterStatusReply& status) {
     const TargetReport& report = status.targets[index];
     const bool is_server_running =
         report.is_server_reachable || servers[to_integer(target.server_id) - 1].up_target_count > 0;
-    if (report.is_drained_by_operator || !is_server_running) continue;
+    if (report.is_removed || !is_server_running) continue;
     if (target.state == TargetState::kFailed) {
       disks.push_back({target.id, "it is failed, so its blobs are rebuilt elsewhere"});
     } else if (target.state == TargetState::kDown || !report.is_reachable) {

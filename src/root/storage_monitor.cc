@@ -91,7 +91,6 @@ TargetReport StorageMonitor::get_report(TargetId id) {
   TargetReport report{
       .id = id,
       .directory = target.directory,
-      .is_drained_by_operator = target.is_drained_by_operator,
       .is_removed = target.is_removed,
       .is_server_reachable = observation.is_server_reachable && !target.info.is_declared_lost};
   if (target.info.state == TargetState::kDown)

@@ -43,6 +43,7 @@ struct DiskOpenOptions {
   // With `should_lock`: also locks the parent directory, so that deleting the file does not end the
   // exclusion.
   bool should_lock_directory = false;
+  bool is_exclusive = false;  // With `should_create`: fails with kAlreadyExists if the name exists.
 };
 
 struct DiskSpace {

@@ -119,6 +119,7 @@ Task<Result<std::unique_ptr<DiskFile>>> SimulatedDisk::open(std::string path, Di
   path = normalize_path(path);
   co_await wait_for_half_latency(path);
   if (directories_.contains(path)) co_return make_system_error(EISDIR, path);
+  if (options.is_exclusive && visible_files_.contains(path)) co_return make_system_error(EEXIST, path);
   if (!visible_files_.contains(path)) {
     if (!options.should_create || !directories_.contains(get_parent_path(path)))
       co_return make_system_error(ENOENT, path);

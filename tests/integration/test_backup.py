@@ -153,3 +153,15 @@ def test_bad_input_changes_nothing(start_cluster: Callable[..., Cluster], tmp_pa
     assert b"damaged" in restore_node(cluster, "meta-0", truncated_path, exit_code=1)
     assert b"not a RidgeFS backup" in restore_node(cluster, "meta-0", cluster.config_path, exit_code=1)
     assert not list((cluster.directory / "meta-0").iterdir())
+
+
+def test_backup_does_not_reuse_a_partial_file(shared_cluster: Cluster, tmp_path: Path) -> None:
+    other_path = tmp_path / "other"
+    other_path.write_bytes(b"other")
+    other_path.chmod(0o644)
+    (tmp_path / "hard.partial").hardlink_to(other_path)
+    (tmp_path / "symbolic.partial").symlink_to(other_path)
+    for path in (tmp_path / "hard", tmp_path / "symbolic"):
+        shared_cluster.run("backup", "create", path)
+        assert path.lstat().st_mode == 0o100600
+    assert other_path.read_bytes() == b"other"

@@ -85,3 +85,14 @@ def test_read_only_disk_serves_reads_and_is_reported(start_cluster: Callable[...
         subprocess.run(["umount", "--lazy", directory], check=True)
     cluster.write_file("/new", CONTENTS)
     assert cluster.get_status()["failed_disks"] == []
+
+
+def test_drained_disk_is_reported_until_it_is_removed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster("--targets", 2, storage_count=2)
+    target = cluster.run_json("server", "list", "--targets", "storage-0")[0]
+    cluster.run("server", "drain", "storage-0", "--target", target["target_id"])
+    assert cluster.get_status()["failed_disks"] == []
+    cluster.run("disk", "detach", "storage-0", target["directory"])
+    assert [disk["target_id"] for disk in cluster.get_status()["failed_disks"]] == [target["target_id"]]
+    cluster.run("server", "remove", "storage-0", "--target", target["target_id"])
+    assert cluster.get_status()["failed_disks"] == []

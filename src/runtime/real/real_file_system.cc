@@ -172,7 +172,9 @@ Status lock_descriptor(const UniqueDescriptor& descriptor, const std::string& pa
 
 Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
   UniqueDescriptor descriptor(
-      ::open(path.c_str(), O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0), 0600));
+      ::open(path.c_str(),
+             O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0) | (options.is_exclusive ? O_EXCL : 0),
+             0600));
   const bool is_read_only = !descriptor.is_valid() && errno == EROFS;
   if (is_read_only) {
     descriptor = UniqueDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
