@@ -11,7 +11,4 @@ Found by a model that did not write the code.
 **Test.** The cases `exit` and `close` of `test_second_mapping_removes_no_fence`, and `sendfile` of `test_every_holder_of_a_lost_lock_is_fenced`.
 The case `mapping` of `test_daemon_that_lost_an_inherited_lock_is_fenced` now stores before the pause, because a later page fault gives SIGBUS.
 
-**Cost.** Without such a read, that mark also spares what other clients saved between the open and the lock. A refused store to those bytes is then only logged.
-
-**Open.** If the mount opened or saved the file after the next holder's save, and another process has cached the page, the mark still covers that save.
-The cases `save-before-lock` and `open-after-loss` of `test_lost_lock_fences_and_marks_only_its_holders_changes` show both.
+That bound still [marked the wrong bytes](bug-refused-store-not-marked.md) in four cases.

@@ -131,8 +131,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.
   if (source == WriteSource::kMapping) {
     for (const SessionFence& fence : caller.credentials.lock_fences) {
-      change.fenced_generation =
-          std::min(change.fenced_generation, std::max(get_checked_generation(fence), written_generation_));
+      change.fenced_generation = std::min(change.fenced_generation, get_checked_generation(fence));
     }
   }
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
@@ -355,14 +354,16 @@ Task<> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
 
 Generation FileWriter::get_checked_generation(SessionFence fence) const {
   const auto entry = checked_generations_.find(fence);
-  return entry == checked_generations_.end() ? page_generation_ : entry->second;
+  return entry == checked_generations_.end() ? recorded_generation_ : entry->second;
 }
 
-void FileWriter::record_page_read(std::span<const SessionFence> unchecked_fences) {
+void FileWriter::record_generation(std::span<const SessionFence> checked_fences) {
   absl::btree_map<SessionFence, Generation> generations;
-  for (const SessionFence& fence : unchecked_fences) generations[fence] = get_checked_generation(fence);
+  for (const SessionFence& fence : context_.caller.get_lock_fences().list_unconfirmed_fences())
+    generations[fence] = get_checked_generation(fence);
+  for (const SessionFence& fence : checked_fences) generations.erase(fence);
   checked_generations_ = std::move(generations);
-  page_generation_ = attributes_.data_generation;
+  recorded_generation_ = attributes_.data_generation;
 }
 
 void FileWriter::apply_buffered_writes(Attributes& attributes) {
@@ -375,6 +376,7 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
     attributes.data_generation = attributes_.data_generation;
   } else if (!is_commit_in_flight_) {
     attributes_ = attributes;
+    record_generation();
   }
   const bool has_queued_bytes =
       std::ranges::any_of(queue_, [](const auto& change) { return !change->operation; });

@@ -105,13 +105,13 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void apply_buffered_writes(Attributes& attributes);
   Task<> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
-  // `unchecked_fences` are those of the client's locks that may have been lost before the read.
-  void record_page_read(std::span<const SessionFence> unchecked_fences);
+  // Records that the committed attributes precede the loss of `checked_fences`, and of each confirmed lock.
+  void record_generation(std::span<const SessionFence> checked_fences = {});
   Generation get_written_generation() const { return written_generation_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
-  // Returns the newest generation of a page read that is known to precede the loss of `fence`.
+  // Returns the newest generation that is known to precede the loss of `fence`.
   Generation get_checked_generation(SessionFence fence) const;
 
   static constexpr uint64_t kMappingCallerId = 0;  // Of all bytes with WriteSource::kMapping.
@@ -203,8 +203,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
   uint64_t flushed_sequence_ = 0;  // a flush() waits for.
 
-  Generation page_generation_ = attributes_.data_generation;  // At the last page read, or at the open.
-  // For each fence that the last page read did not check, `page_generation_` before the first such read.
+  Generation recorded_generation_ = attributes_.data_generation;  // At the open or record_generation().
+  // For each fence that may have been lost by then, the last `recorded_generation_` that preceded its loss.
   absl::btree_map<SessionFence, Generation> checked_generations_;
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.

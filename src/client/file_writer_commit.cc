@@ -90,6 +90,7 @@ Task<> FileWriter::run_first_operation() {
   if (reply) {
     change.operation_result->set_value(reply->attributes);
     record_reply(std::move(*reply));
+    record_generation();
   } else {
     change.operation_result->set_value(reply.error());
   }
@@ -165,6 +166,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     for (size_t index = 0; index < change_count && has_discarded_bytes; ++index)
       supersede_unreported_writes(queue_[index]->get_file_ranges(), reply->attributes.data_generation);
     record_reply(std::move(*reply));
+    record_generation(std::vector(lock_fences.begin(), lock_fences.end()));
     queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(change_count));
   } else {
     status = co_await prepare_retry(change_count, reply.error());

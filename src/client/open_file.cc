@@ -195,8 +195,8 @@ std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionF
   return scope;
 }
 
-void OpenFile::record_page_read(std::span<const SessionFence> unchecked_fences) {
-  handle_->writer->record_page_read(unchecked_fences);
+void OpenFile::record_page_read(std::span<const SessionFence> checked_fences) {
+  handle_->writer->record_generation(checked_fences);
 }
 
 Task<Status> OpenFile::check_own_lock() {

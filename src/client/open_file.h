@@ -59,8 +59,8 @@ class OpenFile {
   // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
   // that a concurrent change by another process removes no fence.
   std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
-  // See FileWriter::record_page_read().
-  void record_page_read(std::span<const SessionFence> unchecked_fences);
+  // See FileWriter::record_generation().
+  void record_page_read(std::span<const SessionFence> checked_fences);
   // Returns kIo if this client has lost a lock on the file.
   Task<Status> check_own_lock();
   // Saves the other files that were written with the fence of this file's locks. It reports no failure.

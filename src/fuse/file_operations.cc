@@ -44,10 +44,7 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
     Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
     if (!data) co_return data;
     if (!fences.empty() && get_time() >= deadline) continue;
-    std::vector<SessionFence> unchecked_fences = context.locks.list_all_fences();
-    if (context.fence_finder.has_lost_locks()) unchecked_fences.push_back(kLostFence);
-    for (const SessionFence& fence : fences) std::erase(unchecked_fences, fence);
-    file.record_page_read(unchecked_fences);
+    file.record_page_read(fences);
     co_return data;
   }
 }

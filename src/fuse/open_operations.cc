@@ -134,6 +134,11 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
+  // The mark of a refused mapped store needs a generation from before the loss of the lock.
+  if ((info.flags & O_ACCMODE) == O_RDWR && context.fence_finder.has_fences()) {
+    auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
+    RIDGE_CO_TRY(co_await file.check_lock_fences(std::move(fences)));
+  }
   RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());

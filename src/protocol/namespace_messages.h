@@ -310,12 +310,12 @@ struct LockCheckId {
 
 struct ConfirmLocksReply {
   LockCheckId check_id;
+  uint64_t incarnation = 0;  // Of the session when the request arrived.
 };
 
 // A long poll that a client repeats while it may hold a lock on the shard. It proves that the client ran
 // after the earlier reply with `check_id`. The reply is delayed for a few seconds or until a TestLockRequest
-// needs a newer proof. It does not renew the session, and is kSessionExpired unless that is active. Safe to
-// retry.
+// needs a newer proof. It renews an active session, and is kSessionExpired for any other. Safe to retry.
 struct ConfirmLocksRequest {
   static constexpr MethodId kMethod = 428;
   static constexpr Role kMinimumRole = Role::kUser;

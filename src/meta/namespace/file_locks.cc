@@ -152,9 +152,11 @@ std::shared_ptr<FileLocks::HolderCheck> FileLocks::get_holder_check(SessionId se
 
 Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& identity,
                                                                 ConfirmLocksRequest request) {
-  const SessionTable::Session* session = shard_.get_sessions().find_active(request.session_id);
+  SessionTable::Session* session = shard_.get_sessions().find_active(request.session_id);
   if (session == nullptr || session->key_id != identity.key_id)
     co_return make_error(ErrorCode::kSessionExpired, "this key has no active session {}", request.session_id);
+  session->last_contact_time = get_time();
+  const uint64_t incarnation = session->incarnation;
   const uint64_t term = shard_.get_leadership().get_term();
   const std::shared_ptr<HolderCheck> check = get_holder_check(request.session_id);
   if (request.check_id.term == term && request.check_id.sequence > check->confirmed_sequence &&
@@ -167,7 +169,7 @@ Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& 
   }
   if (check->requested_sequence <= check->confirmed_sequence)
     co_await check->requested.wait_for(kMaxLockWait);
-  co_return ConfirmLocksReply{{term, check_sequence_}};
+  co_return ConfirmLocksReply{{term, check_sequence_}, incarnation};
 }
 
 TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockRequest& request,

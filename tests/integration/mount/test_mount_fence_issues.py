@@ -1,9 +1,10 @@
-"""Known issues of the fences of lost locks. The cases share one pause, or one restart, of a mount."""
+"""Hard cases and known issues of the fences of lost locks. They share one pause, or one restart, of a mount."""
 
 import contextlib
 import errno
 import mmap
 import os
+import signal
 
 import pytest
 from known_issues import check_outcome, mark_known_issue
@@ -62,11 +63,48 @@ def finish_holder(holder, path):
 
 
 @pytest.mark.slow
+def test_mark_of_a_refused_store_spares_only_the_saves_after_the_loss(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    save_before_lock = (f"{MAP}; path = '{directory}/' + os.path.basename(sys.argv[1]) + '/data';"
+                        f"os.write(os.open(path, os.O_WRONLY | os.O_SYNC), b'next'); {LOCK}")
+    store = f"{WAIT_FOR_PAGE}; mapping[:] = b'late'"
+    # The statements before and after the pause, and whether the next holder saves "data".
+    cases = {
+        "open-after-loss": (LOCK, STORE_INTO_CACHED_PAGE, True),
+        "local-save-after-loss": (f"{LOCK}; {MAP}", store, True),
+        "store-after-loss": (save_before_lock, store, False),
+        # It is last, because the start of another process would write its store back.
+        "store-before-loss": (f"{save_before_lock}; {store}", "pass", False),
+    }
+    with contextlib.ExitStack() as stack:
+        holders = {name: start_holder(stack, mount_point / name, case[0], f"{case[1]}; os._exit(0)")
+                   for name, case in cases.items()}
+        with pause_processes(mount_process.pid):
+            for name, (_, _, should_write) in cases.items():
+                run_next_holder(directory / name, should_write)
+            saved_contents = {name: (directory / name / "data").read_bytes() for name in cases}
+        with open_descriptor(mount_point / "local-save-after-loss/data", os.O_WRONLY) as descriptor:
+            os.write(descriptor, b"n")
+        for name, holder in holders.items():
+            finish_holder(holder, mount_point / name / "data")
+        with contextlib.suppress(OSError):  # A descriptor of cache_page() shares a failed save.
+            stack.close()
+    mount_process.terminate()  # It finishes the background saves and their marks.
+    mount_process.wait()
+    expected = dict(saved_contents)
+    for name in ("store-after-loss", "store-before-loss"):
+        # A sync(2) by any process of the host can save the store, and a drop of the page can prevent it.
+        if saved_contents[name] != b"late" and holders[name].returncode != -signal.SIGBUS:
+            expected[name] = "EIO"
+    assert {name: read_contents_or_error(directory / name / "data") for name in cases} == expected
+
+
+@pytest.mark.slow
 @mark_known_issue("a mount cannot always tell which changes depend on a lost lock")
 def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, mount_point):
     cluster = start_cluster(storage_count=2)
     mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
-    early_save = f"os.write(os.open('{directory}/save-before-lock/data', os.O_WRONLY | os.O_SYNC), b'next')"
     # The statements before and after the pause, and the expected result of a read of "data".
     cases = {
         # It has no lock, and must run while the lost locks of the others exist.
@@ -75,20 +113,16 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
         "duplicate": ("sockets = socket.socketpair();"
                       "run_child(lambda: socket.send_fds(sockets[0], [b'x'], [lock_file(open_lock_file())]));"
                       "os.dup(open_lock_file())", WRITE, b"late"),
-        "open-after-loss": (LOCK, f"{STORE_INTO_CACHED_PAGE}; os._exit(0)", b"next"),
         "daemon": (f"{MAP}; exit_parent(); {LOCK}; exit_parent()", f"{WAIT_FOR_PAGE}; {STORE}", b"next"),
         "receiver": ("sender, receiver = socket.socketpair();"
                      "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]))",
                      f"open('data').read(); socket.recv_fds(receiver, 1, 1); {WRITE}", b"next"),
-        # It is last, because the start of another process would write its store back.
-        "save-before-lock": (f"{MAP}; {early_save}; {LOCK}; {WAIT_FOR_PAGE}; mapping[:] = b'late'",
-                             "os._exit(0)", "EIO"),
     }
     with contextlib.ExitStack() as stack:
         holders = {name: start_holder(stack, mount_point / name, *case[:2]) for name, case in cases.items()}
         with pause_processes(mount_process.pid):
             for name in cases:
-                run_next_holder(directory / name, should_write=name != "save-before-lock")
+                run_next_holder(directory / name)
         for name, holder in holders.items():
             finish_holder(holder, mount_point / name / "data")
         with contextlib.suppress(OSError):  # A descriptor of cache_page() shares a failed save.
@@ -102,11 +136,8 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
 @pytest.mark.parametrize("first_source, second_source", [
     pytest.param(f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()", WRITE, id="orphan",
                  marks=mark_known_issue("a lock's record does not name its holder's process group")),
-    # A drop of the cached page gives the holder SIGBUS instead.
     pytest.param(LOCK, f"{STORE_INTO_CACHED_PAGE}; os.closerange(descriptor, descriptor + 1);"
-                       "mapping.flush()", id="store-before-close",
-                 marks=mark_known_issue("a mount gets no close of an earlier mount's descriptor",
-                                        is_deterministic=False))])
+                       "mapping.flush()", id="store-before-close")])
 def test_restart_fences_a_holder_without_the_descriptor(start_cluster, mount_point, first_source,
                                                         second_source):
     cluster = start_cluster(storage_count=1)
