@@ -18,7 +18,7 @@ that the memory cannot decide reads the file's records, and uses them only if th
 A change that writes no record (a restore, an override, a save of over 4,096 ranges) leaves a gap, so the history decides, as it does after an overflow.
 Storing the extents themselves was rejected: one truncation would erase an unbounded number of keys.
 
-**Test.** `FailedSave.MarksItsOwnBytesAfterMany...`, `SaveLog.*` and `test_late_mark_keeps_the_size`. `known_issue_mark_after_log_overflow` shows the rest.
+**Test.** `FailedSave.MarksItsOwnBytesAfterMany...`, `SaveLog.*`, `test_late_mark_keeps_the_size` and the planted bug `save-log-omits-ranges`. `known_issue_mark_after_log_overflow` shows the rest.
 
 **Cost.** Up to about 8 MiB of memory for each shard. A save of a file that is or was shared writes three more keys, and erases two on average once the log is full.
 Any other change of a saved file reads one more key. Neither was timed.

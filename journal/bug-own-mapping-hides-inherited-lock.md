@@ -11,4 +11,4 @@ With 900 locked files, each `read` also took 10 to 24 ms.
 
 **Open.** A process without a lock is still fenced if it has more descriptors of the file than opens (the case `duplicate` of `test_lost_lock_fences_and_marks_only_its_holders_changes`).
 
-**Test.** The case `daemon-with-mapping` of `test_every_holder_of_a_lost_lock_is_fenced`. The time has none.
+**Test.** The case `daemon-with-mapping` of `test_every_holder_of_a_lost_lock_is_fenced`. `test_read_does_not_list_the_handles_for_each_locked_file` counts the scans.

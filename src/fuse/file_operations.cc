@@ -237,6 +237,10 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
       std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
     request.count_written_bytes(size);
     record_writer(request.get_context(), info.lock_owner, info.fh, handle);
+    // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
+    if (handle->file.get_cached_attributes().size == 0 &&
+        request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.fh))
+      info.flags |= O_DSYNC;
     status = co_await report_save(
         request, *handle, write_bytes(request, *handle, info.flags, *is_append, offset, std::move(data)));
   }

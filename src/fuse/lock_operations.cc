@@ -121,6 +121,25 @@ Task<Result<std::optional<FileLock>>> find_conflict(Request& request, InodeId in
   co_return conflict;
 }
 
+// HDF5 uses the size from before its non-blocking flock. A request that was refused at first must therefore
+// not succeed after the holder has resized the file.
+Task<Status> undo_flock_after_resize(const Request& request, InodeId inode_id, FileLock lock,
+                                     uint64_t initial_size) {
+  MountContext& context = request.get_context();
+  const auto reply = co_await context.client.get_namespace().get_inode(make_lock_credentials(), inode_id);
+  Status status = Error{ErrorCode::kWouldBlock, "the file was locked when the request began"};
+  if (reply) {
+    Attributes attributes = reply->attributes;
+    context.client.apply_buffered_writes(attributes);
+    if (attributes.size == initial_size && !request.is_abandoned()) co_return {};
+  } else {
+    status = reply.error();
+  }
+  lock.mode = LockMode::kUnlocked;
+  RIDGE_CO_TRY(co_await context.locks.unlock_range(inode_id, lock));
+  co_return status;
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -136,11 +155,14 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   if (lock.mode == LockMode::kUnlocked) {
     co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   }
+  const uint64_t initial_size = file.get_cached_attributes().size;
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
   const std::vector<pid_t> process_ids = list_fenced_processes(request, *handle, lock);
   for (bool is_retry = false;; is_retry = true) {
     const Status status = co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, process_ids,
                                                           [&request] { return request.is_abandoned(); });
+    if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
+      co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
     if (should_wait) {
       RIDGE_CO_TRY(co_await request.run_until_interrupted(

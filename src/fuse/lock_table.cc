@@ -147,6 +147,12 @@ bool LockTable::has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t 
   });
 }
 
+bool LockTable::has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const {
+  return std::ranges::any_of(list_owners(inode_id, handle_id), [&](const OwnerKey& key) {
+    return key.kind == LockKind::kFlock && !owners_.at(key).exclusive_ranges.empty();
+  });
+}
+
 void LockTable::add_fence(Owner& owner, const ProcessFence& fence) {
   if (!owner.fences.insert(fence).second) return;
   ++fence_counts_[fence];

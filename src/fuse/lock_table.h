@@ -39,6 +39,7 @@ class LockTable {
   }
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
+  bool has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const;
 
   bool has_fences() const { return !fence_counts_.empty(); }
   std::vector<SessionFence> list_all_fences() const;

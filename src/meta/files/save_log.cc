@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/files/file_keys.h"
 
 namespace ridge {
@@ -63,6 +64,7 @@ std::optional<RangeList> find_logged_ranges(Transaction& transaction, InodeId in
                       return generation < present_generation;
                     });
   if (generation != present_generation) return std::nullopt;
+  if (RIDGE_IS_BUG_PLANTED("save-log-omits-ranges")) saved_ranges.clear();
   std::ranges::sort(saved_ranges, {}, &ByteRange::begin);
   RangeList ranges;
   for (const ByteRange range : saved_ranges) {

@@ -149,3 +149,30 @@ def test_shared_lock_of_a_killed_mount_refuses_no_request(start_cluster, mount_p
             assert caller.wait(COMMAND_TIMEOUT_S) == 3
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(is_locked, [path, path], ["flock", "posix"])) == [False, False]
+
+
+def test_file_is_not_empty_after_a_write_under_an_exclusive_flock(directories):
+    with open_descriptor(directories[0] / "file", OPEN_FLAGS) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"header")
+        assert (directories[1] / "file").stat().st_size == 6
+
+
+def test_refused_flock_does_not_succeed_after_a_resize(directories):
+    source = SCRIPT_PREFIX + ("input(); file = open(sys.argv[1]); print('started');"
+                              "print(try_lock(file, 'flock'))")
+    with (open_descriptor(directories[0] / "file", OPEN_FLAGS) as holder,
+          open_descriptor(directories[1] / "file", OPEN_FLAGS) as writer):
+        for size in range(1, 6):
+            with start_python(source, directories[1] / "file") as caller:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+                print(file=caller.stdin, flush=True)
+                assert caller.stdout.readline() == "started\n"
+                wait_channel = Path(f"/proc/{caller.pid}/wchan")
+                while caller.poll() is None:
+                    if wait_channel.read_text().startswith(("request_wait", "fuse_")):
+                        break
+                # The caller's mount sends this request after the lock request.
+                os.ftruncate(writer, size)
+                fcntl.flock(holder, fcntl.LOCK_UN)
+                assert caller.stdout.read() == "False\n"

@@ -94,6 +94,7 @@ ridge_add_planted_bug_test(restore-collects-newer-blobs "data loss in the newer 
 ridge_add_planted_bug_test(restore-ignores-late-targets "backup diff omits|data loss by a restore")
 ridge_add_planted_bug_test(restore-ignores-log-positions "backup diff omits a change")
 ridge_add_planted_bug_test(retry-applied-twice "already committed|wrong names|duplicate effect" --fault reset-connections)
+ridge_add_planted_bug_test(save-log-omits-ranges "data loss: the next lock owner")
 ridge_add_planted_bug_test(seal-with-prepared-changes "backup diff omits")
 ridge_add_planted_bug_test(shared-lock-not-confirmed "shared lock of an ended client")
 ridge_add_planted_bug_test(spare-follower-counts-as-durable "stale read|wrong names" --fault isolate-leader)

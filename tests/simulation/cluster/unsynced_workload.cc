@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
@@ -13,6 +15,7 @@ class UnsyncedWorkload final : public Workload {
   explicit UnsyncedWorkload(const Scenario& scenario)
       : policy_(draw_policy(scenario)),
         server_count_(scenario.cluster.storage_count),
+        meta_count_(scenario.cluster.meta_count),
         session_timeout_(scenario.cluster.meta.shard.session_timeout) {}
 
   Task<Status> create_files(Client& client) override {
@@ -51,6 +54,18 @@ class UnsyncedWorkload final : public Workload {
     co_return co_await write_and_drop_handle(client, link, initial);
   }
 
+  // Each leader loses its majority, so the shards start new terms.
+  Task<> separate_meta_nodes() const {
+    increment_counter("fault: separated metadata nodes");
+    SimulatedNetwork& network = get_simulator().get_network();
+    for (uint32_t index = 0; index < meta_count_; ++index) network.block(fmt::format("meta-{}", index), "*");
+    const absl::Cleanup unblock = [&] {
+      for (uint32_t index = 0; index < meta_count_; ++index)
+        network.unblock(fmt::format("meta-{}", index), "*");
+    };
+    co_await sleep_for(4s);
+  }
+
   // A put is not fenced, so it stands for the next owner of the lock.
   Task<Status> write_after_lock_loss(Client& client, const Link& link, InodeId inode_id) {
     RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await client.open_file({}, inode_id, O_WRONLY));
@@ -61,7 +76,17 @@ class UnsyncedWorkload final : public Workload {
     co_await outlast_session(session_timeout_);
     const Status status = co_await client.get_namespace().set_lock({}, inode_id, lock);
     if (!status.has_error_code(ErrorCode::kIo)) co_return status;
+    // While another session has the file open, the put enters the save log, which a later leader reads.
+    ShardCaller other_caller(client.get_shard_caller().get_connection());
+    NamespaceClient other_names(other_caller);
+    const bool is_shared = draw_boolean(0.5);
+    if (is_shared) {
+      RIDGE_CO_TRY(
+          co_await other_names.get_inode({}, inode_id, {.access = kReadAccess, .should_keep_open = true}));
+    }
     RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
+    co_await other_caller.close();
+    if (is_shared) co_await separate_meta_nodes();
     get_hooks().abandoned_inode_ids.insert(inode_id);
     RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new")));
     file.reset();
@@ -102,6 +127,7 @@ class UnsyncedWorkload final : public Workload {
 
   Policy policy_;
   uint32_t server_count_;
+  uint32_t meta_count_;
   Duration session_timeout_;
   double lock_loss_probability_ = draw_value({0.0, 0.0, 0.1});
   InodeId directory_id_{};

@@ -1,0 +1,18 @@
+# HDF5's append mode erased another mount's datasets
+
+**Found by:** a model that did not write the code, without any fault.
+
+**Symptom:** two tasks opened one new file with h5py's mode "a", and retried while it was locked. 14 of 30 files lacked the first task's dataset.
+
+**Cause:** HDF5 reads the size before its `flock(LOCK_NB)`, and initializes the file if that was zero. The holder's superblock was still buffered,
+and the mount repeated a refused `flock` after 50 ms, by when the holder had saved and closed the file.
+
+**Fix:** a write to an empty file under an exclusive `flock` is saved at once. The repeated request fails if the size has changed since the call began.
+The repetition stays, because no request precedes the release of a lock by `munmap`. The same program then kept 30 of 30 files.
+
+**Limit:** as on a local disk, a holder can still extend and close the file between HDF5's two calls. By reading, HDF5 then reports a truncated file.
+That interval includes the wait for [an announced close](bug-d7-lock-outlives-close.md), which can take 50 ms.
+
+**Cost:** one more save for each such file, and one more request for a repeated `flock` that succeeds. Not measured.
+
+**Test:** `test_file_is_not_empty_after_a_write_under_an_exclusive_flock` and `test_refused_flock_does_not_succeed_after_a_resize`.
