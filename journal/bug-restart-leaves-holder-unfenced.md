@@ -12,8 +12,8 @@ file open. Fencing every process with any descriptor of the old mount needs no r
 **Open.** A mount in a container has a new `/dev/shm` and sees no outside descriptors. It could only fence all callers for ever, because it never
 learns of their close (`test_restart_fences_a_holder_outside_the_pid_namespace`).
 
-An orphan without the descriptor is missed too, and so is a store into a cached page that is written back after the close of the old descriptor
-(`test_restart_fences_a_holder_without_the_descriptor`).
+The first fix also missed an orphan without the descriptor, which is now found by the process group of a holder. It also missed a store into a cached page that was written back after
+the close of the old descriptor. Such a holder now [cannot open the file](bug-refused-store-not-marked.md) with `O_RDWR`. `test_restart_fences_a_holder_without_the_descriptor` failed for both.
 
 Tests left records behind, because they never reuse a mount point. A holder outlives its mount, so the mount cannot remove them at its end. The test harness now does.
 

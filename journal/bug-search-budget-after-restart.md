@@ -10,4 +10,4 @@ Found by a model that did not write the code. No release had it.
 
 **Cost.** The budget does not bound the time that these holders block the event loop.
 
-**Test.** `test_retries_of_a_fenced_holder_fail_no_other_process`.
+**Test.** `test_retries_of_a_fenced_holder_fail_no_other_process` and `test_former_holder_is_fenced_without_search_budget`.

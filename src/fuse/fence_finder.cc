@@ -155,12 +155,17 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
   std::vector<pid_t> holder_ids = lineage.process_ids;
   // Only its process group still links an orphan to its former ancestors.
   if (lineage.orphan_group_id > 0) {
+    const auto may_be_former_ancestor = [&](pid_t holder_id) {
+      const Lineage holder = get_lineage(holder_id);
+      return holder.group_id == lineage.orphan_group_id &&
+             std::ranges::count(holder.process_ids, lineage.orphan_id) == 0;
+    };
     std::ranges::copy_if(locks_.list_holder_process_ids(), std::back_inserter(holder_ids),
-                         [&](pid_t holder_id) {
-                           const Lineage holder = get_lineage(holder_id);
-                           return holder.group_id == lineage.orphan_group_id &&
-                                  std::ranges::count(holder.process_ids, lineage.orphan_id) == 0;
-                         });
+                         may_be_former_ancestor);
+    for (const pid_t holder_id : lost_lock_holder_ids_) {
+      if (may_be_former_ancestor(holder_id) && get_open_files(holder_id, holder_id).has_lost_lock)
+        return {kLostFence};
+    }
   }
   absl::btree_set<SessionFence> fences = locks_.list_fences(holder_ids);
   // The request of a killed thread can precede the close too.

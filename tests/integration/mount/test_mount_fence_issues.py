@@ -1,4 +1,4 @@
-"""Hard cases and known issues of the fences of lost locks. They share one pause, or one restart, of a mount."""
+"""Rare cases and known issues of the fences of lost locks. They share one pause or restart of a mount."""
 
 import contextlib
 import errno
@@ -134,8 +134,7 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
 
 
 @pytest.mark.parametrize("first_source, second_source", [
-    pytest.param(f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()", WRITE, id="orphan",
-                 marks=mark_known_issue("a lock's record does not name its holder's process group")),
+    pytest.param(f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()", WRITE, id="orphan"),
     pytest.param(LOCK, f"{STORE_INTO_CACHED_PAGE}; os.closerange(descriptor, descriptor + 1);"
                        "mapping.flush()", id="store-before-close")])
 def test_restart_fences_a_holder_without_the_descriptor(start_cluster, mount_point, first_source,
