@@ -7,10 +7,10 @@ Found by a model that did not write the code. A regression of [an earlier fix](b
 **Cause.** The put stored every chunk with a blob on the down server again. That was most stripes, and their first blobs still took space.
 
 **Fix.** With immediate sync, a down target repeats only the chunks that it makes unreadable. The put's layout is a hint, and the commit discards
-redundancy for which an existing file has no mirror. So a put that depends on redundancy first fetches the real layout, and starts again if that differs.
+redundancy for which an existing file has no mirror. So a commit marks each chunk that depends on its redundancy. The shard refuses to discard that, and the put starts again.
+A first fix fetched the layout in the client, which missed a change between that fetch and the commit.
 The loop also had no bound beside a flapping server. It now fails after 8 attempts, with the destination unchanged; that bound has no test.
 
 **Tests.** `InterruptedUpload.PutKeepsChunksThatParityMakesReadable` fails without the fix, and `PutDoesNotRelyOnParityThatTheExistingFileDiscards` without the layout check.
 
-**Cost.** Such a file is degraded until the server returns or is repaired, as if the server had stopped just after the commit.
-The layout check is not part of the commit, so it misses a change of mirrors between the two.
+**Cost.** Such a file is degraded until the server returns or is repaired, but [stays protected](bug-immediate-put-returns-unprotected.md).

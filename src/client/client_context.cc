@@ -11,26 +11,18 @@ bool is_server_outage(ErrorCode code) {
          code == ErrorCode::kTimeout || code == ErrorCode::kRefused;
 }
 
-}  // namespace
-
-Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& credentials, InodeId inode_id) {
-  Result<GetLayoutReply> reply = co_await caller.call_read(
-      get_shard_id(inode_id), GetLayoutRequest{.header = {credentials}, .inode_id = inode_id});
-  if (reply && !reply->layout) co_return Error{ErrorCode::kProtocol, "the reply has no layout"};
-  co_return reply;
-}
-
-Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
-  ResyncFileRequest request{.header = {credentials}, .inode_id = inode_id};
+Task<Status> run_resync(ClientContext& context, ResyncFileRequest request) {
+  const InodeId inode_id = request.inode_id;
   Backoff backoff(50ms, 1s);
   TimePoint deadline = get_time() + kStoreRetryPeriod;
   while (true) {
-    const auto reply = co_await caller.call_read(get_shard_id(inode_id), request);
+    const auto reply = co_await context.caller.call_read(get_shard_id(inode_id), request);
     // A file that was deleted meanwhile has no mirror left to update.
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return {};
     if (reply.has_error_code(ErrorCode::kDataUnavailable)) {
       // Bytes that were lost earlier fail each resync, also if every mirror has the new ones.
-      const Result<GetLayoutReply> current = co_await fetch_layout(credentials, inode_id);
+      const Result<GetLayoutReply> current =
+          co_await context.fetch_layout(request.header.credentials, inode_id);
       if (current && current->layout->chunk_counts.lost > 0 && !has_stale_mirror(*current->layout))
         co_return {};
     }
@@ -49,6 +41,27 @@ Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId 
     if (*reply->next_chunk_index > request.first_chunk_index) deadline = get_time() + kStoreRetryPeriod;
     request.first_chunk_index = *reply->next_chunk_index;
   }
+}
+
+}  // namespace
+
+Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& credentials, InodeId inode_id) {
+  Result<GetLayoutReply> reply = co_await caller.call_read(
+      get_shard_id(inode_id), GetLayoutRequest{.header = {credentials}, .inode_id = inode_id});
+  if (reply && !reply->layout) co_return Error{ErrorCode::kProtocol, "the reply has no layout"};
+  co_return reply;
+}
+
+Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
+  return run_resync(*this, {.header = {credentials}, .inode_id = inode_id});
+}
+
+Task<Status> ClientContext::repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,
+                                                  Generation base_generation) {
+  return run_resync(*this, {.header = {credentials},
+                            .inode_id = inode_id,
+                            .exposed_base_generation = base_generation,
+                            .map_epoch = connection->get_map()->epoch});
 }
 
 Status require_regular_file(const Attributes& attributes) {

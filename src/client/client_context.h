@@ -28,6 +28,9 @@ struct ClientContext {
   Task<Result<GetLayoutReply>> fetch_layout(const Credentials& credentials, InodeId inode_id);
   // Returns once the mirrors and parity hold everything that was committed before the call.
   Task<Status> resync_file(const Credentials& credentials, InodeId inode_id);
+  // Returns once each chunk that changed after `base_generation` has redundancy on targets that are up.
+  Task<Status> repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,
+                                     Generation base_generation);
 
   const ClientOptions options;
   const std::unique_ptr<ClusterConnection> connection;

@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "client/oversized_put.h"
 #include "client/upload_check.h"
+#include "cluster/target_states.h"
 #include "layout/health.h"
 #include "protocol/file_messages.h"
 
@@ -89,13 +90,6 @@ bool is_layer_readable(const Layer& layer, const ClusterMap& map) {
 bool is_write_readable(const ChunkWrite& write, const ClusterMap& map) {
   const auto is_readable = [&](const Layer& layer) { return is_layer_readable(layer, map); };
   return is_readable(write.layer) || std::ranges::any_of(write.extra_layers, is_readable);
-}
-
-bool has_degraded_first_copy(const StoredChunks& chunks, const ClusterMap& map) {
-  return std::ranges::any_of(chunks, [&](const std::unique_ptr<StoredChunk>& chunk) {
-    return has_blob(chunk->upload.get_shape().layer,
-                    [&](const BlobRef& blob) { return !is_blob_available(blob, map); });
-  });
 }
 
 // The chunks of one attempt of a put.
@@ -194,6 +188,8 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
   if (reply.layout->sync_mode == SyncMode::kImmediate && has_stale_mirror(*reply.layout)) {
     RIDGE_CO_TRY(co_await context_.resync_file(credentials, reply.attributes.inode_id));
   }
+  if (reply.layout->sync_mode == SyncMode::kImmediate && has_down_target(*context_.connection->get_map()))
+    RIDGE_CO_TRY(co_await context_.repair_exposed_chunks(credentials, reply.attributes.inode_id, 0));
   co_return std::optional(reply.attributes);
 }
 
@@ -208,13 +204,6 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
                                              : context_.names.get_name_shard(link.directory_id, link.name);
     RIDGE_CO_ASSIGN(StoredChunks chunks,
                     co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source));
-    // `layout` is a hint, and the commit discards redundancy for which an existing file has no mirror.
-    if (!fetched_layout && has_degraded_first_copy(chunks, *context_.connection->get_map())) {
-      RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));
-      if (!has_same_shape(*fetched_layout, layout) ||
-          std::ranges::any_of(fetched_layout->mirrors, &Mirror::is_nosync))
-        continue;
-    }
     auto commit =
         remote_inode_id
             ? commit_by_inode(credentials, link, *remote_inode_id, source.size, std::move(chunks), options)

@@ -317,9 +317,15 @@ Task<Status> FileWriter::sync(const Caller& caller, bool is_reported) {
   RIDGE_CO_TRY(invalidation);
   // A commit updates only the mirrors that were in sync, so one that was added may still be stale.
   const Generation generation = written_generation_;
-  if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
-  RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));
-  synchronized_generation_ = std::max(synchronized_generation_, generation);
+  if (layout_->sync_mode != SyncMode::kImmediate) co_return {};
+  if (generation > synchronized_generation_) {
+    RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));
+    synchronized_generation_ = std::max(synchronized_generation_, generation);
+  }
+  if (const auto base_generation =
+          unsynced_targets_.find_degraded_base_generation(*context_.connection->get_map()))
+    RIDGE_CO_TRY(co_await context_.repair_exposed_chunks(caller.credentials, inode_id_, *base_generation));
+  unsynced_targets_.record_sync(generation);
   co_return {};
 }
 

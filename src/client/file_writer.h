@@ -11,6 +11,7 @@
 #include "client/client_context.h"
 #include "client/extent_buffer.h"
 #include "client/open_file.h"
+#include "client/unsynced_targets.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -210,6 +211,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.
   uint64_t finished_recall_count_ = 0;
+  UnsyncedTargets unsynced_targets_;  // Only with immediate sync.
   uint32_t truncating_handle_count_ = 0;
   uint32_t throttled_write_count_ = 0;  // The calls that wait for buffer space.
   bool has_throttled_write_ = false;    // One has waited since the last write-back check.

@@ -154,6 +154,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
   }
   request.header.credentials.lock_fences.assign(lock_fences.begin(), lock_fences.end());
+  if (layout_->sync_mode == SyncMode::kImmediate)
+    unsynced_targets_.add_chunks(chunks, attributes_.data_generation);
 
   is_commit_in_flight_ = true;
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));

@@ -22,6 +22,7 @@ Task<Status> wait_until_upload_is_readable(ClientContext& context, Credentials c
                            .end_chunk_index = kEndChunkIndex,
                            .chunk_limit = kMaxChunkPageSize,
                            .should_check_blobs = true};
+  bool needs_repair = false;
   for (const TimePoint deadline = get_time() + kStoreRetryPeriod;
        request.first_chunk_index < kEndChunkIndex;) {
     RIDGE_CO_ASSIGN(const GetLayoutReply page,
@@ -33,6 +34,8 @@ Task<Status> wait_until_upload_is_readable(ClientContext& context, Credentials c
     request.first_chunk_index = page.end_chunk_index;
     for (const Chunk& chunk : page.chunks) {
       const ChunkHealth health = assess_chunk(*page.layout, chunk, *context.connection->get_map());
+      needs_repair |= page.layout->sync_mode == SyncMode::kImmediate && health.fault_tolerance == 0 &&
+                      !health.degraded_mirror_ids.empty();
       const bool is_lost = !health.lost_ranges.empty();
       if (!is_lost && health.unavailable_ranges.empty()) continue;
       if (is_lost || get_time() >= deadline) {
@@ -46,7 +49,8 @@ Task<Status> wait_until_upload_is_readable(ClientContext& context, Credentials c
       break;
     }
   }
-  co_return {};
+  if (!needs_repair) co_return {};
+  co_return co_await context.repair_exposed_chunks(request.header.credentials, inode_id, 0);
 }
 
 }  // namespace ridge

@@ -10,7 +10,7 @@ namespace ridge {
 Task<> refresh_map_before_commit(ClientContext& context);
 
 // Returns kDataUnavailable if the unnamed file has lost bytes, or bytes that stay unavailable for
-// kStoreRetryPeriod.
+// kStoreRetryPeriod. With immediate sync, it also restores the redundancy that an outage has removed.
 Task<Status> wait_until_upload_is_readable(ClientContext& context, Credentials credentials, InodeId inode_id);
 
 }  // namespace ridge

@@ -43,6 +43,8 @@ struct ChunkWrite {
   RedundancyMode redundancy_mode = RedundancyMode::kRequired;
   // One for each blob of `layer`, then of each extra layer, in the order of visit_blobs().
   absl::InlinedVector<BlobReceipt, 2> receipts;
+  // A data unit of `layer` is on a target that is not up, so the commit must not discard a copy or parity.
+  bool is_first_copy_degraded = false;
 
   bool has_redundancy() const { return layer.parity || !extra_layers.empty(); }
   void remove_redundancy() {
@@ -168,6 +170,7 @@ class LayoutEditor {
   Status check_write(const FileWrite& write) const;
   Status check_sweep_limit() const;
   bool has_full_redundancy(const ChunkWrite& write) const;
+  bool discards_redundancy(const ChunkWrite& write) const;
   void begin_generation(uint64_t new_size, SyncMode sync_mode);
   void zero_range(ByteRange range, uint64_t new_size);
   void write_chunk(ChunkWrite write);

@@ -96,6 +96,11 @@ Status LayoutEditor::check_write(const FileWrite& write) const {
                         "layout version {}",
                         chunk_write.index, layout_.layout_version);
     }
+    if (chunk_write.is_first_copy_degraded && discards_redundancy(chunk_write)) {
+      return make_error(ErrorCode::kConflict,
+                        "chunk {} depends on copies or parity for which layout version {} has no mirror",
+                        chunk_write.index, layout_.layout_version);
+    }
   }
   return write.should_truncate ? check_sweep_limit() : Status();
 }
@@ -120,6 +125,19 @@ bool LayoutEditor::has_full_redundancy(const ChunkWrite& write) const {
   add_copy(get_primary_mirror(layout_), write.layer);
   return visit_extra_layers(layout_, write, add_copy) && has_all_parity &&
          find_misplaced_blobs(chunk, {}, map_).empty();
+}
+
+// True if the write has a copy or parity that no mirror takes.
+bool LayoutEditor::discards_redundancy(const ChunkWrite& write) const {
+  size_t complete_layer_count = 0;
+  const auto count_layer = [&](const Mirror& mirror, Layer layer) {
+    const bool has_parity = layer.parity.has_value();
+    assign_parity_mirror(mirror.id, layer);
+    complete_layer_count += layer.parity.has_value() == has_parity;
+  };
+  count_layer(get_primary_mirror(layout_), write.layer);
+  visit_extra_layers(layout_, write, count_layer);
+  return complete_layer_count < 1 + write.extra_layers.size();
 }
 
 // With SyncMode::kImmediate, the caller applies its change to all in-sync mirrors.

@@ -156,6 +156,10 @@ struct ResyncFileRequest {
   InodeId inode_id{};
   std::vector<MirrorId> only_mirror_ids;  // As in ResyncScope.
   ChunkIndex first_chunk_index = 0;
+  // If set, the request covers only the chunks that changed after this generation and that an outage leaves
+  // without redundancy. It replaces their blobs on targets that are not up.
+  std::optional<Generation> exposed_base_generation;
+  uint64_t map_epoch = 0;  // Of a cluster map that shows the outage.
 };
 
 }  // namespace ridge

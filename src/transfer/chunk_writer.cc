@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "layout/health.h"
 
 namespace ridge {
 namespace {
@@ -212,6 +213,9 @@ ChunkWrite ChunkUpload::get_write() const {
     write.layer.parity.reset();
     if (background_task_.size() > 0) write.redundancy_mode = RedundancyMode::kClaimed;
   }
+  write.is_first_copy_degraded = std::ranges::any_of(write.layer.units, [&](const BlobRef& blob) {
+    return !is_blob_available(blob, *writer_.connection.get_map());
+  });
   write.receipts.clear();
   const auto add_receipt = [&](const BlobRef& blob) {
     const auto* entry = std::ranges::find(receipts_, blob.blob_id, &ReceiptList::value_type::first);

@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
+#include "meta/files/outage_counter.h"
 #include "meta/intent_locks.h"
 #include "meta/quota/quota_enforcer.h"
 
@@ -517,6 +518,12 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     co_await state_.shard.get_audit_log().commit_record(std::move(*audit_record));
   }
   RIDGE_CO_TRY(verdict);
+  if (request.exposed_base_generation) {
+    RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
+    const TargetSet target_ids = list_targets(state_.shard.get_map(), TargetState::kDown);
+    options.scope = {.is_repair_only = true, .evacuated_target_ids = {target_ids.begin(), target_ids.end()}};
+    options.exposed_base_generation = request.exposed_base_generation;
+  }
   PassResult result;
   if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(request.inode_id)) {
     result = co_await pass_runner_.run_pass(std::move(*inode), options);

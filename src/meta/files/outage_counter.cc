@@ -1,5 +1,6 @@
 #include "meta/files/outage_counter.h"
 
+#include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 #include "layout/health.h"
 
@@ -42,6 +43,15 @@ TargetSet list_targets(const ClusterMap& map, TargetState state) {
     if (target.state == state) target_ids.insert(target.id);
   }
   return target_ids;
+}
+
+bool is_exposed_by_outage(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+  const auto has_unavailable_blob = [&](const ChunkCopy& copy) {
+    return has_blob(copy, [&](const BlobRef& blob) { return !is_blob_available(blob, map); });
+  };
+  return std::ranges::any_of(chunk.copies, has_unavailable_blob) &&
+         assess_chunk(layout, chunk, map).fault_tolerance == 0 &&
+         !RIDGE_IS_BUG_PLANTED("wait-ignores-down-servers");
 }
 
 struct OutageCounter::Scan {

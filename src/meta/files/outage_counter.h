@@ -12,6 +12,9 @@ ClusterMap mark_targets_down(ClusterMap map, std::span<const TargetId> unreachab
 
 TargetSet list_targets(const ClusterMap& map, TargetState state);
 
+// True if a blob of a mirror cannot be read, and the chunk is unreadable or would not survive another loss.
+bool is_exposed_by_outage(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+
 // Counts what the targets that are down do to the shard's files, which the stored flags ignore. A scan of
 // their files runs in the background, and outlives the request that started it. The result of a long scan
 // answers later requests for the same targets, so that such scans take a small share of the thread.

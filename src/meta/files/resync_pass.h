@@ -18,7 +18,8 @@ struct PassOptions {
   bool is_pausable = false;
   std::optional<DeferralRule> deferral_rule;
   ChunkIndex first_index = 0;
-  TimePoint deadline = TimePoint::max();  // No chunk is started after it.
+  TimePoint deadline = TimePoint::max();              // No chunk is started after it.
+  std::optional<Generation> exposed_base_generation;  // As in ResyncFileRequest.
 };
 
 struct PassResult {

@@ -20,16 +20,6 @@ constexpr int kMaxExposedStepCount = 16;
 // Tells a later call that the wait has begun. No real barrier has this timestamp.
 constexpr uint64_t kPendingBarrier = 1;
 
-// True if a blob of a mirror cannot be read, and the chunk is unreadable or would not survive another loss.
-bool is_exposed_by_outage(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
-  const auto has_unavailable_blob = [&](const ChunkCopy& copy) {
-    return has_blob(copy, [&](const BlobRef& blob) { return !is_blob_available(blob, map); });
-  };
-  return std::ranges::any_of(chunk.copies, has_unavailable_blob) &&
-         assess_chunk(layout, chunk, map).fault_tolerance == 0 &&
-         !RIDGE_IS_BUG_PLANTED("wait-ignores-down-servers");
-}
-
 }  // namespace
 
 void WaitService::add_handlers(RpcService& service) {

@@ -8,6 +8,7 @@ namespace ridge {
 namespace {
 
 constexpr Policy kImmediateParity{.geometry = {2, 1}, .sync_mode = SyncMode::kImmediate};
+constexpr Policy kImmediateMirrors{.data_mirror_count = 2, .sync_mode = SyncMode::kImmediate};
 
 class InterruptedUpload : public FileCluster {
  protected:
@@ -61,8 +62,8 @@ class InterruptedUpload : public FileCluster {
     co_await expect_chunk_records(*client, path, "new", chunk_count);
   }
 
-  Task<OpenFile> write_unnamed_file() {
-    OpenFile handle = (co_await client->create_unnamed_file({}, {kRootInode, file.name})).value();
+  Task<OpenFile> write_unnamed_file(PutOptions options = {}) {
+    OpenFile handle = (co_await client->create_unnamed_file({}, {kRootInode, file.name}, options)).value();
     for (ChunkIndex index = 0; index < 40; ++index)
       EXPECT_OK(co_await handle.write(index * kChunkSize,
                                       Bytes::take_string(make_chunk_record("new", index) + '\0')));
@@ -86,11 +87,47 @@ SIMULATION_TEST_F(InterruptedUpload, PutKeepsChunksThatParityMakesReadable) {
   EXPECT_EQ(read_count, 40);
 }
 
-SIMULATION_TEST_F(InterruptedUpload, DISABLED_ImmediatePutIsProtectedWhenItReturns) {
+SIMULATION_TEST_F(InterruptedUpload, ImmediatePutIsProtectedWhenItReturns) {
   co_await create_old_file();
   CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, file.name));
   co_await expect_complete_put("new", 40, wipe_server(), {.policy = kImmediateParity});
   EXPECT_EQ(co_await wait_for_resync(10s), WaitOutcome::kProtected) << "the put returned unprotected";
+}
+
+SIMULATION_TEST_F(InterruptedUpload, ImmediatePutFailsWithoutADomainForItsRedundancy) {
+  co_await start_cluster({.storage_count = 2, .meta = {.root = {.failure_delay = 10h}}});
+  const auto read_range = [&](ByteRange range) -> Task<Result<ByteChain>> {
+    if (range.begin == 0) co_return co_await read_chunk_record("new", range);
+    co_await sleep_for(5s);
+    co_await wipe_server();
+    co_return ByteChain();
+  };
+  const FileSource source{2 * kChunkSize, read_range};
+  EXPECT_ERROR(co_await client->put_file({}, "new", source, {.policy = kImmediateMirrors}),
+               ErrorCode::kUnreachable);
+}
+
+SIMULATION_TEST_F(InterruptedUpload, ImmediateStreamIsProtectedWhenItIsPublished) {
+  co_await create_old_file();
+  OpenFile handle = co_await write_unnamed_file({.policy = kImmediateMirrors});
+  co_await wipe_server();
+  CO_ASSERT_OK(co_await handle.publish());
+  EXPECT_EQ(co_await wait_for_resync(10s), WaitOutcome::kProtected);
+  co_await expect_chunk_records(*client, file.name, "new", 40);
+}
+
+SIMULATION_TEST_F(InterruptedUpload, ImmediateSyncProtectsItsBackgroundSaves) {
+  co_await start_cluster({.meta = {.root = {.failure_delay = 10h}}});
+  file = co_await put_file("file", 0, kImmediateMirrors);
+  file.contents = make_random_bytes(1000);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_RDWR));
+  CO_ASSERT_OK(co_await handle.write(0, Bytes::copy_from(file.contents)));
+  co_await sleep_for(1min);
+  cluster->wipe_node(co_await get_server(file, 1));
+  co_await sleep_for(10s);
+  CO_ASSERT_OK(co_await handle.sync());
+  cluster->wipe_node(co_await get_server(file, 2));
+  co_await expect_contents(file);
 }
 
 SIMULATION_TEST_F(InterruptedUpload, PutDoesNotRelyOnParityThatTheExistingFileDiscards) {
