@@ -11,3 +11,9 @@ Found by a model that did not write the code.
 **Test.** `Conversion.DryRunRefusesAParityRemovalThatCannotBePlaced`.
 
 **Cost.** None.
+
+## With a server down
+
+A dry run also accepted a conversion that would keep only a mirror on a down server. If it adds no mirror, it now asks the shard about its first removal
+(`Conversion.DryRunRefusesToKeepOnlyAMirrorOnADownServer`), which reads the remaining mirrors. After an addition, the result depends on whether resync rewrites the
+blobs of that server, and on where it finds space. The dry run does not predict that.

@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "admin/conversion.h"
+#include "cluster/target_states.h"
 
 namespace ridge {
 namespace {
 
 constexpr Duration kFirstWriteHoldTime = 2s;
-// Longer than the interval at which clients retry kBusy, so that no save waits for two holds.
-constexpr Duration kWriteHoldInterval = 1s;
 // A removal fails after this many holds during which one open with O_TRUNC has lasted.
 constexpr int kMaxUnclosedHoldCount = 3;
 // An undisturbed conversion takes at most half as many.
@@ -93,6 +92,13 @@ class Converter {
       if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
         RIDGE_CO_TRY(check_placement_without_parity(layout, mirror, *fetcher_.get_connection().get_map()));
       remove_mirror(layout, removal.mirror_id);
+    }
+    // After an addition, the verdict would depend on where resync puts the new blobs.
+    if (plan.additions.empty() && has_down_target(*fetcher_.get_connection().get_map())) {
+      plan.removals.front().is_dry_run = true;
+      const auto reply = co_await admin_.change_mirrors(inode_id_, plan.removals.front());
+      // The conversion would first resync a stale mirror.
+      if (!reply.has_error_code(ErrorCode::kConflict)) RIDGE_CO_TRY(reply);
     }
     co_return {};
   }

@@ -192,9 +192,11 @@ Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, C
 Task<Status> FileAdmin::resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
   ResyncFileRequest request{fetcher.make_header(), inode_id, std::move(only_mirror_ids)};
+  request.job_id = get_runtime().get_random()();
   while (true) {
     RIDGE_CO_ASSIGN(const ResyncFileReply reply,
                     co_await fetcher.get_caller().call_read(get_shard_id(inode_id), request));
+    if (reply.is_pending) continue;
     if (!reply.next_chunk_index) co_return {};
     request.first_chunk_index = *reply.next_chunk_index;
   }

@@ -50,7 +50,9 @@ Task<Status> wait_until_upload_is_readable(ClientContext& context, Credentials c
     }
   }
   if (!needs_repair) co_return {};
-  co_return co_await context.repair_exposed_chunks(request.header.credentials, inode_id, 0);
+  const Status status = co_await context.repair_exposed_chunks(request.header.credentials, inode_id, 0);
+  if (status) co_return {};
+  co_return add_context(status.error(), "the destination was not changed; in the temporary file");
 }
 
 }  // namespace ridge

@@ -142,6 +142,7 @@ struct GetLayoutRequest {
 struct ResyncFileReply {
   // If set, the time for one request ran out: send it again with this `first_chunk_index`.
   std::optional<ChunkIndex> next_chunk_index;
+  bool is_pending = false;  // The pass of `job_id` is still running: send the same request again.
 };
 
 // Brings the mirrors up to all that was saved before the request, even while background resync is paused.
@@ -160,6 +161,8 @@ struct ResyncFileRequest {
   // without redundancy. It replaces their blobs on targets that are not up.
   std::optional<Generation> exposed_base_generation;
   uint64_t map_epoch = 0;  // Of a cluster map that shows the outage.
+  // If nonzero, the pass outlives the request, and a repetition waits for the same pass. Choose it at random.
+  uint64_t job_id = 0;
 };
 
 }  // namespace ridge

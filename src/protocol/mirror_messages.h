@@ -24,6 +24,8 @@ enum class MirrorAction : uint8_t {
 
 // A third of the default ConnectionOptions::shard_timeout, after which a delayed save would fail.
 inline constexpr Duration kMaxWriteHoldTime = 20s;
+// Longer than the interval at which clients retry kBusy, so that no save waits for two holds.
+inline constexpr Duration kWriteHoldInterval = 1s;
 
 // A file's mirrors. An id is never reused, and the kind and geometry of its mirror never change.
 struct MirrorSet {

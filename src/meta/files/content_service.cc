@@ -524,20 +524,19 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     options.scope = {.is_repair_only = true, .evacuated_target_ids = {target_ids.begin(), target_ids.end()}};
     options.exposed_base_generation = request.exposed_base_generation;
   }
-  PassResult result;
-  if (std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(request.inode_id)) {
-    result = co_await pass_runner_.run_pass(std::move(*inode), options);
-  }
+  const std::optional<PassResult> result =
+      co_await requested_passes_.wait_for_pass(request.inode_id, request.job_id, options);
+  if (!result) co_return ResyncFileReply{.is_pending = true};
   const auto finish_request = [&](RequestContext& context) -> Result<ResyncFileReply> {
     RIDGE_ASSIGN(Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
     FileEdit edit(state_, context.transaction, inode);
     edit.get_editor().advance_mirrors(options.scope);
     if (edit.has_changed_layout()) edit.finish_and_store();
-    if (!result.failure) return ResyncFileReply{result.next_index};
+    if (!result->failure) return ResyncFileReply{result->next_index};
     // The client would retry the codes of transport errors for a long time.
-    const Error& error = result.failure->error;
+    const Error& error = result->failure->error;
     return Error{
-        result.failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
+        result->failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
         error.message};
   };
   co_return co_await state_.shard.run_read<ResyncFileReply>(identity, request.header, request.inode_id,

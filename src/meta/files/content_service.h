@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/files/append_reservations.h"
+#include "meta/files/requested_passes.h"
 #include "meta/files/resync_scheduler.h"
 #include "meta/files/save_tracker.h"
 #include "meta/files/space_reporter.h"
@@ -18,7 +19,10 @@ class ContentService {
  public:
   ContentService(FileState& state, PassRunner& pass_runner, ResyncScheduler& scheduler,
                  SpaceReporter& space_reporter)
-      : state_(state), pass_runner_(pass_runner), scheduler_(scheduler), space_reporter_(space_reporter) {}
+      : state_(state),
+        requested_passes_(pass_runner),
+        scheduler_(scheduler),
+        space_reporter_(space_reporter) {}
 
   void add_handlers(RpcService& service, InodeCreator& inode_creator);
 
@@ -68,7 +72,7 @@ class ContentService {
   Task<Result<ResyncFileReply>> resync_file(const Identity& identity, ResyncFileRequest request);
 
   FileState& state_;
-  PassRunner& pass_runner_;
+  RequestedPasses requested_passes_;
   ResyncScheduler& scheduler_;
   SpaceReporter& space_reporter_;
   InodeCreator* inode_creator_ = nullptr;

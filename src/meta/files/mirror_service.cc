@@ -362,6 +362,10 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
   }
   // A confirmation is complete only for the file's owner.
   if (change.write_hold_time > 0s && confirmation.is_complete) {
+    if (!state_.write_holds.can_start_hold(request.inode_id)) {
+      co_await sleep_for(kWriteHoldInterval);
+      co_return ChangeMirrorsReply{.is_pending = true};
+    }
     const TimePoint deadline = get_time() + std::min(change.write_hold_time, kMaxWriteHoldTime);
     hold.emplace(state_.write_holds, request.inode_id,
                  WriteHolds::Entry{deadline, is_close_required(request)});

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "meta/inode.h"
+#include "protocol/mirror_messages.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -23,7 +24,12 @@ class WriteHolds {
     Hold(WriteHolds& owner, InodeId inode_id, Entry entry)
         : owner_(owner), entry_(owner.entries_.emplace(inode_id, entry)) {}
     Hold(const Hold&) = delete;
-    ~Hold() { owner_.entries_.erase(entry_); }
+    ~Hold() {
+      std::erase_if(owner_.next_hold_times_, [](const auto& entry) { return get_time() >= entry.second; });
+      TimePoint& next_time = owner_.next_hold_times_[entry_->first];
+      next_time = std::max(next_time, std::min(get_time(), entry_->second.deadline) + kWriteHoldInterval);
+      owner_.entries_.erase(entry_);
+    }
 
    private:
     WriteHolds& owner_;
@@ -41,8 +47,18 @@ class WriteHolds {
     return {};
   }
 
+  // False until kWriteHoldInterval after the end of the file's last hold.
+  bool can_start_hold(InodeId inode_id) const {
+    for (auto [entry, end] = entries_.equal_range(inode_id); entry != end; ++entry) {
+      if (get_time() < entry->second.deadline + kWriteHoldInterval) return false;
+    }
+    const auto next_time = next_hold_times_.find(inode_id);
+    return next_time == next_hold_times_.end() || get_time() >= next_time->second;
+  }
+
  private:
   std::multimap<InodeId, Entry> entries_;
+  std::map<InodeId, TimePoint> next_hold_times_;  // After the holds that were destroyed.
 };
 
 }  // namespace ridge

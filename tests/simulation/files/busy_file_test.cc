@@ -96,6 +96,47 @@ SIMULATION_TEST_F(BusyFile, ConversionEndsAlthoughEachResyncTakesSeconds) {
   EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
 }
 
+SIMULATION_TEST_F(BusyFile, ConversionWaitsForAChunkThatOutlastsTheRequestTimeout) {
+  co_await start_cluster({.storage_count = 6});
+  const TestFile file = co_await put_file("file", 0, kParityPolicy);
+  TaskGroup tasks;
+  std::vector<std::unique_ptr<Client>> clients(8);
+  for (auto& writer : clients) writer = co_await connect_client();
+  for (const auto& writer : clients) tasks.spawn(save_continuously(*writer, file.name));
+  co_await sleep_for(100ms);
+  set_disk_latency(5s);
+  std::optional<Result<bool>> result;
+  tasks.spawn(store_result(admin->convert_mirrors(file.id, {.geometry = {3, 1}}), result));
+  co_await sleep_for(2 * ConnectionOptions().shard_timeout);
+  is_stopping = true;
+  co_await tasks.join();
+  EXPECT_OK(*result);
+  EXPECT_EQ((co_await describe_layout(file)).layout.mirrors.size(), 2);
+}
+
+SIMULATION_TEST_F(BusyFile, HoldsOfSeveralConversionsFailNoSave) {
+  co_await start_cluster({.storage_count = 6});
+  const TestFile file = co_await put_protected_file("file", 100'000, kTwoMirrors);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+  co_await set_paused(true);
+  CO_ASSERT_OK(co_await add_mirror(file));
+  set_disk_latency(2 * kMaxWriteHoldTime);
+  for (const uint32_t mirror_id : {1, 2})
+    cluster->get_host(co_await get_server(file, mirror_id)).get_disk().set_conditions({});
+  const auto request_hold = [&](Duration delay) -> Task<> {
+    co_await sleep_for(delay);
+    EXPECT_ERROR(co_await admin->change_mirrors(file.id, {.action = MirrorAction::kDelete,
+                                                          .mirror_id = MirrorId{2},
+                                                          .should_require_synchronized = true,
+                                                          .write_hold_time = kMaxWriteHoldTime}),
+                 ErrorCode::kConflict);
+  };
+  TaskGroup holds;
+  for (int index = 0; index < 8; ++index) holds.spawn(request_hold(index * kMaxWriteHoldTime / 2));
+  for (uint64_t offset = 0; holds.size() > 0; ++offset, co_await sleep_for(1s))
+    CO_ASSERT_OK(co_await handle.punch_hole({offset, offset + 1}));
+}
+
 SIMULATION_TEST_F(BusyFile, ConversionFailsIfEachResyncOutlastsTheLongestHold) {
   write_shape.resync_buffer_bytes = 0;
   co_await start_cluster({.meta_count = 1, .storage_count = 6});

@@ -129,5 +129,15 @@ SIMULATION_TEST_F(Conversion, DryRunRefusesAParityRemovalThatCannotBePlaced) {
                  ErrorCode::kRefused);
 }
 
+SIMULATION_TEST_F(Conversion, DryRunRefusesToKeepOnlyAMirrorOnADownServer) {
+  co_await start_cluster({.meta = {.root = {.failure_delay = 10h}}});
+  file = co_await put_protected_file("file", 1000, kTwoMirrors);
+  cluster->get_host(co_await get_server(file, 1)).kill();
+  co_await sleep_for(10s);
+  for (const bool is_dry_run : {true, false})
+    EXPECT_ERROR(co_await admin->convert_mirrors(file.id, kOneMirror, {.is_dry_run = is_dry_run}),
+                 ErrorCode::kRefused);
+}
+
 }  // namespace
 }  // namespace ridge
