@@ -133,6 +133,7 @@ class Rebalancer {
 
   // The shards take turns, one page each, so that the moved files are spread over them.
   Task<> evacuate_target(TargetFill fill, EvacuateTargetRequest request, double& budget_bytes) {
+    request.map_epoch = connection_.get_map()->epoch;
     std::deque<std::pair<ShardId, std::string>> cursors;
     const uint32_t shard_count = connection_.get_map()->get_shard_count();
     for (uint32_t index = 0; index < shard_count; ++index)

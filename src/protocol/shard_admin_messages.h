@@ -191,6 +191,7 @@ struct EvacuateTargetRequest {
   uint64_t max_bytes = 0;
   std::string cursor;
   std::vector<TargetId> excluded_target_ids;  // They are no destinations. It includes `target_id`.
+  uint64_t map_epoch = 0;                     // Of a cluster map in which the destinations are writable.
 };
 
 struct CheckShardReply {

@@ -67,6 +67,7 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
         make_audit_record(identity, 0, "rebalance",
                           fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
   }
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   const TargetSet excluded_target_ids(request.excluded_target_ids.begin(), request.excluded_target_ids.end());
   TargetsByDomain destinations;
   for (const TargetInfo& target : state_.shard.get_map().targets) {

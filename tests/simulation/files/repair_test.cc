@@ -307,6 +307,21 @@ SIMULATION_TEST_F(Repair, RebalancingFillsNewServers) {
   co_await expect_clean_check();
 }
 
+SIMULATION_TEST_F(Repair, RebalancingFillsAServerThatWasJustEnabled) {
+  co_await start_cluster({.storage_count = 3});
+  co_await put_files(30, 10'000, kTwoMirrors);
+  for (int round = 0; round < 5; ++round) {
+    co_await change_server("storage-0", ServerAction::kDrain);
+    EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+    co_await sleep_for(30s);
+    // A shard fetches the map only some time after its previous change.
+    co_await change_server("storage-1", ServerAction::kDrain);
+    for (const char* name : {"storage-1", "storage-0"}) co_await change_server(name, ServerAction::kEnable);
+    CO_ASSERT_ASSIGN(const RebalanceResult result, co_await rebalance_targets(get_connection()));
+    EXPECT_GT(result.moved_bytes, 0);
+  }
+}
+
 class Rebalancing : public FileCluster {
  protected:
   Task<> grow_full_cluster(Duration rebalance_interval) {
