@@ -61,11 +61,18 @@ Task<bool> start_rebalancing(ClusterConnection& connection) {
 
 Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
     std::span<const UnitSlot> slots, const ChunkPlacement& placement,
-    std::span<const TargetId> failed_target_ids, bool allows_weak_placement) {
+    std::span<const TargetId> failed_target_ids, const StoreOptions& options) {
   const std::vector<const TargetInfo*> candidates =
       write_set_.list_candidates(slots.size(), placement, failed_target_ids);
-  const auto targets = placement.match_targets(slots, candidates);
-  if (!targets && (candidates.empty() || !allows_weak_placement)) {
+  auto targets = placement.match_targets(slots, candidates);
+  if (options.should_prefer_healthy) {
+    std::vector<const TargetInfo*> healthy_candidates = candidates;
+    std::erase_if(healthy_candidates,
+                  [&](const TargetInfo* target) { return !write_set_.is_healthy(*target); });
+    if (auto healthy_targets = placement.match_targets(slots, healthy_candidates))
+      targets = std::move(healthy_targets);
+  }
+  if (!targets && (candidates.empty() || !options.allows_weak_placement)) {
     return make_error(
         ErrorCode::kRefused,
         "{} new units cannot be placed beside {} existing ones: only {} failure domains are writable",
@@ -81,7 +88,7 @@ Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
 }
 
 Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement) {
-  RIDGE_TRY(choose_targets(slots, placement, {}, false));
+  RIDGE_TRY(choose_targets(slots, placement, {}, {}));
   return {};
 }
 
@@ -163,18 +170,30 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
   }
 }
 
+bool BlobWriter::should_place_again(const StoreOptions& options,
+                                    std::span<const TargetId> failed_target_ids) const {
+  if (!options.can_place_again) return false;
+  absl::flat_hash_set<DomainId> domain_ids;
+  for (const TargetInfo& target : connection_.get_map()->targets) {
+    if (write_set_.is_healthy(target) && std::ranges::count(failed_target_ids, target.id) == 0)
+      domain_ids.insert(target.domain_id);
+  }
+  return domain_ids.size() >= options.domain_count;
+}
+
 bool BlobWriter::can_move_units(const Stripe& stripe, std::span<const Put> puts, ChunkPlacement placement,
-                                std::vector<TargetId> failed_target_ids, bool allows_weak_placement) {
+                                std::vector<TargetId> failed_target_ids, const StoreOptions& options) {
   std::vector<UnitSlot> slots;
   for (size_t index = 0; index < puts.size(); ++index) {
     if (puts[index].reply && *puts[index].reply) continue;
     placement.remove_unit(slots.emplace_back(stripe.units[index].slot), puts[index].choice.domain_id);
     failed_target_ids.push_back(puts[index].choice.target_id);
   }
-  const auto choices = choose_targets(slots, placement, failed_target_ids, allows_weak_placement);
-  return choices && std::ranges::all_of(*choices, [&](const Choice& choice) {
-           return write_set_.is_healthy(*connection_.get_map()->find_target(choice.target_id));
-         });
+  const auto choices = choose_targets(slots, placement, failed_target_ids, options);
+  if (!choices) return should_place_again(options, failed_target_ids);
+  return std::ranges::all_of(*choices, [&](const Choice& choice) {
+    return write_set_.is_healthy(*connection_.get_map()->find_target(choice.target_id));
+  });
 }
 
 Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& placement,
@@ -204,7 +223,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       ranked_choice = co_await choose_target_by_load(placement, failed_target_ids);
     const Result<std::vector<Choice>> choices =
         ranked_choice ? std::vector{*ranked_choice}
-                      : choose_targets(slots, placement, failed_target_ids, options.allows_weak_placement);
+                      : choose_targets(slots, placement, failed_target_ids, options);
+    if (!choices && should_place_again(options, failed_target_ids)) co_return choices.error();
     if (!choices) co_return target_error.value_or(choices.error());
 
     std::vector<Put> puts(units.size());
@@ -233,7 +253,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
     }
     const auto can_move = [&] {
       return stripe.move_count < kMaxMoveCount &&
-             can_move_units(stripe, puts, placement, failed_target_ids, options.allows_weak_placement);
+             can_move_units(stripe, puts, placement, failed_target_ids, options);
     };
     co_await wait_for_puts(puts, put_finished, can_move);
     stripe.move_count += put_tasks.size() > 0;

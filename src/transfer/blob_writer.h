@@ -36,6 +36,11 @@ struct StoreOptions {
   std::span<const TargetId> excluded_target_ids;
   // The failure domains that the protected chunk needs. Weak placement requires free space in that many.
   uint32_t domain_count = 0;
+  // Returns kRefused at once if the chunk's other stripes block a failover, although `domain_count` domains
+  // are healthy. The caller then places all stripes again, with `should_prefer_healthy`.
+  bool can_place_again = false;
+  // Shares a domain with another stripe rather than use an unhealthy target.
+  bool should_prefer_healthy = false;
   bool should_cache = false;        // Resync will read these units soon.
   bool needs_fingerprint = false;   // See PutBlobRequest.
   ReceiptList* receipts = nullptr;  // If set, it gets the receipt of each stored blob.
@@ -91,7 +96,7 @@ class BlobWriter {
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                              std::span<const TargetId> failed_target_ids,
-                                             bool allows_weak_placement);
+                                             const StoreOptions& options);
   // Returns the least busy of the next few members, or nullopt if `placement` uses all of their domains.
   Task<std::optional<Choice>> choose_target_by_load(const ChunkPlacement& placement,
                                                     std::span<const TargetId> failed_target_ids);
@@ -102,9 +107,10 @@ class BlobWriter {
   // Returns once each put has a reply, or the rest are on a few slow targets
   // and `can_move` accepts these.
   Task<> wait_for_puts(std::span<const Put> puts, Condition& finished, absl::FunctionRef<bool()> can_move);
+  bool should_place_again(const StoreOptions& options, std::span<const TargetId> failed_target_ids) const;
   // True if healthy targets can take the units of `stripe` whose `puts` have no reply.
   bool can_move_units(const Stripe& stripe, std::span<const Put> puts, ChunkPlacement placement,
-                      std::vector<TargetId> failed_target_ids, bool allows_weak_placement);
+                      std::vector<TargetId> failed_target_ids, const StoreOptions& options);
   // Stores what it can without waiting.
   Task<Status> store_with_failover(Stripe& stripe, ChunkPlacement& placement, BlobIdSource& blob_ids,
                                    StoreOptions options);

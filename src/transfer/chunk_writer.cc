@@ -111,6 +111,7 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
                                           Stripe first_copy) {
   StoreOptions options = make_store_options(layout);
   options.domain_count = get_required_domain_count(layout, data.size());
+  options.can_place_again = true;
   const TimePoint deadline = get_time() + kStoreRetryPeriod;
   for (Backoff backoff(50ms, 500ms);; co_await backoff.wait()) {
     Status status = check_writable_domains(*writer_.connection.get_map(), options.domain_count);
@@ -119,6 +120,7 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
       placement_ = {};
       options.retry_period = deadline - get_time();
       status = co_await store_all_copies(layout, data, first_copy, options);
+      options.should_prefer_healthy = true;
     }
     if (!status.has_error_code(ErrorCode::kRefused) && !status.has_error_code(ErrorCode::kUnreachable))
       co_return status;

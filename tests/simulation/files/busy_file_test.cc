@@ -45,6 +45,15 @@ class BusyFile : public FileCluster {
     }
   }
 
+  Task<> request_hold(const TestFile& file, Duration delay) {
+    co_await sleep_for(delay);
+    EXPECT_ERROR(co_await admin->change_mirrors(file.id, {.action = MirrorAction::kDelete,
+                                                          .mirror_id = MirrorId{2},
+                                                          .should_require_synchronized = true,
+                                                          .write_hold_time = kMaxWriteHoldTime}),
+                 ErrorCode::kConflict);
+  }
+
   std::vector<TimePoint> save_times;  // By generation.
   bool is_stopping = false;
 };
@@ -123,16 +132,8 @@ SIMULATION_TEST_F(BusyFile, HoldsOfSeveralConversionsFailNoSave) {
   set_disk_latency(2 * kMaxWriteHoldTime);
   for (const uint32_t mirror_id : {1, 2})
     cluster->get_host(co_await get_server(file, mirror_id)).get_disk().set_conditions({});
-  const auto request_hold = [&](Duration delay) -> Task<> {
-    co_await sleep_for(delay);
-    EXPECT_ERROR(co_await admin->change_mirrors(file.id, {.action = MirrorAction::kDelete,
-                                                          .mirror_id = MirrorId{2},
-                                                          .should_require_synchronized = true,
-                                                          .write_hold_time = kMaxWriteHoldTime}),
-                 ErrorCode::kConflict);
-  };
   TaskGroup holds;
-  for (int index = 0; index < 8; ++index) holds.spawn(request_hold(index * kMaxWriteHoldTime / 2));
+  for (int index = 0; index < 8; ++index) holds.spawn(request_hold(file, index * kMaxWriteHoldTime / 2));
   for (uint64_t offset = 0; holds.size() > 0; ++offset, co_await sleep_for(1s))
     CO_ASSERT_OK(co_await handle.punch_hole({offset, offset + 1}));
 }

@@ -68,5 +68,18 @@ SIMULATION_TEST_F(ImmediateSync, WaitsForServersAndThenFailsWithoutAChange) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(ImmediateSync, TwoStripesAvoidAnUnreachableOrHungServer) {
+  constexpr Policy kPolicy{.data_mirror_count = 2, .geometry = {2, 1}, .sync_mode = SyncMode::kImmediate};
+  co_await start_cluster({.storage_count = 4});
+  get_simulator().get_network().block("test", "storage-0");
+  const std::vector<TestFile> files = co_await put_files(40, 100'000, kPolicy, "unreachable");
+  get_simulator().get_network().heal();
+  co_await sleep_for(2min);
+  cluster->get_host("storage-0").get_disk().set_conditions({.latency = {1h, 1h}});
+  const std::vector<TestFile> later_files = co_await put_files(40, 100'000, kPolicy, "hung");
+  co_await expect_contents(files);
+  co_await expect_contents(later_files);
+}
+
 }  // namespace
 }  // namespace ridge

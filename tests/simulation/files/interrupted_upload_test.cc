@@ -71,6 +71,14 @@ class InterruptedUpload : public FileCluster {
     co_return handle;
   }
 
+  // The second chunk is a hole.
+  Task<Result<ByteChain>> read_record_or_wipe_server(ByteRange range) {
+    if (range.begin == 0) co_return co_await read_chunk_record("new", range);
+    co_await sleep_for(5s);
+    co_await wipe_server();
+    co_return ByteChain();
+  }
+
   TestFile file;
   int read_count = 0;
   std::optional<Task<>> interruption;
@@ -96,13 +104,8 @@ SIMULATION_TEST_F(InterruptedUpload, ImmediatePutIsProtectedWhenItReturns) {
 
 SIMULATION_TEST_F(InterruptedUpload, ImmediatePutFailsWithoutADomainForItsRedundancy) {
   co_await start_cluster({.storage_count = 2, .meta = {.root = {.failure_delay = 10h}}});
-  const auto read_range = [&](ByteRange range) -> Task<Result<ByteChain>> {
-    if (range.begin == 0) co_return co_await read_chunk_record("new", range);
-    co_await sleep_for(5s);
-    co_await wipe_server();
-    co_return ByteChain();
-  };
-  const FileSource source{2 * kChunkSize, read_range};
+  const FileSource source{2 * kChunkSize,
+                          [this](ByteRange range) { return read_record_or_wipe_server(range); }};
   EXPECT_ERROR(co_await client->put_file({}, "new", source, {.policy = kImmediateMirrors}),
                ErrorCode::kUnreachable);
 }
