@@ -119,8 +119,8 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
     // It rises at most once in each epoch, so no earlier incarnation has had this value.
     target.info.reconcile_sequence = header->epoch;
-    if (incarnation.marker)
-      target.info.is_declared_lost = target.is_removed;  // The others may have returned after the backup.
+    // A failed or removed target may have returned or been enabled after the backup.
+    if (incarnation.marker) target.info.is_declared_lost = target.is_held_failed = false;
   });
 }
 

@@ -188,6 +188,8 @@ class ShardHost::Implementation {
     co_await defer_restored_deletions(files);
     co_await replay_change_log(files);
     co_await yield_now();
+    // The shard's background tasks may have changed counters since the last log entry.
+    service->flush_deferred_writes(*BackgroundTransaction(leadership));
     service.reset();
   }
 

@@ -130,6 +130,7 @@ Task<Result<MapEpochReply>> StorageRegistry::report_restored_targets(const Ident
     // No registration could replace these, because their servers are unknown. Their disks may still return.
     for (TargetRecord target : state_.get_records<TargetRecord>()) {
       if (is_unclaimed(target.info.id)) mark_target_failed(target);
+      if (target.is_removed) declare_target_lost(target);  // The restore suspended this for the replays.
       state_.put_record(std::move(target));
     }
   }

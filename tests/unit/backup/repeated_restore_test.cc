@@ -27,6 +27,35 @@ struct RepeatedRestore : RestoreTest {
                                                 ChangeServerRequest{std::move(name), action}));
   }
 
+  // Three servers are out of use at the backup, and have every blob and the last pages at the restore.
+  Task<> restore_after_enabling_servers(ServerAction action) {
+    co_await start_cluster();
+    const std::vector<std::string> old_names = cluster.get_storage_names();
+    const std::array enabled_names{"storage-4", "storage-5", "storage-6"};
+    for (const char* name : enabled_names) cluster.start_node(name);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+    for (const char* name : enabled_names) co_await drain_and_change_server(name, action);
+    CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
+    inode_ids = {file.inode_id};
+    co_await back_up("/backups/1");
+    for (const char* name : enabled_names) co_await change_server(name, ServerAction::kEnable);
+    for (const std::string& name : old_names) co_await change_server(name, ServerAction::kDrain);
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    co_await sleep_for(30s);
+    co_await restore({"/backups/1"});
+    CO_ASSERT_TRUE(client != nullptr);
+    co_await expect_intact_files();
+    EXPECT_THAT(co_await list_changes("/backups/1"), testing::IsEmpty());
+  }
+
+  Task<> drain_and_change_server(std::string name, ServerAction action) {
+    co_await change_server(name, ServerAction::kDrain);
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    CO_ASSERT_OK(co_await send_operator_command(
+        cluster.get_connection(),
+        ChangeServerRequest{.server_name = name, .action = action, .evacuated_epoch = UINT64_MAX}));
+  }
+
   Task<std::vector<Mirror>> fetch_mirrors() {
     const auto page = co_await LayoutFetcher(client->get_shard_caller(), {}).fetch_page(inode_ids[0], 0, 1);
     EXPECT_OK(page);
@@ -192,6 +221,26 @@ SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyAfterAnOutage
   co_await sleep_for(30s);
   co_await restore({"/backups/1"});
   EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+}
+
+SIMULATION_TEST_F(RepeatedRestore, ReadsServersThatWereRemovedAtTheBackup) {
+  co_await restore_after_enabling_servers(ServerAction::kRemove);
+}
+
+SIMULATION_TEST_F(RepeatedRestore, ReadsServersThatWereFailedAtTheBackup) {
+  co_await restore_after_enabling_servers(ServerAction::kFail);
+}
+
+SIMULATION_TEST_F(RepeatedRestore, DoesNotWaitForAServerThatStayedRemoved) {
+  co_await start_cluster();
+  co_await drain_and_change_server("storage-3", ServerAction::kRemove);
+  cluster.wipe_node("storage-3");
+  co_await back_up("/backups/1");
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::IsEmpty());
+  EXPECT_EQ(
+      std::ranges::count(cluster.get_connection().get_map()->targets, true, &TargetInfo::is_declared_lost),
+      1);
 }
 
 SIMULATION_TEST_F(RepeatedRestore, DiffFailsWhileEveryCopyOfTheLastPageIsRolledBack) {
