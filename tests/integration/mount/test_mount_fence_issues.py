@@ -15,6 +15,18 @@ from mount_support import mount_in_foreground, open_descriptor, pause_processes,
 # The test then reads the page through another mapping, so a later store sends no request.
 WAIT_FOR_PAGE = "print('waiting'); input()"
 STORE_INTO_CACHED_PAGE = f"{MAP}; {WAIT_FOR_PAGE}; mapping[:] = b'late'"
+# A child leaves its lock in a socket. If this process is root, the script continues in a child with that id.
+REUSE_PROCESS_ID = """
+import ctypes
+sockets = socket.socketpair()
+run_child(lambda: socket.send_fds(sockets[0], [b"%d" % os.getpid()], [lock_file(open_lock_file())]))
+process_id = ctypes.c_int(int(sockets[1].recv(16, socket.MSG_PEEK)))
+SYS_CLONE3 = 435
+arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(process_id), 1)
+if ctypes.PyDLL(None).syscall(SYS_CLONE3, arguments, ctypes.sizeof(arguments)) > 0:
+    os.wait()
+    os._exit(0)
+"""
 
 
 def read_contents_or_error(path):
@@ -113,6 +125,7 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
         "duplicate": ("sockets = socket.socketpair();"
                       "run_child(lambda: socket.send_fds(sockets[0], [b'x'], [lock_file(open_lock_file())]));"
                       "os.dup(open_lock_file())", WRITE, b"late"),
+        "reused-process-id": (REUSE_PROCESS_ID, WRITE, b"late"),
         "daemon": (f"{MAP}; exit_parent(); {LOCK}; exit_parent()", f"{WAIT_FOR_PAGE}; {STORE}", b"next"),
         "receiver": ("sender, receiver = socket.socketpair();"
                      "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]))",

@@ -201,7 +201,8 @@ def test_kernel_size_follows_every_kind_of_save(shared_cluster: Cluster, directo
         with open_descriptor(path, os.O_WRONLY | os.O_TRUNC) as writer:
             assert get_kernel_size(reader) == 0
             fcntl.flock(writer, fcntl.LOCK_EX)
-            os.write(writer, b"locked")
+            os.write(writer, b"loc")  # It is saved at once, because the file is empty.
+            os.write(writer, b"ked")
             fcntl.flock(writer, fcntl.LOCK_UN)
             assert get_kernel_size(reader) == 6
             os.posix_fallocate(writer, 0, 50)
