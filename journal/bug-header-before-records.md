@@ -6,6 +6,9 @@
 
 **Fix:** the check also seals each buffer with a write that is older than one that it seals.
 
+**Incomplete at first:** a second tester showed that a buffer was still sealed alone at its memory limit, and that a commit could end inside a group.
+The limits and the write budget now seal all buffers of the file, and a commit ends before a group that does not fit.
+
 **Cost:** a stream whose header is rewritten is saved in pieces, which resync folds later.
 
 **Test:** `test_header_is_not_saved_before_its_records`, which failed without the fix.

@@ -118,7 +118,7 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   change->credentials = credentials;
   change->chunk_index = chunk_index;
   change->base_offset = chunk_index ? get_chunk_range(*chunk_index).begin : get_projected_size();
-  change->account.emplace(context_.write_budget, [this, &buffer = *change] { seal_buffer(buffer); });
+  change->account.emplace(context_.write_budget, [this] { seal_buffers(); });
   return change;
 }
 
@@ -150,10 +150,12 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
     write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
     wake_committer();
   }
-  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
-      buffer.get_extent_count() >= kMaxLayerRangeCount ||
-      buffer.get_memory_bytes() >= kMaxBufferMemoryBytes) {
+  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize) {
     seal_buffer(change);
+  } else if (buffer.get_extent_count() >= kMaxLayerRangeCount ||
+             buffer.get_memory_bytes() >= kMaxBufferMemoryBytes) {
+    // It may hold a header, which must not be saved before the records that it counts.
+    seal_buffers();
   }
   context_.write_budget.flush_excess();
 }

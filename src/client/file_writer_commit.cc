@@ -118,6 +118,7 @@ Task<size_t> FileWriter::wait_for_batch() {
   size_t blob_count = 0;
   size_t range_count = 0;
   size_t change_count = 0;
+  size_t group_end_index = 0;
   for (; change_count < std::min(queue_.size(), kMaxBatchChunkCount); ++change_count) {
     const Change& change = *queue_[change_count];
     if (change_count > 0) {
@@ -131,8 +132,10 @@ Task<size_t> FileWriter::wait_for_batch() {
     range_count += chunk.layer.ranges.size();
     if (blob_count > kMaxCommitBlobCount || range_count > kMaxBatchRangeCount) break;
     chunk_indexes.insert(chunk.index);
+    if (!change.is_grouped_with_next) group_end_index = change_count + 1;
   }
-  co_return change_count;
+  // A group is divided only if it exceeds a batch.
+  co_return group_end_index > 0 ? group_end_index : change_count;
 }
 
 // Succeeds if the changes are committed, or are being stored again for another attempt.

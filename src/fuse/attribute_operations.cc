@@ -166,8 +166,9 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
   RIDGE_CO_ASSIGN(const bool may_be_rollback,
                   co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
   if (!may_be_rollback) {
+    const auto lock_tracking = context.page_cache.track_locked_request(inode_id);
     RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        context.page_cache.get_write_claims().wait_for_other_writes(inode_id, {*change.size, kMaxFileSize})));
+        context.page_cache.get_write_claims().prepare_truncation(inode_id, *change.size)));
     co_return co_await handle_setattr(request, inode_id, change);
   }
   ForcedSizeTracker::Scope reply_scope(context.page_cache.get_forced_sizes(), inode_id);

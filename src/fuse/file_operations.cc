@@ -159,6 +159,10 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
+  if (is_append) {
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        get_write_claims(request).wait_for_other_writes(inode_id, kWholeFile)));
+  }
   // For an append the kernel's offset is only the size that this host saw last.
   auto change = request.run_until_abandoned(is_append ? handle.file.append(data)
                                                       : claim_and_write(request, handle, offset, data));

@@ -103,15 +103,21 @@ void LeaseTable::recall_content_leases(InodeId inode_id) {
 
 ClaimRangeReply LeaseTable::claim_range(SessionId session_id, const ClaimRangeRequest& request) {
   const InodeId inode_id = request.inode_id;
-  if (request.kind == ClaimKind::kRelease)
+  if (request.kind == ClaimKind::kRelease) {
     write_claims_.remove_writer(inode_id, session_id, request.open_number);
-  if (request.kind == ClaimKind::kRelease || !opens_.has_open(inode_id, session_id)) return {};
-  const bool is_only_writer = write_claims_.add_writer(inode_id, session_id, request.open_number);
-  for (const SessionId recalled_id : write_claims_.claim_range(
-           inode_id, session_id, is_only_writer ? ByteRange{0, kMaxFileSize} : request.range,
-           is_only_writer || request.kind != ClaimKind::kAccess)) {
-    recall_contents(recalled_id, inode_id, LeaseKind::kWrites);
+    return {};
   }
+  const bool is_write = request.kind != ClaimKind::kAccess;
+  bool is_only_writer = false;
+  if (is_write || request.open_number != 0) {
+    if (!opens_.has_open(inode_id, session_id)) return {};
+    is_only_writer = write_claims_.add_writer(inode_id, session_id, request.open_number);
+  }
+  const ByteRange range = is_only_writer ? ByteRange{0, kMaxFileSize} : request.range;
+  for (const SessionId recalled_id :
+       write_claims_.claim_range(inode_id, session_id, range, is_write || is_only_writer))
+    recall_contents(recalled_id, inode_id, LeaseKind::kWrites);
+  // The other writers may not have reclaimed the file yet.
   return {.is_granted = true, .has_whole_file = is_only_writer && request.kind != ClaimKind::kReclaim};
 }
 

@@ -119,7 +119,13 @@ class ShardService final : public LeaderService {
     const bool should_wait = request.kind == ClaimKind::kAccess || request.kind == ClaimKind::kWrite;
     // A new leader knows the earlier claims once their holders have answered the recall of all files.
     if (should_wait) co_await leases.wait_for_invalidation(kAllFiles, session_id);
-    const auto claim_range = [&](RequestContext&) { return leases.claim_range(session_id, request); };
+    const auto claim_range = [&](RequestContext& context) -> Result<ClaimRangeReply> {
+      if (request.open_number == 0) {
+        RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
+        RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
+      }
+      return leases.claim_range(session_id, request);
+    };
     const Result<ClaimRangeReply> reply =
         co_await shard_.run_read<ClaimRangeReply>(identity, request.header, InodeId{}, claim_range);
     if (should_wait && !request.range.empty())

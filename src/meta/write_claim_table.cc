@@ -42,7 +42,7 @@ WriteClaimTable::FileMap::iterator WriteClaimTable::erase_if_unused(FileMap::ite
 absl::btree_set<SessionId> WriteClaimTable::claim_range(InodeId inode_id, SessionId session_id,
                                                         ByteRange range, bool is_write) {
   absl::btree_set<SessionId> recalled_ids;
-  if (range.empty()) return recalled_ids;
+  if (range.empty() || !files_.contains(inode_id)) return recalled_ids;
   auto& [open_numbers, claims] = files_.at(inode_id);
   const bool is_full = claim_count_ >= kMaxClaimCount && claims.size() >= kMinFileClaimCount;
   claim_count_ -= claims.size();

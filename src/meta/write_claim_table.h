@@ -18,7 +18,7 @@ class WriteClaimTable {
   void remove_closed_writers(const OpenTable& opens);
 
   // Removes the claims that overlap `range`, or all of the file's if the table is full. Then adds one, if
-  // `is_write`. Returns the sessions that must save their writes. Call add_writer() first.
+  // `is_write`. Returns the sessions that must save their writes. A write needs add_writer() first.
   absl::btree_set<SessionId> claim_range(InodeId inode_id, SessionId session_id, ByteRange range,
                                          bool is_write);
 

@@ -138,7 +138,8 @@ struct ClaimRangeRequest {
 
   RequestHeader header;
   InodeId inode_id{};
-  uint64_t open_number = 0;  // Rises with each first writable handle, so a late release has no effect.
+  // Rises with each first writable handle, so a late release has no effect. Zero for an access without one.
+  uint64_t open_number = 0;
   ClaimKind kind = ClaimKind::kAccess;
   ByteRange range;
 };

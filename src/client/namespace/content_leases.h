@@ -94,7 +94,8 @@ class ContentLeases final : private ContentRecallHandler {
   ShardCaller& caller_;
   LeaseCache& leases_;
   ExternalCache& cache_;
-  WriteClaims write_claims_{caller_, [this](InodeId inode_id) { return cache_.save_writes(inode_id); }};
+  WriteClaims write_claims_{caller_, [this](InodeId inode_id) { return cache_.save_writes(inode_id); },
+                            [this](InodeId inode_id) { return get_expiry_time(inode_id); }};
   uint64_t recall_count_ = 0;
   Semaphore reopen_permits_{256};
   absl::btree_map<ShardId, std::unique_ptr<ShardState>> shards_;

@@ -1,6 +1,12 @@
 #include "client/namespace/write_claims.h"
 
 namespace ridge {
+namespace {
+
+// Longer than other mounts keep a write in their buffers.
+constexpr Duration kConfirmationTimeout = 3s;
+
+}  // namespace
 
 std::shared_ptr<WriteClaims::File> WriteClaims::find_file(InodeId inode_id) const {
   const auto entry = files_.find(inode_id);
@@ -16,6 +22,21 @@ Task<Result<ClaimRangeReply>> WriteClaims::send_claim(InodeId inode_id, File& fi
   // A recall can overtake the reply.
   file.has_whole_file |= reply.has_whole_file && file.recall_count == recall_count;
   co_return reply;
+}
+
+Task<Result<ClaimRangeReply>> WriteClaims::claim_range(InodeId inode_id, File& file, ClaimKind kind,
+                                                       ByteRange range) {
+  if (!file.has_whole_file) co_return co_await send_claim(inode_id, file, kind, range);
+  if (get_time() < get_expiry_time_(inode_id)) {
+    file.is_shard_silent = false;
+  } else if (!file.is_shard_silent) {
+    // The shard may have given the range to another mount. An only writer still buffers during an outage.
+    const auto reply = co_await with_timeout(kConfirmationTimeout, send_claim(inode_id, file, kind, range));
+    if (reply) co_return *reply;
+    if (!file.has_whole_file) co_return co_await send_claim(inode_id, file, kind, range);
+    file.is_shard_silent = true;
+  }
+  co_return ClaimRangeReply{.is_granted = true};
 }
 
 void WriteClaims::add_file(InodeId inode_id, bool is_create_deferred) {
@@ -37,8 +58,14 @@ Task<> WriteClaims::send_release(InodeId inode_id, std::shared_ptr<File> file) {
 
 Task<Status> WriteClaims::wait_for_other_writes(InodeId inode_id, ByteRange range) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file && !file->has_whole_file)
-    RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kAccess, range));
+  if (file) RIDGE_CO_TRY(co_await claim_range(inode_id, *file, ClaimKind::kAccess, range));
+  co_return {};
+}
+
+Task<Status> WriteClaims::prepare_truncation(InodeId inode_id, uint64_t size) {
+  std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) file = std::make_shared<File>();
+  RIDGE_CO_TRY(co_await claim_range(inode_id, *file, ClaimKind::kAccess, {size, kMaxFileSize}));
   co_return {};
 }
 
@@ -46,10 +73,8 @@ Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range, Task<Stat
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return co_await write;
   const uint64_t recall_count = file->recall_count;
-  ClaimRangeReply reply{.is_granted = true};
-  if (!file->has_whole_file) {
-    RIDGE_CO_ASSIGN(reply, co_await send_claim(inode_id, *file, ClaimKind::kWrite, range));
-  }
+  RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
+                  co_await claim_range(inode_id, *file, ClaimKind::kWrite, range));
   RIDGE_CO_TRY(co_await write);
   if (!reply.is_granted || file->recall_count != recall_count) co_await save_writes_(inode_id);
   co_return {};
@@ -64,8 +89,12 @@ Task<> WriteClaims::handle_recall(InodeId inode_id) {
 }
 
 Task<Status> WriteClaims::reclaim_file(InodeId inode_id) {
-  if (const std::shared_ptr<File> file = find_file(inode_id))
-    RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kReclaim, {0, kMaxFileSize}));
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return {};
+  // The next call must wait for the recalls of this request.
+  ++file->recall_count;
+  file->has_whole_file = false;
+  RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kReclaim, {0, kMaxFileSize}));
   co_return {};
 }
 

@@ -15,8 +15,10 @@ namespace ridge {
 class WriteClaims {
  public:
   // `save_writes` returns once the file's buffered writes are saved or discarded.
-  WriteClaims(ShardCaller& caller, std::function<Task<>(InodeId)> save_writes)
-      : caller_(caller), save_writes_(std::move(save_writes)) {}
+  // `get_expiry_time` returns the end of its content lease.
+  WriteClaims(ShardCaller& caller, std::function<Task<>(InodeId)> save_writes,
+              std::function<TimePoint(InodeId)> get_expiry_time)
+      : caller_(caller), save_writes_(std::move(save_writes)), get_expiry_time_(std::move(get_expiry_time)) {}
 
   // For each writable handle. A deferred create claims its file itself.
   void add_file(InodeId inode_id, bool is_create_deferred);
@@ -26,7 +28,9 @@ class WriteClaims {
 
   // Waits until the other mounts have saved their earlier writes to `range`, if the file was added.
   Task<Status> wait_for_other_writes(InodeId inode_id, ByteRange range);
-  // Does the same, and then runs `write`, which buffers `range`.
+  // The same for the bytes from `size` on, also of a file that was not added.
+  Task<Status> prepare_truncation(InodeId inode_id, uint64_t size);
+  // Does the same for `range`, and then runs `write`, which buffers it.
   Task<Status> run_write(InodeId inode_id, ByteRange range, Task<Status> write);
 
   Task<> handle_recall(InodeId inode_id);
@@ -39,14 +43,17 @@ class WriteClaims {
     uint32_t reference_count = 0;
     uint64_t recall_count = 0;
     bool has_whole_file = false;
+    bool is_shard_silent = false;  // Since the content lease expired.
   };
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   Task<Result<ClaimRangeReply>> send_claim(InodeId inode_id, File& file, ClaimKind kind, ByteRange range);
+  Task<Result<ClaimRangeReply>> claim_range(InodeId inode_id, File& file, ClaimKind kind, ByteRange range);
   Task<> send_release(InodeId inode_id, std::shared_ptr<File> file);
 
   ShardCaller& caller_;
   std::function<Task<>(InodeId)> save_writes_;
+  std::function<TimePoint(InodeId)> get_expiry_time_;
   absl::btree_map<InodeId, std::shared_ptr<File>> files_;
   uint64_t open_count_ = 0;
   TaskGroup releases_;

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_issues import check_outcome, mark_known_issue
@@ -57,6 +58,34 @@ def test_later_change_replaces_an_unsaved_write(directories, change_file, expect
     assert (directories[0] / "file").read_bytes() == expected
 
 
+def test_truncation_by_path_replaces_an_unsaved_write(directories):
+    with open(directories[0] / "file", "wb", 0) as file:
+        file.write(b"abcd")
+        os.truncate(directories[1] / "file", 2)
+    assert (directories[0] / "file").read_bytes() == b"ab"
+
+
+def test_append_follows_an_unsaved_write(directories):
+    with open(directories[0] / "file", "wb", 0) as file:
+        file.write(b"header")
+        with open(directories[1] / "file", "ab") as log:
+            log.write(b"line")
+    assert (directories[0] / "file").read_bytes() == b"headerline"
+
+
+def test_resumed_mount_does_not_use_its_expired_claim(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (open_on_both((mount_point / directories[0].name, directories[1])) as (first, second),
+          ThreadPoolExecutor(1) as executor):
+        with pause_processes(process.pid):
+            os.pwrite(second, b"fill", 0)
+            write = executor.submit(os.pwrite, first, b"data", 0)
+            time.sleep(0.1)
+        assert write.result() == 4
+        os.fsync(first)
+    assert (directories[0] / "file").read_bytes() == b"data"
+
+
 @mark_known_issue("the claims of a silent mount end, but its writes are still saved", is_deterministic=False)
 def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
     process = mount_in_foreground(shared_cluster, mount_point)
@@ -68,7 +97,8 @@ def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster
     check_outcome((directories[0] / "file").read_bytes(), b"data")
 
 
-def test_header_is_not_saved_before_its_records(directories):
+@pytest.mark.parametrize("header_size", [8, 2 * MIB])
+def test_header_is_not_saved_before_its_records(directories, header_size):
     """Classic netCDF and HDF5's SWMR mode append a record, and then count it in the header."""
     record = b"r" * 200_000
     (directories[0] / "file").write_bytes(bytes(8))
@@ -77,7 +107,7 @@ def test_header_is_not_saved_before_its_records(directories):
         offset = 8 * MIB
         while len(saved_offsets) < 4:
             os.pwrite(writer.fileno(), record, offset)
-            os.pwrite(writer.fileno(), offset.to_bytes(8, "big"), 0)
+            os.pwrite(writer.fileno(), offset.to_bytes(8, "big").ljust(header_size), 0)
             offset += len(record)
             time.sleep(0.05)
             if saved_offset := int.from_bytes(os.pread(reader.fileno(), 8, 0), "big"):
