@@ -13,3 +13,11 @@ A commit could also end the transaction in the middle of another thread's `pipe`
 An unrelated thread makes the same calls as such a worker, so no rule suits both. With several transactions to choose from, the write raises `RuntimeError` before it changes anything.
 
 **Tests.** `test_transactions_of_two_threads_are_independent`, `test_worker_joins_only_an_unambiguous_transaction` and `test_commit_waits_for_a_call_of_another_thread`. All failed before.
+
+**Regressions.** A model that did not write the code found two gaps in that fix. No release had the first.
+
+- `with fs.start_transaction():` never committed, nor did later writes, because the block counted as nested. A block now takes over a started transaction that has no file yet (`test_started_transaction_ends_with_its_block`).
+- A second end, such as a rollback after a failed commit, ended another thread's transaction. A thread now remembers that it has ended its own (`test_repeated_end_spares_the_transaction_of_another_thread`).
+  Ending only the caller's transaction would lose the files of programs that start and end one on two threads of a pool.
+
+Both tests failed before. As in fsspec, a transaction does not commit a file that was opened with `autocommit=False` before its start.

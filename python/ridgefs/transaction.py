@@ -40,6 +40,14 @@ class _ThreadState:
         self.files: list[Any] = []
         self.first_file_indices: list[int] = []  # One for each nested transaction.
         self.call_count = 0  # The calls in progress that add files, on any thread.
+        self.block_count = 0  # The transactions that a `with` block will end.
+
+
+class _ThreadHistory(threading.local):
+    """Keeps a repeated end of a thread's transaction from ending that of another thread."""
+
+    has_completed = False  # The thread has ended a transaction, and has not written in one since.
+    pending_exit_count = 0  # The `with` blocks whose transaction it has ended before their exit.
 
 
 class RidgeTransaction(Transaction):  # type: ignore[misc]
@@ -53,9 +61,21 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
         self._states: dict[threading.Thread, _ThreadState] = {}
         self._idle_state = _ThreadState()  # For files opened with autocommit=False outside a transaction.
         self._condition = threading.Condition()
+        self._history = _ThreadHistory()
+
+    def __enter__(self) -> RidgeTransaction:
+        with self._condition:
+            state = self._states.get(threading.current_thread())
+            # As elsewhere in fsspec, a block directly after `start_transaction` ends that transaction.
+            self.start(should_nest=state is not None and bool(state.block_count or state.files))
+            self._get_state().block_count += 1
+        return self
 
     def __exit__(self, exception_type: object, *details: object) -> None:
-        self.complete(commit=exception_type is None)
+        if self._history.pending_exit_count > 0 and threading.current_thread() not in self._states:
+            self._history.pending_exit_count -= 1
+        else:
+            self._end_innermost(exception_type is None, is_exit=True)
 
     def _get_state(self) -> _ThreadState:
         with self._condition:
@@ -80,6 +100,8 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
         with self._condition:
             state = self._get_state()
             state.call_count += 1
+            if state is not self._idle_state:
+                self._history.has_completed = False
         try:
             yield None if state is self._idle_state else state.files
         finally:
@@ -100,8 +122,24 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
             self.complete(commit=False)
 
     def complete(self, commit: bool = True) -> None:
+        self._end_innermost(commit, is_exit=False)
+
+    def _end_innermost(self, commit: bool, is_exit: bool) -> None:
         with self._condition:
+            is_own = threading.current_thread() in self._states
+            if self._states and not (is_own or is_exit or commit) and self._history.has_completed:
+                return
             state = self._get_state()
+            if is_exit:
+                state.block_count = max(state.block_count - 1, 0)
+            elif state.block_count > len(state.first_file_indices):
+                if not is_own:
+                    if commit:
+                        return
+                    raise RuntimeError("cannot roll back the `with` block of another thread's transaction")
+                state.block_count -= 1
+                self._history.pending_exit_count += 1
+            self._history.has_completed = True
             first_index = 0
             if state.first_file_indices:
                 first_index = state.first_file_indices.pop()

@@ -222,6 +222,48 @@ def test_transactions_of_two_threads_are_independent(fs, path):
     assert fs.glob(f"{path}*") == [f"{path}-main", f"{path}-worker"]
 
 
+def test_started_transaction_ends_with_its_block(fs, path):
+    with fs.start_transaction():
+        fs.pipe(path, b"data")
+        assert not fs.exists(path)
+    assert fs.exists(path) and not fs.transaction.is_active
+    fs.start_transaction()
+    fs.pipe(path, b"outer")
+    with fs.transaction:
+        fs.pipe(path, b"nested")
+    fs.transaction.complete(commit=False)
+    assert fs.cat(path) == b"data"
+
+
+@pytest.mark.parametrize("is_block", [False, True])
+def test_repeated_end_spares_the_transaction_of_another_thread(fs, path, is_block):
+    def end_twice():
+        fs.start_transaction()
+        fs.end_transaction()
+        fs.transaction.complete(commit=False)
+        with fs.transaction:
+            fs.transaction.complete(commit=False)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        if is_block:
+            stack.enter_context(fs.transaction)
+            pool.submit(fs.end_transaction).result()
+        else:
+            fs.start_transaction()
+            stack.callback(lambda: pool.submit(fs.end_transaction).result())
+        fs.pipe(path, b"data")
+        pool.submit(end_twice).result()
+        assert not fs.exists(path)
+    assert fs.cat(path) == b"data"
+
+
+def test_transaction_block_may_end_on_another_thread(fs, path):
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        pool.submit(stack.enter_context, fs.transaction).result()
+        fs.pipe(path, b"data")
+    assert fs.cat(path) == b"data"
+
+
 def test_worker_joins_only_an_unambiguous_transaction(fs, path):
     with concurrent.futures.ThreadPoolExecutor(1) as pool, concurrent.futures.ThreadPoolExecutor(1) as other:
         with fs.transaction:
