@@ -28,4 +28,14 @@ and were sent again while still queued, so rebalancing freed nothing in the writ
 
 **Cost.** A disk with over 5 s of resync backlog can again have 16 MiB queued ahead of clients. Their latency was not measured.
 
-**Open.** In the remaining seed the slow disk is itself full until compaction, and resync writes to it still time out. No fix was tried.
+**Open.** In the remaining seed the slow disk is itself full until compaction, and resync writes to it still time out.
+On 0c93ac7, none of 600 seeds failed, but the cause is still there: the slow disk takes about 0.35 MiB/s, repair comes first, and the writer waits at most 60 s.
+`known_issue_enospc_beside_slow_disk` shows ENOSPC beside a slower disk, with 12 of 12 seeds.
+
+Two attempts did not shorten the writers' waits, and were dropped. A wait without a bound was not tried, because it can block a writer for a whole repair.
+
+| Variant | Longest put of a seed: median of 30 | Maximum |
+| --- | --- | --- |
+| Unchanged | 25 s | 40 s |
+| Background rebalancing from 32 targets at a time instead of 4 | 25 s | 41 s |
+| A timeout of 50 s instead of 30 s for resync writes | 25 s | 37 s |

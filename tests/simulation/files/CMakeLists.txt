@@ -1,1 +1,7 @@
 ridge_add_test(files ridge_admin ridge_test_cluster)
+
+add_test(NAME known_issue_enospc_beside_slow_disk
+         COMMAND files_test --gtest_also_run_disabled_tests
+                 --gtest_filter=FullCluster.DISABLED_WritersWaitForRebalancingToAVerySlowDisk)
+set_tests_properties(known_issue_enospc_beside_slow_disk PROPERTIES
+                     PASS_REGULAR_EXPRESSION "ENOSPC beside free space")

@@ -202,6 +202,15 @@ SIMULATION_TEST_F(FullCluster, WritersWaitForRebalancingIfOneDomainHasAllFreeSpa
   co_await expect_protection();
 }
 
+SIMULATION_TEST_F(FullCluster, DISABLED_WritersWaitForRebalancingToAVerySlowDisk) {
+  co_await start_small_cluster(3);
+  const size_t file_count = co_await fill_cluster(kTwoMirrors);
+  cluster->start_node("storage-3");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  cluster->get_host("storage-3").get_disk().set_conditions({.latency = {8s, 8s}});
+  EXPECT_GT(co_await fill_cluster(kTwoMirrors), file_count / 4) << "ENOSPC beside free space";
+}
+
 // The faults of journal/352-twenty-bursts.md.
 SIMULATION_TEST_F(FullCluster, BurstsContinueAt80PercentWithASlowDiskAndALostServer) {
   constexpr Policy kPolicy{.data_mirror_count = 1, .geometry = {8, 2}};
