@@ -52,8 +52,10 @@ Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& cred
   co_return reply;
 }
 
-Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id) {
-  return run_resync(*this, {.header = {credentials}, .inode_id = inode_id});
+Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId inode_id,
+                                        Generation lost_base_generation) {
+  return run_resync(
+      *this, {.header = {credentials}, .inode_id = inode_id, .lost_base_generation = lost_base_generation});
 }
 
 Task<Status> ClientContext::repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,

@@ -26,8 +26,10 @@ struct ClientContext {
 
   // The reply has the attributes and the layout, and no chunks.
   Task<Result<GetLayoutReply>> fetch_layout(const Credentials& credentials, InodeId inode_id);
-  // Returns once the mirrors and parity hold everything that was committed before the call.
-  Task<Status> resync_file(const Credentials& credentials, InodeId inode_id);
+  // Returns once the mirrors and parity hold everything that was committed before the call, except for lost
+  // chunks that have not changed after `lost_base_generation`.
+  Task<Status> resync_file(const Credentials& credentials, InodeId inode_id,
+                           Generation lost_base_generation = 0);
   // Returns once each chunk that changed after `base_generation` has redundancy on targets that are up.
   Task<Status> repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,
                                      Generation base_generation);

@@ -321,7 +321,8 @@ Task<Status> FileWriter::sync(const Caller& caller, bool is_reported) {
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate) co_return {};
   if (generation > synchronized_generation_) {
-    RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_));
+    RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_,
+                                               unsynced_targets_.get_base_generation(generation)));
     synchronized_generation_ = std::max(synchronized_generation_, generation);
   }
   if (const auto base_generation =

@@ -15,6 +15,12 @@ void UnsyncedTargets::add_chunks(const StoredChunks& chunks, Generation base_gen
   }
 }
 
+Generation UnsyncedTargets::get_base_generation(Generation max_generation) const {
+  for (const auto& [target_id, generations] : base_generations_)
+    max_generation = std::min(max_generation, generations.first);
+  return max_generation;
+}
+
 std::optional<Generation> UnsyncedTargets::find_degraded_base_generation(const ClusterMap& map) const {
   std::optional<Generation> result;
   for (const auto& [target_id, generations] : base_generations_) {

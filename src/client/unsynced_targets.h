@@ -13,6 +13,8 @@ class UnsyncedTargets {
  public:
   // `base_generation` is a generation of the file that precedes the commit of `chunks`.
   void add_chunks(const StoredChunks& chunks, Generation base_generation);
+  // Returns a generation up to `max_generation` that precedes all commits.
+  Generation get_base_generation(Generation max_generation) const;
   // Returns a generation that precedes all commits with a target that is not up, or nullopt if none has one.
   std::optional<Generation> find_degraded_base_generation(const ClusterMap& map) const;
   // Forgets the commits up to `generation`.

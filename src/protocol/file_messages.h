@@ -163,6 +163,8 @@ struct ResyncFileRequest {
   uint64_t map_epoch = 0;  // Of a cluster map that shows the outage.
   // If nonzero, the pass outlives the request, and a repetition waits for the same pass. Choose it at random.
   uint64_t job_id = 0;
+  // Chunks with lost bytes are skipped unless they changed after this generation.
+  Generation lost_base_generation = 0;
 };
 
 }  // namespace ridge

@@ -497,7 +497,8 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
                                                           ResyncFileRequest request) {
   PassOptions options{.scope = {.only_mirror_ids = std::move(request.only_mirror_ids)},
                       .first_index = request.first_chunk_index,
-                      .deadline = get_time() + kResyncRequestTime};
+                      .deadline = get_time() + kResyncRequestTime,
+                      .lost_base_generation = request.lost_base_generation};
   std::optional<AuditRecord> audit_record;  // Set if the request overwrites a mirror with nosync.
   const auto check_request = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));

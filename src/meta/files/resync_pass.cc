@@ -77,6 +77,7 @@ bool PassRunner::is_selected(InodeId inode_id, const FileLayout& layout, const C
     return chunk.generation > *options.exposed_base_generation && has_redundancy(layout) &&
            is_exposed_by_outage(layout, chunk, state_.shard.get_map());
   }
+  if (chunk.flags.is_lost && chunk.generation <= options.lost_base_generation) return false;
   if (!options.scope.only_mirror_ids.empty()) return true;
   if (options.scope.is_repair_only ? !chunk.flags.needs_repair : !chunk.flags.needs_work()) return false;
   const bool is_deferred = options.deferral_rule &&

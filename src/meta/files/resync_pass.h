@@ -18,8 +18,10 @@ struct PassOptions {
   bool is_pausable = false;
   std::optional<DeferralRule> deferral_rule;
   ChunkIndex first_index = 0;
-  TimePoint deadline = TimePoint::max();              // No chunk is started after it.
-  std::optional<Generation> exposed_base_generation;  // As in ResyncFileRequest.
+  TimePoint deadline = TimePoint::max();  // No chunk is started after it.
+  // These are as in ResyncFileRequest.
+  std::optional<Generation> exposed_base_generation;
+  Generation lost_base_generation = 0;
 };
 
 struct PassResult {

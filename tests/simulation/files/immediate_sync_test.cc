@@ -81,5 +81,19 @@ SIMULATION_TEST_F(ImmediateSync, TwoStripesAvoidAnUnreachableOrHungServer) {
   co_await expect_contents(later_files);
 }
 
+SIMULATION_TEST_F(ImmediateSync, SaveSucceedsBesideALostChunkThatKeepsANewMirrorStale) {
+  co_await start_cluster();
+  const TestFile file = co_await put_file("file", 1000, {.sync_mode = SyncMode::kImmediate});
+  co_await destroy_server(co_await get_server(file, 1));
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
+  CO_ASSERT_OK(co_await add_mirror(file));
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+  CO_ASSERT_OK(co_await handle.write(kChunkSize, Bytes::copy_from("new")));
+  EXPECT_OK(co_await handle.sync());
+  // The new mirror cannot take a patch of the lost chunk.
+  CO_ASSERT_OK(co_await handle.write(1, Bytes::copy_from("new")));
+  EXPECT_ERROR(co_await handle.sync(), ErrorCode::kDataUnavailable);
+}
+
 }  // namespace
 }  // namespace ridge
