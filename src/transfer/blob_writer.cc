@@ -18,8 +18,8 @@ constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
 constexpr size_t kMaxExtraFailureCount = 16;
 // A put that takes longer than this, and than most, is overdue. It moves to another target,
 constexpr Duration kMinOverdueAge = 250ms;
-// unless more targets have overdue puts, which means that the cluster or the writer is busy.
-constexpr size_t kMaxSlowTargetCount = 2;
+// unless more servers have overdue puts, which means that the cluster or the writer is busy.
+constexpr size_t kMaxSlowServerCount = 2;
 // The slow target must also be marked as unhealthy, or have a far longer delay than this many others.
 constexpr size_t kMaxComparedTargetCount = 12;
 constexpr Duration kOverdueCheckInterval = 125ms;
@@ -48,6 +48,13 @@ bool has_space_in_domains(const ClusterMap& map, uint32_t domain_count,
       domain_ids.insert(target.domain_id);
   }
   return domain_ids.size() >= std::min(domain_count, count_usable_domains(map));
+}
+
+void record_server_failure(TargetMonitor& monitor, const ClusterMap& map, TargetId target_id) {
+  const ServerId server_id = map.find_target(target_id)->server_id;
+  for (const TargetInfo& target : map.targets) {
+    if (target.server_id == server_id) monitor.record_failure(target.id);
+  }
 }
 
 // Free space in too few failure domains is of no use until blobs have moved there. Returns true if they do.
@@ -142,9 +149,12 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
                                  absl::FunctionRef<bool()> can_move) {
   const TimePoint start_time = get_time();
   std::vector<TargetId> overdue_target_ids;
+  std::vector<ServerId> overdue_server_ids;  // A target can move to another server.
+  const auto get_server_id = [&](TargetId id) { return connection_.get_map()->find_target(id)->server_id; };
   const auto clear_overdue_puts = [&] {
-    for (const TargetId target_id : std::exchange(overdue_target_ids, {})) {
-      if (--overdue_put_counts_[target_id] == 0) overdue_put_counts_.erase(target_id);
+    overdue_target_ids.clear();
+    for (const ServerId server_id : std::exchange(overdue_server_ids, {})) {
+      if (--overdue_put_counts_[server_id] == 0) overdue_put_counts_.erase(server_id);
     }
   };
   const absl::Cleanup cleanup = clear_overdue_puts;
@@ -155,10 +165,11 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
     if (const Duration age = get_time() - start_time; age >= kMinOverdueAge) {
       const Duration overdue_age = std::max(kMinOverdueAge, write_set_.get_typical_latency() * 3 / 2);
       for (const Put& put : puts) {
-        if (!put.reply && age >= overdue_age)
-          ++overdue_put_counts_[overdue_target_ids.emplace_back(put.choice.target_id)];
+        if (put.reply || age < overdue_age) continue;
+        overdue_target_ids.push_back(put.choice.target_id);
+        ++overdue_put_counts_[overdue_server_ids.emplace_back(get_server_id(put.choice.target_id))];
       }
-      if (!overdue_target_ids.empty() && overdue_put_counts_.size() <= kMaxSlowTargetCount &&
+      if (!overdue_target_ids.empty() && overdue_put_counts_.size() <= kMaxSlowServerCount &&
           std::ranges::all_of(overdue_target_ids, [&](TargetId id) { return is_target_slow(id, age); }) &&
           was_overdue && can_move()) {
         co_return;
@@ -265,6 +276,9 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
         RIDGE_RECORD_BRANCH("put left a slow target");
         stripe.has_busy_target = true;
         monitor_.record_slowness(puts[index].choice.target_id);
+        // The remaining moves must not go from one disk of a hung server to the next.
+        if (stripe.move_count > 1)
+          record_server_failure(monitor_, *connection_.get_map(), puts[index].choice.target_id);
         puts[index].reply = make_error(ErrorCode::kTimeout, "{} is slow",
                                        get_server_name(*connection_.get_map(), puts[index].choice.target_id));
       }

@@ -120,7 +120,7 @@ class BlobWriter {
   TargetMonitor monitor_;
   DiskMonitor disk_monitor_;
   WriteSet write_set_;
-  absl::flat_hash_map<TargetId, size_t> overdue_put_counts_;
+  absl::flat_hash_map<ServerId, size_t> overdue_put_counts_;
   absl::flat_hash_map<TargetId, LoadCheck> load_checks_;
   TaskGroup load_check_tasks_;
 };

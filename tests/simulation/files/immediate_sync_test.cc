@@ -95,5 +95,14 @@ SIMULATION_TEST_F(ImmediateSync, SaveSucceedsBesideALostChunkThatKeepsANewMirror
   EXPECT_ERROR(co_await handle.sync(), ErrorCode::kDataUnavailable);
 }
 
+SIMULATION_TEST_F(ImmediateSync, PutsLeaveAServerWhoseDisksAllHangBeforeTheirTimeout) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 7, .targets_per_server = 8});
+  co_await put_files(100, 500'000, kImmediateParity, "earlier");
+  cluster->get_host("storage-0").get_disk().set_conditions({.latency = {1h, 1h}});
+  const TimePoint start_time = get_time();
+  co_await put_files(100, 500'000, kImmediateParity, "later");
+  EXPECT_LT(get_time() - start_time, CallOptions().timeout);
+}
+
 }  // namespace
 }  // namespace ridge
