@@ -117,18 +117,24 @@ Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status
   co_return status;
 }
 
-void record_writer(MountContext& context, uint64_t owner_id, uint64_t handle_id,
+void record_writer(const Request& request, uint64_t owner_id, uint64_t handle_id,
                    const std::shared_ptr<FileHandle>& handle) {
-  handle->writer_owner_ids.insert(owner_id);
-  context.unflushed_handles[owner_id].try_emplace(handle_id, handle);
+  HandleWriter& writer = handle->writers[owner_id];
+  const pid_t thread_id = request.get_thread_id();
+  if (owner_id != kUnknownOwnerId && writer.thread_id != thread_id) {
+    if (const pid_t process_id = read_process_id(thread_id); process_id != 0) {
+      handle->has_replaced_writer |= writer.process_id != 0 && writer.process_id != process_id;
+      writer = {thread_id, process_id};
+    }
+  }
+  request.get_context().unflushed_handles[owner_id].try_emplace(handle_id, handle);
 }
 
 void record_copy(const Request& request, uint64_t destination_id) {
   if (const pid_t process_id = read_process_id(request.get_thread_id()); process_id != 0)
     request.get_context().copy_destinations.emplace(process_id, destination_id);
   else
-    record_writer(request.get_context(), kUnknownOwnerId, destination_id,
-                  get_handle(request, destination_id));
+    record_writer(request, kUnknownOwnerId, destination_id, get_handle(request, destination_id));
 }
 
 // Counts the copies of the request's process as writes of its descriptor table, `owner_id`.
@@ -138,7 +144,7 @@ void assign_copies_to_owner(const Request& request, uint64_t owner_id) {
   const pid_t process_id = read_process_id(request.get_thread_id());
   for (auto entry = destinations.lower_bound({process_id, 0});
        entry != destinations.end() && entry->first == process_id; entry = destinations.erase(entry))
-    record_writer(request.get_context(), owner_id, entry->second, get_handle(request, entry->second));
+    record_writer(request, owner_id, entry->second, get_handle(request, entry->second));
 }
 
 // A drop of the pages waits for this request, so it must not wait for one.
@@ -146,7 +152,7 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
-  record_writer(request.get_context(), kUnknownOwnerId, handle_id, handle);
+  record_writer(request, kUnknownOwnerId, handle_id, handle);
   request.attach_lock_fences(handle->file,
                              list_write_back_fences(request.get_context(), handle->leased_inode_id));
   RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
@@ -240,7 +246,7 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
     if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
       std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
     request.count_written_bytes(size);
-    record_writer(request.get_context(), info.lock_owner, info.fh, handle);
+    record_writer(request, info.lock_owner, info.fh, handle);
     // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
     if (handle->file.get_cached_attributes().size == 0 &&
         request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.fh))
@@ -340,18 +346,26 @@ void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t 
   if (entry->second.empty()) context.unflushed_handles.erase(entry);
 }
 
+bool is_writer(const Request& request, const FileHandle& handle, uint64_t owner_id) {
+  const auto entry = handle.writers.find(owner_id);
+  return entry != handle.writers.end() &&
+         entry->second.process_id == read_process_id(request.get_thread_id());
+}
+
 // A failed save counts as reported only by a close(2) of the process that opened the file or of one that
 // wrote it. Otherwise it stays for the other descriptors of the handle, and the RELEASE marks it.
 Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id) {
-  if (co_await handle.file.flush() && (handle.writer_owner_ids.contains(owner_id) ||
+  if (co_await handle.file.flush() && (is_writer(request, handle, owner_id) ||
                                        is_same_process(request.get_thread_id(), handle.opening_thread_id))) {
     ThreadPool& threads = request.get_context().notification_threads;
     CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
     if (call == CloseCall::kBusError) {
       // The signal reports nothing to another process that wrote through the handle.
-      const bool is_only_writer = std::ranges::all_of(
-          handle.writer_owner_ids,
-          [owner_id](uint64_t writer_id) { return writer_id == owner_id || writer_id == kUnknownOwnerId; });
+      const bool is_only_writer =
+          !handle.has_replaced_writer && std::ranges::all_of(handle.writers, [&](const auto& entry) {
+            return entry.first == kUnknownOwnerId ||
+                   (entry.first == owner_id && is_writer(request, handle, owner_id));
+          });
       call = is_only_writer ? CloseCall::kExplicit : CloseCall::kImplicit;
     }
     if (call == CloseCall::kExplicit) co_return co_await request.run_until_abandoned(handle.file.sync());
@@ -399,7 +413,7 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
                  [handle_id](const auto& entry) { return entry.second == handle_id; });
   co_await release_handle_locks(request.get_context(), *handle, handle_id);
   const Status status = co_await handle->file.close();
-  for (const uint64_t owner_id : handle->writer_owner_ids)
+  for (const auto& [owner_id, writer] : handle->writers)
     forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   co_return status;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -159,6 +160,9 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
 
 Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready) {
   disable_wakeup_preemption();
+  // A core dump, even with a size limit of 0, stops the event loop and waits for the threads that wait for
+  // it.
+  if (::prctl(PR_SET_DUMPABLE, 0) != 0) co_return make_system_error(errno, "cannot disable core dumps");
   RIDGE_CO_ASSIGN(const auto client, co_await Client::connect(options.client));
   // A mount that cannot read its root would only fail later, with less explanation.
   Status status;

@@ -52,6 +52,12 @@ class HandleTable {
   uint64_t next_id_ = 1;
 };
 
+// An owner id derives from the address of a descriptor table, which the kernel reuses for later processes.
+struct HandleWriter {
+  pid_t thread_id = 0;
+  pid_t process_id = 0;  // Zero if it is unknown.
+};
+
 struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
@@ -60,11 +66,12 @@ struct FileHandle {
   pid_t opening_thread_id = 0;
   pid_t opening_process_id = 0;  // Only for O_RDWR.
   pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
-  // The descriptor tables that have written through this handle.
-  absl::btree_set<uint64_t> writer_owner_ids;
-  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
-  bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
-  Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
+  // The descriptor tables that have written through this handle, by owner id.
+  absl::btree_map<uint64_t, HandleWriter> writers;
+  bool has_replaced_writer = false;  // Two processes have written with the same owner id.
+  InodeId leased_inode_id{};         // The id of `file` changes if a deferred create finds its name taken.
+  bool has_failed_write = false;     // True if a write has failed, and no truncation has followed.
+  Semaphore write_mutex{1};          // The kernel sends all requests of one asynchronous write at once.
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
   StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.

@@ -119,6 +119,20 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
 
 
+def test_close_with_the_owner_id_of_an_ended_writer_reports_nothing(cluster: Cluster) -> None:
+    """On one CPU, the kernel soon reuses the memory of a descriptor table."""
+    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+for _ in range(30):
+    run_child(os.write, descriptor, b"o")
+os.pwrite(descriptor, b"n" * 500_000, 0)
+for _ in range(30):
+    run_child(os.close, descriptor)
+""", cluster.mount() / "limited/file")
+    wait_for_mark(cluster)
+
+
 def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -> bool:
     """Returns true if the file is lost afterwards."""
     cluster.mount().joinpath("limited/file").chmod(0o666)

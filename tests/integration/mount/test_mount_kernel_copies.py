@@ -20,8 +20,8 @@ from pathlib import Path
 import kernel_reads
 import pytest
 from harness import Cluster, wait_until
-from mount_support import (Directories, is_stopped, mount_in_foreground, open_descriptor, run_program,
-                           start_python)
+from mount_support import (Directories, is_stopped, mount_in_foreground, open_descriptor, requires_root,
+                           run_program, start_python)
 
 ReadFunction = Callable[[int], bytes]
 
@@ -368,6 +368,35 @@ def test_killed_mount_exits_during_refreshes(shared_cluster: Cluster, directorie
         list(truncations)
     with pytest.raises(OSError):
         os.close(reader)
+
+
+@requires_root
+def test_aborted_mount_exits_during_refreshes(shared_cluster: Cluster, directories: Directories,
+                                              mount_point: Path) -> None:
+    source = ("import os, sys\nfile = os.open(sys.argv[1], os.O_WRONLY)\nprint()\n"
+              "for size in range(1, 10**6): os.ftruncate(file, size)")
+    process = mount_in_foreground(shared_cluster, mount_point)
+    names = list(map(str, range(16)))
+    with contextlib.ExitStack() as stack:
+        reader = start_python("import sys\nfiles = list(map(open, sys.argv[1:]))\nprint()\ninput()",
+                              *(mount_point / directories[0].name / name for name in names))
+        for name in names:
+            (directories[0] / name).touch()
+            stack.enter_context(start_python(source, directories[0] / name)).stdout.readline()
+        assert stack.enter_context(reader).stdout.readline() == "\n"
+        # It ends the connection of a mount that hangs.
+        stack.callback(subprocess.run, ["umount", "-cif", mount_point], capture_output=True)
+        wait_until(lambda: has_waiting_thread(process.pid), "a refresh waits for its reply", interval_s=0)
+        process.send_signal(signal.SIGABRT)
+        assert process.wait(30) == -signal.SIGABRT
+
+
+def has_waiting_thread(pid: int) -> bool:
+    for path in sorted(Path(f"/proc/{pid}/task").iterdir(), reverse=True):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (path / "wchan").read_text().startswith(("request_wait", "fuse_")):
+                return True
+    return False
 
 
 def test_programs_that_use_kernel_copies(directories: Directories, tmp_path: Path) -> None:
