@@ -30,10 +30,18 @@ spares only a page that is still dirty; `fuse_launder_folio` cleans it whatever 
 | An open without FOPEN_KEEP_CACHE | Only before the file's first page read, or during a drop |
 | `fuse_file_mmap`, `fuse_do_setattr` with another size, `fuse_direct_io` for the written pages | Unconditional in the kernel |
 | Another reply that changes the size | Kept. FUSE_EXPLICIT_INVAL_DATA would end it, but a write-back zeroes the last page beyond the old size |
-| The drop of the source of an unaligned copy | Kept, not attempted |
+| The drop of the source of an unaligned copy | Only after its lease has expired, or during another drop |
 | A recall, or the expiry of a content lease | Kept. A recall names no range |
 
 Also not built: FOPEN_PASSTHROUGH to a second, cached FUSE connection. It skips the invalidation in `mmap`, but needs root and Linux 6.9.
+
+**Failed attempt: io_uring.** The mount took the buffer's address from the submission queue, as it does for append flags. The io_uring test then passed in 6 of 6 runs.
+But an entry outlives its read. A program read a range into a mapping, changed it there, and read the same range into ordinary memory with libaio. The mount overwrote
+the change in 6 of 6 runs. A request has no field that ties it to an entry. Checking the completion queue too could narrow that, and was not built.
+
+**Newer kernels.** In the fs/fuse of the 7.x series, `fuse_file_mmap` still invalidates before it returns, and `fuse_launder_folio` still cleans the page whatever the reply. Protocol 7.46 has no flag or
+notification for pinned pages. So two programs send the same requests: one reads asynchronously into its mapping, and the other rewrites those pages with their old bytes and reads into ordinary memory.
+The kernel has copied the `iocb` by then, so their memory can be equal too. The first needs the bytes in the file, and the second must not get them.
 
 **Test.** `test_call_on_a_mapped_file_keeps_its_pinned_pages` and `test_pages_are_as_new_as_the_time_that_fstat_returned` failed before those changes.
 `test_read_into_a_mapping_is_saved` covers the first fix; its libaio and io_uring cases are expected to fail, as is `test_read_from_another_mount_into_a_mapping_is_saved`.

@@ -24,6 +24,10 @@ acknowledged: each append that chose an earlier size has then sent its request. 
 A model that did not write that step found that it also removed the size of a truncation that followed the helper's `lseek`, because nothing lowered `min_recent_size`.
 8 of 11,122 io_uring appends overwrote saved bytes; no release has this. Each added size now lowers it (`test_rwf_append_after_a_truncation_during_a_refresh`).
 
+A failed write used to put all smaller sizes back into the set. The mount now reads the kernel's size before that reply, while the write holds the inode's lock
+(`test_asynchronous_rwf_noappend_overwrites_after_a_failed_write`, whose `pwritev2` case failed before). That costs one local lookup. A killed write has released the lock, and still restores them all.
+Root's mount [keeps a path](bug-m1-paused-mount.md) after a lazy unmount.
+
 **Open.**
 
 - RWF_APPEND of a caller that the mount may not inspect. `fuse_write_flags` omits IOCB_APPEND, so the request equals that of
@@ -32,6 +36,9 @@ A model that did not write that step found that it also removed the size of a tr
   fail two hosts that rewrite one status file, for which the manual promises that the later save wins.
 - An asynchronous overwrite exactly at a size that is still in the set, or at any offset if no path leads to the mount. That its caller does not wait proves nothing: `fuse_direct_IO` reads the size
   a second time, so an append does not wait either if a refresh falls between the two reads. An error would therefore fail plain asynchronous `O_APPEND` writes.
+  Not built: raising the kernel's size only under the inode's lock would exclude that. Each reply with a larger size would then wait for this lock, whose holder can be waiting for the mount that saves.
+
+Linux 7.x changes neither case. Protocol 7.46 has no write flag for them, and `fuse_direct_IO` still reads the size again.
 
 **Test.** In `test_mount_kernel_size.py`, the tests with `rwf` in their names and
 `test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes`. The README names the expected failures.

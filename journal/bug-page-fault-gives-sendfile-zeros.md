@@ -16,7 +16,13 @@ whose reply follows the read. A drop now waits for such a read as long as the op
 A read that still waits for its lease or data does not count as delayed yet, so the opens again blocked all 16 threads.
 At most four drops now open a file at a time. Each keeps its permit until its thread returns, also after its caller's timeout.
 
-**Open.** A page fault must not fail, so its single page is delivered after another 3 s. It is delivered at once if no path leads to the mount. Neither case has a test.
+**Open.** A page fault must not fail, so its single page is delivered after another 3 s. It is delivered at once if no path leads to the mount. That is left only for a user's mount
+(`test_page_fault_on_a_detached_mount_caches_no_zeros`, expected to fail).
+
+Failing that single page instead was tried. With a loop of `fallocate` on this mount and one of `ftruncate` on another, a load of the file's first byte got SIGBUS in 3 of 3 runs.
+The kernel's `fallocate` waits for the locked page, and ignores all sizes until it returns, so a longer wait cannot help either.
+
+Blocked refresh threads were looked for again, with 32 files that another mount kept extending and truncating. None of 127,833 calls beside page faults returned zeros, and the slowest took 1 s.
 
 **Test.** `test_sendfile_beside_a_page_fault_gets_no_zeros_after_a_pause`, with more files than refresh threads.
 

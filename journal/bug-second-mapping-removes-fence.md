@@ -15,6 +15,6 @@ every exiting process, and marked their pages as lost (`test_lost_lock_spares_th
 **Open.** A daemon that has inherited the lock and the mapping from two ended processes is found only if its own page fault read the page
 (the case `daemon` of `test_lost_lock_fences_and_marks_only_its_holders_changes`). With both from one process it was fenced.
 
-**Test.** `test_second_mapping_removes_no_fence`.
+**Test.** `test_second_mapping_removes_no_fence`. Its holders store by a system call and repeat it after EFAULT, so each store reaches a write-back even if the mount drops the page first.
 
 **Cost.** While such a process keeps a lost lock, the other processes' stores into that file fail too. Each `O_RDWR` open reads one file of /proc.

@@ -17,3 +17,6 @@ See [its entry](bug-event-loop-reads-stat-during-execve.md).
 
 No other source tells the calls apart for such a caller: `wchan`, `stack` and the registers in `stat` need ptrace access too. Counting every unknown
 flush as a report is the first symptom above, a hidden failure. The mark stays, and no further change was tried.
+
+From Linux 6.2 on, the size of `/proc/TID/fd` shows the number of descriptors to anyone. That does not decide it: `close` of this file, and `close` of another
+followed by `dup2` over this one, give the same count and the same request.
