@@ -65,6 +65,9 @@ class InodeRefresher {
   // The same. Returns the error of the request for the attributes, or kUnsupported if no path leads to this
   // mount.
   Task<Status> try_refresh_inode(InodeId inode_id) { return run_refresh(inode_id, false); }
+  bool has_deferred_refresh(InodeId inode_id) const {
+    return resizes_.contains(inode_id) && resizes_.at(inode_id).has_deferred_refresh;
+  }
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
   Task<bool> drop_pages(InodeId inode_id, bool may_be_dirty);

@@ -292,7 +292,7 @@ Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> f
 }
 
 // It needs no path to the mount, but cannot lower the size.
-Task<Status> PageCache::raise_kernel_size(InodeId inode_id) {
+Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_deferred) {
   RIDGE_CO_ASSIGN(InodeReply reply, co_await client_.get_namespace().get_inode({}, inode_id));
   Attributes& attributes = reply.attributes;
   co_await client_.wait_for_concurrent_commit(attributes);
@@ -300,18 +300,32 @@ Task<Status> PageCache::raise_kernel_size(InodeId inode_id) {
   co_await prepare_attribute_reply(attributes);
   client_.apply_buffered_writes(attributes);
   // The reply to a truncation has a newer size.
-  if (attributes.size == 0 || truncation_times_.contains(inode_id)) co_return {};
+  if (attributes.size == 0 || (!is_refresh_deferred && truncation_times_.contains(inode_id))) co_return {};
   refresher_.mark_size_as_uncertain(inode_id);
-  co_await threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
+  auto notification = threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
+  if (is_refresh_deferred) {
+    // It sets the size and then waits for a page lock, which a truncation can block.
+    co_await with_timeout(kBlockedDropTimeout, std::move(notification));
+    co_return {};
+  }
+  co_await notification;
   co_await drop_pages(inode_id);
   co_return {};
 }
 
 Task<> PageCache::update_kernel_size(InodeId inode_id) {
   Status status = co_await refresher_.try_refresh_inode(inode_id);
-  if (status.has_error_code(ErrorCode::kUnsupported)) status = co_await raise_kernel_size(inode_id);
-  if (status) co_return;
   const std::shared_ptr<File> file = find_file(inode_id);
+  if (status.has_error_code(ErrorCode::kUnsupported)) {
+    status = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/false);
+  } else if (status && file && (file->has_started_page_read || file->has_writable_handle) &&
+             refresher_.has_deferred_refresh(inode_id)) {
+    // The kernel would discard the stores beyond its size. The second refresh corrects a size that is
+    // outdated by then, and makes a truncation's reply include the new one.
+    status = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/true);
+    if (status) status = co_await refresher_.try_refresh_inode(inode_id);
+  }
+  if (status) co_return;
   if (file && !std::exchange(file->is_repeating_refresh, true))
     tasks_.spawn(repeat_failed_refresh(inode_id, file));
 }

@@ -170,7 +170,7 @@ class PageCache final : private ExternalCache {
   // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
   Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
   Task<> update_kernel_size(InodeId inode_id);
-  Task<Status> raise_kernel_size(InodeId inode_id);
+  Task<Status> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
   Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);
   Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
 

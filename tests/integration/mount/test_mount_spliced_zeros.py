@@ -1,13 +1,16 @@
-"""sendfile returns no zeros that the file never had."""
+"""Spliced and mapped pages have no zeros that the file never had."""
 
 import contextlib
 import mmap
 import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kernel_reads import read_through_pipe
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (open_descriptor, pause_processes, requires_root, start_python,
+from mount_support import (KERNEL_VERSION, open_descriptor, pause_processes, requires_root, start_python,
                            wait_for_blocked_request)
 from test_mount_kernel_size import detach_mount, parametrize_detached_mount
 
@@ -45,6 +48,27 @@ def test_local_change_hides_no_append_of_another_mount(directories, change):
         assert (reader.returncode, changer.returncode) == (0, 0)
     assert 0 not in other_path.read_bytes()
     check_outcome(zero_offsets, [])
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+@pytest.mark.parametrize("extend_file", [
+    pytest.param(os.ftruncate, id="ftruncate"),
+    pytest.param(lambda descriptor, size: os.posix_fallocate(descriptor, 0, size - 9), id="fallocate")])
+def test_store_into_saved_bytes_lasts_during_an_extension(directories, extend_file):
+    path, other_path = (directory / "file" for directory in directories)
+    path.write_bytes(b"x" * mmap.PAGESIZE)
+    with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+          open_descriptor(other_path, os.O_WRONLY | os.O_SYNC) as writer, ThreadPoolExecutor(1) as pool):
+        os.ftruncate(descriptor, 10)
+        for size in range(10, 1010, 10):
+            assert mapping[0] == ord("x")
+            pool.submit(time.sleep, random.uniform(0, 0.003))
+            extension = pool.submit(extend_file, descriptor, size + 10)
+            os.pwrite(writer, b"x" * 10, size)
+            mapping[size + 9] = ord("s")
+            mapping.flush()
+            extension.result()
+    assert other_path.read_bytes()[10:] == b"xxxxxxxxxs" * 100
 
 
 @requires_root
