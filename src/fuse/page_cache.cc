@@ -304,6 +304,11 @@ Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_defe
   refresher_.mark_size_as_uncertain(inode_id);
   auto notification = threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
   if (is_refresh_deferred) {
+    // The size may be outdated if the resize has ended, or a page read has found an earlier end of the file.
+    const std::shared_ptr<File> file = find_file(inode_id);
+    if (!file || !refresher_.has_deferred_refresh(inode_id) ||
+        (file->record_replied_size(attributes.size) && attributes.size > file->size_bounds.maximum))
+      co_return {};
     // It sets the size and then waits for a page lock, which a truncation can block.
     co_await with_timeout(kBlockedDropTimeout, std::move(notification));
     co_return {};
