@@ -20,5 +20,26 @@ On four mounts of a loaded machine, interleaved writes of 4 KiB took 9 times as 
 
 **Tests:** `test_mount_write_order.py`, whose tests failed without the fix, and the simulated `WriteClaiming.*`, with random calls on three mounts across failovers.
 
-**Open:** a silent mount's claims end after 3 s, and its late save wins. Waiting for it would stop the others for as long as a crashed mount stays down.
-Refusing the save needs claims that are stored, like locks. That was not tried.
+## The late save of a silent mount
+
+A silent mount's claims end after 3 s, and its late save replaced what others had written and synced meanwhile.
+Waiting for it would stop the others for as long as a crashed mount stays down.
+
+**Fix:** the leader records the bytes that another mount claims while a writer is silent, and then saves. The committing transaction refuses
+the writer's save of them, and the writer drops exactly those. Its own later claim removes a range from the record, and it gets no claim on the whole
+file while it has a record. A buffer with an unclaimed write is never trimmed. Whenever the record is missing, the late save wins as before.
+
+**Rejected by counterexample:**
+
+- Dropping what the save log lists since the claim. The log orders saves, not writes: if the silent mount saves first, the other mount drops its later write
+  (`LateSaveDoesNotSupersedeALaterBufferedWrite`).
+- Dropping every range that was given away. The claimant may never save. Or it has read the old bytes and writes them back, as data sieving does,
+  and the silent mount's data would be lost (`DataSievingDoesNotSupersedeTheWriteOfAPausedMount`).
+
+**Cost:** a refused save is stored twice. A resumed mount sends a request for each call on that file until it closes it, even as the only writer.
+
+**Tests:** `test_later_write_replaces_the_unsaved_write_of_a_paused_mount`, `test_resumed_mount_saves_its_other_bytes_and_its_later_writes`, and
+the simulated `WriteClaiming.WritesBeforeDuringAndAfterAPauseTakeEffectInTheirOrder`. All three failed without the fix.
+
+**Open:** [the remaining cases](../docs/namespace.md#write-claims). The record is only in the leader's memory, and ends with the session. Storing it would make claims
+log writes, because a record that misses a later claim discards a write that must win. A truncation's request looks like that of a read. Neither change was tried.

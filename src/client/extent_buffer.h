@@ -21,6 +21,7 @@ struct BufferedExtent {
 class ExtentBuffer {
  public:
   void write(uint64_t offset, const ByteChain& data);
+  void erase_range(ByteRange range);
 
   // Returns the offsets that were written.
   RangeList get_ranges() const;
@@ -38,7 +39,6 @@ class ExtentBuffer {
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
-  void erase_range(ByteRange range);
   void insert_copy(uint64_t offset, std::string_view bytes);
 
   absl::btree_map<uint64_t, Bytes> extents_;

@@ -86,7 +86,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   if (source == WriteSource::kMapping) record_mapping(caller);
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
-    if (source == WriteSource::kCall) RIDGE_CO_TRY(report_failure(caller));
+    if (source != WriteSource::kMapping) RIDGE_CO_TRY(report_failure(caller));
     if (open_append_) seal_buffer(*open_append_);
 
     const ChunkIndex index = (offset + position) / kChunkSize;
@@ -126,6 +126,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
                                WriteSource source) {
   change.record_caller(source == WriteSource::kMapping ? kMappingCallerId : caller.id,
                        {offset, offset + data.size()});
+  change.is_claimed &= source == WriteSource::kClaimedCall;
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
   // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.

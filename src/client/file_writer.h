@@ -151,6 +151,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<size_t> wait_for_batch();
   Task<Status> commit_batch(size_t change_count);
   Task<Status> prepare_retry(size_t change_count, Error error);
+  // Removes from the first changes what later claims have replaced. Returns true if it removed any byte.
+  Task<Result<bool>> erase_superseded_bytes(size_t change_count);
   void record_reply(ChangeContentsReply reply);
   // The queue's requests must not wait for other mounts to drop their pages: that may wait for those mounts'
   // queues, which may be waiting for this mount.

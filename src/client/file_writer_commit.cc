@@ -143,6 +143,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   const Change& first_change = *queue_.front();
   CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
+  // The claims of a deferred create that opened another file were for its reserved id.
+  request.is_claimed = inode_id_ == initial_inode_id_;
   StoredChunks chunks;
   absl::btree_set<SessionFence> lock_fences;
   for (size_t index = 0; index < change_count; ++index) {
@@ -152,6 +154,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     // The set-id bits stay only if root wrote all the bytes.
     if (request.header.credentials.user_id == 0) request.header.credentials = change.credentials;
     request.is_closing |= change.is_closing;
+    request.is_claimed &= change.is_claimed;
     request.write_time = change.write_time;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
     lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
@@ -184,6 +187,10 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
   Change& first_change = *queue_.front();
   const bool is_outcome_unknown = error.code == ErrorCode::kSessionExpired;
   if (!should_store_again(error.code)) co_return error;
+  if (error.code == ErrorCode::kConflict) {
+    RIDGE_CO_ASSIGN(const bool has_erased_bytes, co_await erase_superseded_bytes(change_count));
+    if (has_erased_bytes) first_change.attempt_count = 0;
+  }
   const int max_attempt_count = first_change.is_append() ? kMaxAppendAttemptCount : kMaxCommitAttemptCount;
   if (++first_change.attempt_count >= max_attempt_count) co_return error;
 
@@ -199,8 +206,44 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
     layout_ = std::make_shared<FileLayout>(std::move(*current.layout));
     if (first_change.is_append()) first_change.base_offset = attributes_.size;
   }
-  for (size_t index = 0; index < change_count; ++index) start_storing(*queue_[index]);
+  for (auto entry = queue_.begin(); change_count > 0; --change_count) {
+    Change& change = **entry;
+    if (change.buffer.get_byte_count() > 0) {
+      start_storing(change);
+      ++entry;
+      continue;
+    }
+    if (change.is_closing)
+      context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), change.credentials));
+    entry = queue_.erase(entry);
+  }
   co_return {};
+}
+
+Task<Result<bool>> FileWriter::erase_superseded_bytes(size_t change_count) {
+  if (!queue_.front()->is_claimed || inode_id_ != initial_inode_id_) co_return false;
+  const ClaimRangeRequest request{.inode_id = inode_id_, .kind = ClaimKind::kListSuperseded};
+  RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
+                  co_await context_.caller.call_read(get_shard_id(inode_id_), request));
+  // The other changes may have been claimed after the reply.
+  bool has_erased_bytes = false;
+  for (size_t index = 0; index < change_count; ++index)
+    has_erased_bytes |= queue_[index]->is_claimed && queue_[index]->erase_ranges(reply.superseded_ranges);
+  if (has_erased_bytes && context_.discard_handler) context_.discard_handler(inode_id_);
+  co_return has_erased_bytes;
+}
+
+bool FileWriter::Change::erase_ranges(const RangeList& file_ranges) {
+  const RangeList erased_ranges = intersect_ranges(get_file_ranges(), file_ranges);
+  if (erased_ranges.empty()) return false;
+  for (const ByteRange range : erased_ranges)
+    buffer.erase_range({range.begin - base_offset, range.end - base_offset});
+  const RangeList remaining_ranges = buffer.get_ranges();
+  for (const auto& [caller_id, caller_range] : std::exchange(caller_ranges, {})) {
+    for (const ByteRange range : intersect_ranges(remaining_ranges, {caller_range}))
+      caller_ranges.emplace_back(caller_id, range);
+  }
+  return true;
 }
 
 void FileWriter::record_reply(ChangeContentsReply reply) {

@@ -10,8 +10,9 @@ namespace ridge {
 enum class SeekTarget : uint8_t { kData, kHole };
 
 enum class WriteSource : uint8_t {
-  kCall,     // The application gets the result.
-  kMapping,  // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
+  kCall,         // The application gets the result.
+  kClaimedCall,  // The same under a write claim, so the save of a later claim supersedes the bytes.
+  kMapping,      // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
 };
 
 // These return kTooLarge past kMaxFileSize and kMaxAppendSize.

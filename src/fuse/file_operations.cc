@@ -26,8 +26,9 @@ WriteClaims& get_write_claims(const Request& request) {
 
 Task<Status> claim_and_write(const Request& request, FileHandle& handle, uint64_t offset, ByteChain data) {
   const ByteRange range{offset, offset + data.size()};
-  return get_write_claims(request).run_write(handle.leased_inode_id, range,
-                                             handle.file.write(offset, std::move(data)));
+  return get_write_claims(request).run_write(
+      handle.leased_inode_id, range,
+      std::bind_front(&OpenFile::write, &handle.file, offset, std::move(data)));
 }
 
 // The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.

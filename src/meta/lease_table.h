@@ -76,6 +76,9 @@ class LeaseTable {
   Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
   // Its recalls count as invalidations of the file.
   ClaimRangeReply claim_range(SessionId session_id, const ClaimRangeRequest& request);
+  // Call it once those have ended, without a suspension before `reply` is sent.
+  void finish_claim(SessionId session_id, const ClaimRangeRequest& request, ClaimRangeReply& reply);
+  WriteClaimTable& get_write_claims() { return write_claims_; }
 
   // Runs when a recalled exclusive lease has ended.
   void set_exclusive_release_hook(std::function<void()> hook) { exclusive_release_hook_ = std::move(hook); }

@@ -107,6 +107,8 @@ ClaimRangeReply LeaseTable::claim_range(SessionId session_id, const ClaimRangeRe
     write_claims_.remove_writer(inode_id, session_id, request.open_number);
     return {};
   }
+  if (request.kind == ClaimKind::kListSuperseded)
+    return {.superseded_ranges = write_claims_.list_superseded_ranges(inode_id, session_id)};
   const bool is_write = request.kind != ClaimKind::kAccess;
   bool is_only_writer = false;
   if (is_write || request.open_number != 0) {
@@ -119,6 +121,28 @@ ClaimRangeReply LeaseTable::claim_range(SessionId session_id, const ClaimRangeRe
     recall_contents(recalled_id, inode_id, LeaseKind::kWrites);
   // The other writers may not have reclaimed the file yet.
   return {.is_granted = true, .has_whole_file = is_only_writer && request.kind != ClaimKind::kReclaim};
+}
+
+void LeaseTable::finish_claim(SessionId session_id, const ClaimRangeRequest& request,
+                              ClaimRangeReply& reply) {
+  const TimePoint now = get_time();
+  const auto is_silent = [&](SessionId writer_id) {
+    for (auto entry = holders_.lower_bound({writer_id, 0});
+         entry != holders_.end() && entry->first.first == writer_id; ++entry) {
+      // A renewal that arrives after a recall outlasts the wait for that recall.
+      const auto recall = invalidations_.find({request.inode_id, entry->first});
+      const bool has_recall_expired =
+          recall != invalidations_.end() && !recall->second.is_pending() && !recall->second.is_acknowledged();
+      if (now < entry->second->contents_valid_until && !has_recall_expired) return false;
+    }
+    return true;
+  };
+  write_claims_.record_reply(request.inode_id, session_id, request.range, request.kind == ClaimKind::kWrite,
+                             is_silent);
+  reply.has_whole_file &= !write_claims_.has_revocation(request.inode_id, session_id);
+  if (request.range.empty()) return;
+  reply.superseded_ranges =
+      intersect_ranges(write_claims_.list_superseded_ranges(request.inode_id, session_id), {request.range});
 }
 
 void LeaseTable::recall_session_content_leases(SessionId session_id) {

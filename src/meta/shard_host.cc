@@ -121,15 +121,18 @@ class ShardService final : public LeaderService {
     if (should_wait) co_await leases.wait_for_invalidation(kAllFiles, session_id);
     const auto claim_range = [&](RequestContext& context) -> Result<ClaimRangeReply> {
       if (request.open_number == 0) {
+        // This also makes a list of superseded ranges wait until their saves are durable.
         RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
-        RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
+        if (request.kind != ClaimKind::kListSuperseded)
+          RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
       }
       return leases.claim_range(session_id, request);
     };
-    const Result<ClaimRangeReply> reply =
+    Result<ClaimRangeReply> reply =
         co_await shard_.run_read<ClaimRangeReply>(identity, request.header, InodeId{}, claim_range);
     if (should_wait && !request.range.empty())
       co_await leases.wait_for_invalidation(request.inode_id, session_id);
+    if (should_wait && reply && reply->is_granted) leases.finish_claim(session_id, request, *reply);
     co_return reply;
   }
 

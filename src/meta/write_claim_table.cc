@@ -6,6 +6,14 @@ namespace {
 constexpr size_t kMaxClaimCount = 262144;
 // Each file gets this many claims, however many the other files have.
 constexpr size_t kMinFileClaimCount = 256;
+// Past these two limits, a late save replaces newer bytes.
+constexpr size_t kMaxRevocationCount = 1024;
+constexpr size_t kMaxRevokedRangeCount = 4096;
+
+RangeList limit_ranges(RangeList ranges) {
+  ranges.resize(std::min(ranges.size(), kMaxRevokedRangeCount));
+  return ranges;
+}
 
 }  // namespace
 
@@ -21,7 +29,10 @@ void WriteClaimTable::remove_writer(InodeId inode_id, SessionId session_id, uint
   if (file == files_.end()) return;
   auto& open_numbers = file->second.open_numbers;
   const auto writer = open_numbers.find(session_id);
-  if (writer != open_numbers.end() && writer->second <= open_number) open_numbers.erase(writer);
+  if (writer != open_numbers.end() && writer->second <= open_number) {
+    open_numbers.erase(writer);
+    revocations_.erase({inode_id, session_id});
+  }
   erase_if_unused(file);
 }
 
@@ -30,6 +41,8 @@ void WriteClaimTable::remove_closed_writers(const OpenTable& opens) {
     absl::erase_if(file->second.open_numbers,
                    [&](const auto& writer) { return !opens.has_open(file->first, writer.first); });
   }
+  absl::erase_if(revocations_,
+                 [&](const auto& entry) { return !opens.has_open(entry.first.first, entry.first.second); });
 }
 
 // Returns the next file.
@@ -64,6 +77,47 @@ absl::btree_set<SessionId> WriteClaimTable::claim_range(InodeId inode_id, Sessio
   claim_count_ += claims.size();
   absl::erase_if(recalled_ids, [&](SessionId recalled_id) { return !open_numbers.contains(recalled_id); });
   return recalled_ids;
+}
+
+void WriteClaimTable::record_reply(InodeId inode_id, SessionId session_id, ByteRange range, bool is_write,
+                                   absl::FunctionRef<bool(SessionId)> is_silent) {
+  if (range.empty() || !files_.contains(inode_id)) return;
+  for (const auto& [writer_id, open_number] : files_.at(inode_id).open_numbers) {
+    const bool is_revoked = writer_id != session_id && is_silent(writer_id);
+    if (!has_revocation(inode_id, writer_id) && (!is_revoked || revocations_.size() >= kMaxRevocationCount))
+      continue;
+    auto& [read_ranges, claimed_ranges, superseded_ranges] = revocations_[{inode_id, writer_id}];
+    if (writer_id == session_id && is_write) {
+      read_ranges = subtract_ranges(read_ranges, {range});
+      superseded_ranges = limit_ranges(subtract_ranges(superseded_ranges, {range}));
+      for (auto& [claimant_id, ranges] : claimed_ranges)
+        ranges = limit_ranges(subtract_ranges(ranges, {range}));
+    } else if (writer_id != session_id && !is_write) {
+      read_ranges = unite_ranges(read_ranges, {range});
+    } else if (is_revoked) {
+      RangeList& ranges = claimed_ranges[session_id];
+      ranges = limit_ranges(unite_ranges(ranges, subtract_ranges({range}, read_ranges)));
+    }
+    if (read_ranges.size() > kMaxRevokedRangeCount) read_ranges = {{0, UINT64_MAX}};
+  }
+}
+
+void WriteClaimTable::record_save(InodeId inode_id, SessionId session_id, const RangeList& ranges) {
+  for (auto entry = revocations_.lower_bound({inode_id, {}});
+       entry != revocations_.end() && entry->first.first == inode_id; ++entry) {
+    auto& [read_ranges, claimed_ranges, superseded_ranges] = entry->second;
+    const auto claim = claimed_ranges.find(session_id);
+    if (claim == claimed_ranges.end()) continue;
+    superseded_ranges =
+        limit_ranges(unite_ranges(superseded_ranges, intersect_ranges(claim->second, ranges)));
+    claim->second = limit_ranges(subtract_ranges(claim->second, ranges));
+    if (claim->second.empty()) claimed_ranges.erase(claim);
+  }
+}
+
+RangeList WriteClaimTable::list_superseded_ranges(InodeId inode_id, SessionId session_id) const {
+  const auto entry = revocations_.find({inode_id, session_id});
+  return entry == revocations_.end() ? RangeList() : entry->second.superseded_ranges;
 }
 
 }  // namespace ridge

@@ -81,6 +81,8 @@ struct CommitWriteRequest {
   // another session's read of the file.
   std::optional<WallTime> write_time;
   std::optional<Link> required_link;  // For a put: kStaleHandle unless the inode still has this name.
+  // Each byte was written under a write claim. kConflict if another session has claimed and saved one since.
+  bool is_claimed = false;
 };
 
 // Sets the times of `file`, an inode or its attributes. Both change even if the writer's clock is behind.

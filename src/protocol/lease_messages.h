@@ -117,15 +117,17 @@ struct WaitForInvalidationRequest {
 };
 
 enum class ClaimKind : uint8_t {
-  kAccess = 0,  // Before a read, or a change that is not buffered. It only recalls. An open has no range.
-  kWrite,       // Before a buffered write.
-  kReclaim,     // The same in answer to a recall of kAllFiles, without waiting.
-  kRelease,     // The last writable handle is closed.
+  kAccess = 0,      // Before a read, or a change that is not buffered. It only recalls. An open has no range.
+  kWrite,           // Before a buffered write.
+  kReclaim,         // The same in answer to a recall of kAllFiles, without waiting.
+  kRelease,         // The last writable handle is closed.
+  kListSuperseded,  // After the conflict of a commit. It changes nothing.
 };
 
 struct ClaimRangeReply {
   bool is_granted = false;      // False if the shard does not know that the session has the file open.
   bool has_whole_file = false;  // The session is the only writer, and needs no further claim until a recall.
+  RangeList superseded_ranges;  // Saved under later claims. Within `range`, except for kListSuperseded.
 };
 
 // A mount claims a range before it buffers a write to it. The shard recalls the overlapping claims of other

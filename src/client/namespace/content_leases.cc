@@ -176,6 +176,7 @@ Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::
     co_await sleep_for(kRetryDelay);
     version = co_await reopen_and_reclaim_file(inode_id);
   }
+  if (!version) write_claims_.invalidate_claims(inode_id);
   if (--shard.reopening_file_count == 0) shard.changed.notify_all();
   // After any other error the file cannot be read either.
   if (!version || std::exchange(file->version, *version) != *version)

@@ -58,7 +58,11 @@ Task<> WriteClaims::send_release(InodeId inode_id, std::shared_ptr<File> file) {
 
 Task<Status> WriteClaims::wait_for_other_writes(InodeId inode_id, ByteRange range) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file) RIDGE_CO_TRY(co_await claim_range(inode_id, *file, ClaimKind::kAccess, range));
+  if (!file) co_return {};
+  RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
+                  co_await claim_range(inode_id, *file, ClaimKind::kAccess, range));
+  // The save removes the superseded bytes from the buffers.
+  if (!reply.superseded_ranges.empty()) co_await save_writes_(inode_id);
   co_return {};
 }
 
@@ -69,22 +73,28 @@ Task<Status> WriteClaims::prepare_truncation(InodeId inode_id, uint64_t size) {
   co_return {};
 }
 
-Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range, Task<Status> write) {
+Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range,
+                                    std::function<Task<Status>(WriteSource)> write) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) co_return co_await write;
+  if (!file) co_return co_await write(WriteSource::kCall);
   const uint64_t recall_count = file->recall_count;
   RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
                   co_await claim_range(inode_id, *file, ClaimKind::kWrite, range));
-  RIDGE_CO_TRY(co_await write);
+  const bool is_claimed = reply.is_granted && !file->is_shard_silent;
+  RIDGE_CO_TRY(co_await write(is_claimed ? WriteSource::kClaimedCall : WriteSource::kCall));
   if (!reply.is_granted || file->recall_count != recall_count) co_await save_writes_(inode_id);
   co_return {};
 }
 
-Task<> WriteClaims::handle_recall(InodeId inode_id) {
+void WriteClaims::invalidate_claims(InodeId inode_id) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) {
     ++file->recall_count;
-    file->has_whole_file = false;
+    file->has_whole_file = file->is_shard_silent = false;
   }
+}
+
+Task<> WriteClaims::handle_recall(InodeId inode_id) {
+  invalidate_claims(inode_id);
   co_await save_writes_(inode_id);
 }
 
@@ -92,8 +102,7 @@ Task<Status> WriteClaims::reclaim_file(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return {};
   // The next call must wait for the recalls of this request.
-  ++file->recall_count;
-  file->has_whole_file = false;
+  invalidate_claims(inode_id);
   RIDGE_CO_TRY(co_await send_claim(inode_id, *file, ClaimKind::kReclaim, {0, kMaxFileSize}));
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/namespace/shard_caller.h"
+#include "client/open_file.h"
 #include "protocol/lease_messages.h"
 
 namespace ridge {
@@ -31,8 +32,10 @@ class WriteClaims {
   // The same for the bytes from `size` on, also of a file that was not added.
   Task<Status> prepare_truncation(InodeId inode_id, uint64_t size);
   // Does the same for `range`, and then runs `write`, which buffers it.
-  Task<Status> run_write(InodeId inode_id, ByteRange range, Task<Status> write);
+  Task<Status> run_write(InodeId inode_id, ByteRange range, std::function<Task<Status>(WriteSource)> write);
 
+  // The next call on the file then asks the shard.
+  void invalidate_claims(InodeId inode_id);
   Task<> handle_recall(InodeId inode_id);
   // For a leader that may not know the file's claims.
   Task<Status> reclaim_file(InodeId inode_id);

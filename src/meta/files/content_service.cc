@@ -349,11 +349,19 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   if (is_append) RIDGE_TRY(append_reservations_.check_append(inode.id, context.session_id));
   uint64_t byte_count = 0;
   for (const ChunkWrite& chunk : request.write.chunks) byte_count += count_bytes(chunk.layer.ranges);
+  WriteClaimTable& claims = state_.shard.get_leases().get_write_claims();
+  const RangeList ranges = is_append ? RangeList() : list_written_ranges(request.write, layout.size);
+  if (request.is_claimed && is_valid_range_list(ranges) &&
+      !intersect_ranges(ranges, claims.list_superseded_ranges(inode.id, context.session_id)).empty()) {
+    return make_error(ErrorCode::kConflict, "another mount has saved later writes within {}",
+                      format_ranges(ranges));
+  }
   const Status status =
       write_file(context.transaction, inode, context.session_id, std::move(request.write),
                  {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing});
   if (is_append) append_reservations_.record_result(inode.id, context.session_id, byte_count, status);
   RIDGE_TRY(status);
+  if (request.is_claimed) claims.record_save(inode.id, context.session_id, ranges);
   if (layout.data_generation != old_generation || should_truncate) {
     Attributes times{.modification_time = inode.modification_time, .change_time = inode.change_time};
     apply_write_time(select_write_time(state_.shard, context, request), times);

@@ -86,7 +86,6 @@ def test_resumed_mount_does_not_use_its_expired_claim(shared_cluster, directorie
     assert (directories[0] / "file").read_bytes() == b"data"
 
 
-@mark_known_issue("the claims of a silent mount end, but its writes are still saved", is_deterministic=False)
 def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
     process = mount_in_foreground(shared_cluster, mount_point)
     with open_on_both((mount_point / directories[0].name, directories[1])) as (first, second):
@@ -94,7 +93,31 @@ def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster
         with pause_processes(process.pid):
             os.pwrite(second, b"data", 0)
             os.fsync(second)
-    check_outcome((directories[0] / "file").read_bytes(), b"data")
+    assert (directories[0] / "file").read_bytes() == b"data"
+
+
+def test_resumed_mount_saves_its_other_bytes_and_its_later_writes(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    (directories[0] / "file").touch()
+    with open(mount_point / directories[0].name / "file", "r+b", 0) as first:
+        first.write(b"aaaaaaaa")
+        with pause_processes(process.pid), open(directories[1] / "file", "r+b", 0) as second:
+            os.pwrite(second.fileno(), b"bbbb", 2)
+        os.pwrite(first.fileno(), b"c", 3)
+        os.fsync(first)
+        os.pwrite(first.fileno(), b"d", 4)
+        assert os.pread(first.fileno(), 8, 0) == b"aabcdbaa"
+    assert (directories[0] / "file").read_bytes() == b"aabcdbaa"
+
+
+@mark_known_issue("only a saved write supersedes the writes of a silent mount", is_deterministic=False)
+def test_truncation_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with open_on_both((mount_point / directories[0].name, directories[1])) as (first, second):
+        os.pwrite(first, b"fill", 0)
+        with pause_processes(process.pid):
+            os.ftruncate(second, 0)
+    check_outcome((directories[0] / "file").read_bytes(), b"")
 
 
 @pytest.mark.parametrize("header_size", [8, 2 * MIB])

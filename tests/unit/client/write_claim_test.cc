@@ -34,8 +34,9 @@ struct Mount final : ExternalCache {
     co_return {};
   }
   Task<Status> write_bytes(uint64_t offset, std::string_view data) {
-    return leases.get_write_claims().run_write(file->get_inode_id(), {offset, offset + data.size()},
-                                               file->write(offset, to_chain(data)));
+    return leases.get_write_claims().run_write(
+        file->get_inode_id(), {offset, offset + data.size()},
+        std::bind_front(&OpenFile::write, &*file, offset, to_chain(data)));
   }
   Task<Result<ByteChain>> read_bytes(ByteRange range) {
     RIDGE_CO_TRY(co_await leases.get_write_claims().wait_for_other_writes(file->get_inode_id(), range));
@@ -78,6 +79,44 @@ class WriteClaiming : public ClientFixture {
     }
   }
 
+  // Starts a mount on its own host, which buffers `data` at offset 0 and is paused. It then runs
+  // `resume_calls`.
+  Task<> start_paused_mount(std::string data, std::function<Task<>(Mount&)> resume_calls) {
+    paused_process = cluster.get_host("paused").start_process(
+        [this, data, resume_calls] { return run_paused_mount(data, resume_calls); });
+    co_await write_buffered.wait();
+    paused_process->pause();
+  }
+  Task<> run_paused_mount(std::string data, std::function<Task<>(Mount&)> resume_calls) {
+    CO_ASSERT_ASSIGN(auto new_client, co_await connect_client());
+    Mount mount(std::move(new_client));
+    CO_ASSERT_OK(co_await mount.open_file());
+    CO_ASSERT_OK(co_await mount.write_bytes(0, data));
+    // The pause can begin at any stage of the background save.
+    co_await sleep_for(get_random_duration(0ms, max_pause_delay));
+    write_buffered.set();
+    co_await mount_resumed.wait();
+    if (resume_calls) co_await resume_calls(mount);
+    EXPECT_OK(co_await mount.close_file());
+  }
+  Task<> resume_mount() {
+    mount_resumed.set();
+    paused_process->resume();
+    co_await paused_process->wait_for_exit();
+  }
+  Task<> write_random_bytes(Mount& mount) {
+    for (int index = 0; index < 3; ++index) {
+      const uint64_t offset = get_random_index(kFileSize - 8);
+      contents.replace(offset, 8, make_random_data(8));
+      EXPECT_OK(co_await mount.write_bytes(offset, std::string_view(contents).substr(offset, 8)));
+      if (get_random_index(2) == 0) co_await sleep_for(get_random_duration(0ms, 20ms));
+    }
+  }
+
+  std::shared_ptr<SimulatedProcess> paused_process;
+  Duration max_pause_delay = 1ms;
+  Event write_buffered;
+  Event mount_resumed;
   std::string contents = std::string(kFileSize, '.');
   ShardId shard_id{};
   std::list<Mount> mounts;
@@ -117,6 +156,74 @@ SIMULATION_TEST_F(WriteClaiming, DisjointWritesStayBuffered) {
     CO_ASSERT_OK(co_await (offset % 2 == 0 ? mounts.front() : mounts.back()).write_bytes(offset, "x"));
   EXPECT_EQ(mounts.front().save_count, 1);
   EXPECT_EQ(mounts.back().save_count, 0);
+}
+
+SIMULATION_TEST_F(WriteClaiming, WritesBeforeDuringAndAfterAPauseTakeEffectInTheirOrder) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  if (get_random_index(2) == 0) CO_ASSERT_OK(co_await mount.close_file());
+  contents = make_random_data(kFileSize);
+  max_pause_delay = 1200ms;
+  co_await start_paused_mount(contents, std::bind_front(&WriteClaiming::write_random_bytes, this));
+  if (!mount.file) CO_ASSERT_OK(co_await mount.open_file());
+  co_await write_random_bytes(mount);
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await sleep_for(get_random_duration(0s, 10s));
+  co_await resume_mount();
+  CO_ASSERT_OK(co_await mount.open_file());
+  EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, kFileSize}), contents));
+}
+
+SIMULATION_TEST_F(WriteClaiming, LateSaveDoesNotSupersedeALaterBufferedWrite) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  co_await start_paused_mount("fill", nullptr);
+  CO_ASSERT_OK(co_await mounts.front().write_bytes(2, "data"));
+  co_await resume_mount();
+  CO_ASSERT_OK(co_await mounts.front().close_file());
+  CO_ASSERT_OK(co_await mounts.front().open_file());
+  EXPECT_TRUE(has_bytes(co_await mounts.front().read_bytes({0, 6}), "fidata"));
+}
+
+SIMULATION_TEST_F(WriteClaiming, DataSievingDoesNotSupersedeTheWriteOfAPausedMount) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  co_await start_paused_mount("a", nullptr);
+  EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, 2}), ".."));
+  CO_ASSERT_OK(co_await mount.write_bytes(0, ".b"));
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await resume_mount();
+  CO_ASSERT_OK(co_await mount.open_file());
+  EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, 2}), "ab"));
+}
+
+SIMULATION_TEST_F(WriteClaiming, ResumedMountDoesNotReadItsSupersededBytes) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  co_await start_paused_mount("fill", [](Mount& mount) -> Task<> {
+    EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, 6}), "fidata"));
+  });
+  CO_ASSERT_OK(co_await mounts.front().write_bytes(2, "data"));
+  CO_ASSERT_OK(co_await mounts.front().close_file());
+  co_await resume_mount();
+}
+
+SIMULATION_TEST_F(WriteClaiming, WriteWithoutAClaimIsNotSuperseded) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await sleep_for(1s);
+  co_await start_paused_mount("fill", [](Mount& isolated_mount) -> Task<> {
+    EXPECT_OK(co_await isolated_mount.write_bytes(0, "last"));
+    // The request for the claim is lost.
+    get_simulator().get_network().reset_connections("paused");
+    get_simulator().get_network().heal();
+  });
+  get_simulator().get_network().isolate("paused");
+  CO_ASSERT_OK(co_await mount.open_file());
+  CO_ASSERT_OK(co_await mount.write_bytes(0, "data"));
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await resume_mount();
+  CO_ASSERT_OK(co_await mount.open_file());
+  EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, 4}), "last"));
 }
 
 TEST(WriteClaimTable, RecallsAllClaimsOfAFileWhenItIsFull) {
