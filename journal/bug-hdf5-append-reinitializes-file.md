@@ -16,3 +16,6 @@ That interval includes the wait for [an announced close](bug-d7-lock-outlives-cl
 **Cost:** one more save for each such file, and one more request for a repeated `flock` that succeeds. Not measured.
 
 **Test:** `test_file_is_not_empty_after_a_write_under_an_exclusive_flock` and `test_refused_flock_does_not_succeed_after_a_resize`.
+
+**Regression:** another such model found that the failure of the repeated request released a lock that another thread had just taken on the same descriptor. No release had it.
+The request now succeeds if its owner has locked the file twice (`test_refused_flock_keeps_the_lock_of_another_thread`, which failed before).

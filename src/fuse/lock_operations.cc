@@ -135,9 +135,8 @@ Task<Status> undo_flock_after_resize(const Request& request, InodeId inode_id, F
   } else {
     status = reply.error();
   }
-  lock.mode = LockMode::kUnlocked;
-  RIDGE_CO_TRY(co_await context.locks.unlock_range(inode_id, lock));
-  co_return status;
+  RIDGE_CO_ASSIGN(const bool is_undone, co_await context.locks.undo_flock(inode_id, lock));
+  co_return is_undone ? status : Status();
 }
 
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {

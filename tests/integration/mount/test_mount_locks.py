@@ -5,12 +5,13 @@ import fcntl
 import os
 import signal
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
-from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked
+from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, try_lock
 from mount_support import (Directories, expect_error, kill_mount, mount_in_foreground, open_descriptor,
                            start_python, wait_for_blocked_request)
 
@@ -176,3 +177,18 @@ def test_refused_flock_does_not_succeed_after_a_resize(directories):
                 os.ftruncate(writer, size)
                 fcntl.flock(holder, fcntl.LOCK_UN)
                 assert caller.stdout.read() == "False\n"
+
+
+def test_refused_flock_keeps_the_lock_of_another_thread(directories):
+    with (open_descriptor(directories[0] / "file", OPEN_FLAGS) as holder,
+          open_descriptor(directories[1] / "file", OPEN_FLAGS) as shared, ThreadPoolExecutor(1) as pool):
+        for _ in range(5):
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            attempt = pool.submit(try_lock, shared, "flock")
+            time.sleep(0.02)  # The mount repeats a refused request after 50 ms.
+            fcntl.flock(holder, fcntl.LOCK_UN)
+            fcntl.flock(shared, fcntl.LOCK_EX)
+            os.write(shared, b"x")
+            attempt.result()
+            assert not try_lock(holder, "flock")
+            fcntl.flock(shared, fcntl.LOCK_UN)
