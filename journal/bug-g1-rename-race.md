@@ -28,6 +28,9 @@ The FIFO test failed 2 of 3 runs before, and none of 63 after. It still failed 1
 
 An alias whose getattr gives ESTALE was built too, and passed 3 runs beside that thread. It was dropped: `connect` checks permissions after its last retry, so it failed with ESTALE on a renamed socket.
 
+A model that did not write the code found the cost of that ESTALE: `mknod` and `bind` do not retry, and a rename after a swap needs two retries. 18 of its 96 cases gave ESTALE, and 10 before the longer refusal.
+It stays, because a needless error is better than two winners of one rename (`test_mkfifo_on_a_renamed_fifo_gives_eexist`, an expected failure).
+
 **Open.** Without `default_permissions`, a rename onto a cached name and two relative opens both send a lookup of the old name and then two of the new one, and nothing else. The rename needs an error or an alias for
 the last, and the open needs the real node. A caller with thread id 0 that stalls for 2 s between its two lookups is missed.
 

@@ -142,6 +142,20 @@ def test_renamed_fifo_stays_connected_outside_the_pid_namespace(shared_cluster, 
                 assert os.read(reader, 1) == b"x"
 
 
+@requires_root
+@mark_known_issue("the lookup of a mknod looks like that of a rename", is_deterministic=False)
+def test_mkfifo_on_a_renamed_fifo_gives_eexist(shared_cluster, directories, tmp_path):
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
+        directory = tmp_path / "mount" / directories[0].name
+        for name in ("new", "old"):
+            os.mkfifo(directory / name)
+            (directory / name).stat()
+        (directories[0] / "old").rename(directories[0] / "new")
+        with pytest.raises(OSError) as failure:
+            os.mkfifo(directory / "new")
+    check_outcome(failure.value.errno, errno.EEXIST)
+
+
 def check_renames_onto_a_cached_name(parents, create_job):
     """The new name is also that of a directory in its path, so the call's paths decide nothing."""
     directories = [parent / "job" for parent in parents]
