@@ -14,6 +14,8 @@ on bf94b79 showed that a clock that jumps back keeps the files for weeks. One th
 
 A model that did not write the code then found that the closed files of Python's multiprocessing workers kept their space: they exit without closing their session, before
 a keep-alive omits the files. `ridge_close` now tells the shard, at one more round trip (`test_closed_files_are_freed_after_an_exit_without_handlers`).
+Another such model found that a copy did not report its source, and that a close beside another thread's open was not reported. That close now goes with the shard's next report.
+A worker whose last close overlaps a failing open can still leave its latest files for a day.
 
 At first only the opens that had outlasted a keep-alive were stored, so a failover forgot those of the last 9 s. A delayed report of a close could also
 end a later open. Opens now carry the number of close reports before them, and a leader ignores a report that it cannot order after them.

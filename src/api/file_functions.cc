@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <mutex>
+#include <shared_mutex>
 
 #include "api/boundary.h"
 #include "api/open_file_source.h"
@@ -18,13 +20,14 @@ struct ridge_file {
   std::optional<OpenFile> handle;       // For the loop thread only.
   Link destination;                     // Of an unnamed file: `path` as it was resolved at the open.
   std::atomic<bool> is_copied = false;  // True if ridge_put_unnamed() has left the file without a name.
+  std::shared_mutex put_mutex;          // Changes share it, and ridge_put_unnamed() excludes them.
+  std::mutex admission_mutex;           // Keeps new changes from starving a put that waits for `put_mutex`.
 };
 
 namespace {
 
 // A larger read is split, so that the library never holds a second copy of a huge buffer.
 constexpr size_t kMaxReadPieceSize = 64 * kMiB;
-constexpr Duration kCloseReportTimeout = 200ms;
 constexpr int kSupportedOpenFlags =
     O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_CLOEXEC | O_LARGEFILE;
 
@@ -61,6 +64,9 @@ int create_file(ridge_client* client, const char* path, int flags, ridge_file** 
 template <typename Function>
 int call_with_writable_file(ridge_file* file, Function function) {
   return call_with_object(file, [&] {
+    std::unique_lock admission_lock(file->admission_mutex);
+    const std::shared_lock lock(file->put_mutex);
+    admission_lock.unlock();
     if (file->is_copied) {
       return report_failure(
           EACCES,
@@ -117,9 +123,7 @@ Task<Status> close_handle(ridge_file& file) {
   const Status status = co_await file.handle->close();
   const InodeId inode_id = file.handle->get_inode_id();
   file.handle.reset();
-  // A process can end without closing its session, as the workers of Python's multiprocessing do.
-  co_await with_timeout(kCloseReportTimeout,
-                        file.thread->get_client().get_shard_caller().report_close(inode_id));
+  std::ignore = co_await file.thread->get_client().get_shard_caller().report_close(inode_id);
   co_return status;
 }
 
@@ -152,6 +156,8 @@ int ridge_publish(ridge_file* file) {
 
 int ridge_put_unnamed(ridge_file* file) {
   return call_with_object(file, [&] {
+    const std::lock_guard admission_lock(file->admission_mutex);
+    const std::lock_guard lock(file->put_mutex);
     const Result<Attributes> attributes = file->thread->run_task([&] { return put_unnamed_file(*file); });
     return attributes ? 0 : report_failure(add_context(attributes.error(), file->path));
   });

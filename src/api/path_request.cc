@@ -205,10 +205,18 @@ Task<Status> PathRequest::upload_file(ClientThread& thread) {
 }
 
 Task<Status> PathRequest::copy_file(ClientThread& thread) {
-  RIDGE_CO_ASSIGN(OpenFile file,
+  RIDGE_CO_ASSIGN(std::optional<OpenFile> file,
                   co_await thread.get_client().open_file(thread.get_credentials(), path_, O_RDONLY));
-  RIDGE_CO_ASSIGN(FileSource source, co_await make_file_source(file));
-  co_return co_await put_file(thread, new_path_, std::move(source));
+  Result<FileSource> source = co_await make_file_source(*file);
+  Status status;
+  if (source)
+    status = co_await put_file(thread, new_path_, std::move(*source));
+  else
+    status = source.error();
+  const InodeId inode_id = file->get_inode_id();
+  file.reset();
+  std::ignore = co_await thread.get_client().get_shard_caller().report_close(inode_id);
+  co_return status;
 }
 
 Task<Status> PathRequest::get_file(ClientThread& thread) {

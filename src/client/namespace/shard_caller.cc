@@ -9,6 +9,9 @@ namespace ridge {
 namespace {
 
 constexpr Duration kCloseTimeout = 3s;
+constexpr Duration kCloseReportTimeout = 200ms;
+// Only the keep-alives report older closes.
+constexpr size_t kMaxUnreportedCloseCount = 1024;
 // Far below the session timeout, which the request for the incarnation restarts.
 constexpr Duration kIncarnationCacheTime = 1s;
 constexpr Duration kMinKeepAliveInterval = 50ms;
@@ -156,12 +159,25 @@ void ShardCaller::expedite_reports() {
 }
 
 Task<Status> ShardCaller::report_close(InodeId inode_id) {
-  const ShardSession& session = get_shard_session(get_shard_id(inode_id));
-  const bool has_pending_open = session.new_opens.use_count() > 1 || !session.earlier_opens.expired();
-  if (is_open(inode_id) || has_pending_open) co_return {};
-  RIDGE_CO_TRY(co_await call_read(
-      get_shard_id(inode_id),
-      ReportCloseRequest{.inode_id = inode_id, .close_report_count = ++close_report_count_}));
+  ShardSession& session = get_shard_session(get_shard_id(inode_id));
+  session.unreported_close_ids.push_back(inode_id);
+  if (session.unreported_close_ids.size() > kMaxUnreportedCloseCount)
+    session.unreported_close_ids.pop_front();
+  if (session.new_opens.use_count() > 1 || !session.earlier_opens.expired()) co_return {};
+  std::vector<Task<Status>> reports;
+  for (const InodeId closed_id : std::exchange(session.unreported_close_ids, {})) {
+    if (!is_open(closed_id)) reports.push_back(send_close_report(closed_id));
+  }
+  const std::vector<Status> statuses = co_await when_all(std::move(reports));
+  for (const Status& status : statuses) RIDGE_CO_TRY(status);
+  co_return {};
+}
+
+Task<Status> ShardCaller::send_close_report(InodeId inode_id) {
+  const ReportCloseRequest request{.inode_id = inode_id, .close_report_count = ++close_report_count_};
+  const auto reply = co_await with_timeout(kCloseReportTimeout, call_read(get_shard_id(inode_id), request));
+  if (!reply) co_return make_error(ErrorCode::kTimeout, "the close report of inode {} timed out", inode_id);
+  RIDGE_CO_TRY(*reply);
   co_return {};
 }
 

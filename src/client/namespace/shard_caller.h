@@ -79,7 +79,9 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
-  // Sends a ReportCloseRequest, unless the file is still open or a request in progress may open it.
+  // Sends a ReportCloseRequest, unless the file is still open. If a request in progress may open it, a later
+  // call for the same shard sends it. A process can end without closing its session, as the workers of
+  // Python's multiprocessing do.
   Task<Status> report_close(InodeId inode_id);
   // The requests for the opened file carry the reply's capabilities until its last reference is removed.
   void record_capabilities(const InodeReply& reply);
@@ -114,6 +116,7 @@ class ShardCaller {
     std::optional<LeaderTimestamp> received_timestamp;
     std::weak_ptr<const void> earlier_opens;
     PendingOpen new_opens = std::make_shared<char>();
+    std::deque<InodeId> unreported_close_ids;
 
     // Orphans are the files that this client saw without a name. They count in quotas until the shard
     // learns of their close.
@@ -191,6 +194,7 @@ class ShardCaller {
   void add_capabilities(InodeId inode_id, RequestHeader& header) const;
   Task<Result<uint64_t>> fetch_incarnation(ShardId shard_id);
   Task<> update_minimum_issue_time(ShardId shard_id);
+  Task<Status> send_close_report(InodeId inode_id);
   Task<> close_shard_session(ShardId shard_id);
   SessionReport make_report(ShardId shard_id, ShardSession& session);
   std::set<Address> list_report_addresses(ShardId shard_id, const ShardSession& session) const;

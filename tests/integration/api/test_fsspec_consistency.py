@@ -264,6 +264,28 @@ def test_transaction_block_may_end_on_another_thread(fs, path):
     assert fs.cat(path) == b"data"
 
 
+def test_put_of_an_unnamed_file_stores_or_refuses_concurrent_writes(fs, path):
+    def write_until_refused():
+        size = 0
+        with contextlib.suppress(PermissionError):
+            while not is_stored.is_set():
+                size += file.write(b"x", size)
+                is_started.set()
+        return size
+
+    is_started, is_stored = threading.Event(), threading.Event()
+    fs.pipe(path, b"old")
+    with (contextlib.closing(ridgefs.connection.get_client(fs.settings).open_unnamed(path.encode())) as file,
+          concurrent.futures.ThreadPoolExecutor(1) as pool):
+        writer = pool.submit(write_until_refused)
+        try:
+            assert is_started.wait(120)
+            file.put_unnamed()
+        finally:
+            is_stored.set()
+        assert fs.size(path) == writer.result()
+
+
 def test_worker_joins_only_an_unambiguous_transaction(fs, path):
     with concurrent.futures.ThreadPoolExecutor(1) as pool, concurrent.futures.ThreadPoolExecutor(1) as other:
         with fs.transaction:

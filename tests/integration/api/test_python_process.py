@@ -79,8 +79,14 @@ with fs.open("/read", "rb") as file:
     file.read()
 with fs.open("/written", "wb") as file:
     file.write(os.urandom(12 << 20))
+from concurrent.futures import ThreadPoolExecutor
+paths = [f"/tree/{index}" for index in range(64)]
+fs.pipe(dict.fromkeys([*paths, "/tree/source"], b"contents"))
+with ThreadPoolExecutor(8) as pool:
+    list(pool.map(lambda path: fs.open(path).close(), paths))
+fs.copy("/tree/source", "/tree/copy")
 os._exit(0)
 """
     assert start_python(cluster, program).wait(COMMAND_TIMEOUT_S) == 0
-    cluster.run("rm", "ridge:/read", "ridge:/written")
+    cluster.run("rm", "-r", "ridge:/read", "ridge:/written", "ridge:/tree")
     wait_until(lambda: cluster.get_status()["file_count"] == 0, "the files are deleted", timeout_s=100)
