@@ -13,6 +13,7 @@ Found by seed 2458 of the cluster simulation, near commit e5e95c1. On later comm
 - **Second fix.** Those retries ended with the leader's term, or once the other targets were marked down. A page with one copy now also stays in the shard's keys, from the
   log entry that erases its batches. Each repair stores it from there, and erases it once two targets have it.
   Test: `RepeatedRestore.PageSurvivesTheLossOfItsOnlyCopyAfterAnOutageAndAFailover`, which fails without it.
-- **Cost.** Up to 64 MiB of metadata for each shard while only one failure domain takes pages. Later pages have one copy, so that the metadata disks do not fill.
+- **Cost.** Up to 64 MiB of metadata for each shard while only one failure domain takes pages. Later pages have one copy, so that the metadata disks do not fill
+  (`known_issue_page_beyond_retention_limit`, which lowers the limit).
   A repaired page can have more than three copies.
 - **Rejected.** Requiring two copies on targets. A shard with a sealed log would then refuse all changes while only one failure domain is writable.

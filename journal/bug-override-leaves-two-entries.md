@@ -10,7 +10,7 @@ Found by a model that did not write the code.
   entries that it uses. The directory keeps the recorded name if that has a path from the root, and otherwise the other one. The transaction locks both entries, the inode and
   directory moves. A rename of a name that the directory does not record is refused.
 - **Rejected.** Serving nothing until the scan has ended: one shard without a leader would stop all. Always keeping the recorded name: after `mv a/b b; rmdir a`, that is in no path.
-- **Tests.** The `TwoShardIncarnations` tests from `OverrideLeavesOnlyTheNewNameThatTheInodeRecords` on. They replace two tests of `fsck`'s removal, which now finds nothing to do.
+- **Tests.** The `TwoShardIncarnations` tests from `OverrideLeavesOnlyTheNewNameThatTheInodeRecords` on. Two of them run `fsck` before the scan, to test its own removal.
   On real clusters with 40 moved directories and four of eight shards overridden, a walk through a mount met no directory twice in 9 runs.
 - **Cost.** One scan of all entries after an override, and one more request for each such entry until it ends. Meanwhile a listing waits 3 s for a shard without a leader,
   and fails if the repair of one of its entries needs that shard.

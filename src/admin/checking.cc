@@ -136,7 +136,7 @@ Task<> relink_inodes(NamespaceClient& client, CheckNamespaceReply& names) {
     if (removal.has_error_code(ErrorCode::kNotFound) && outcomes.contains(lost.violation)) continue;
     outcomes[lost.violation] =
         removal
-            ? "; the directory now has one name"
+            ? "; the inode and its entries now agree"
             : outcomes[lost.violation] + "; do not remove it, but run fsck again: " + removal.error().message;
   }
   for (std::string& violation : names.violations) violation += outcomes[violation];

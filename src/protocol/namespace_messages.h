@@ -332,8 +332,9 @@ struct LostLink {
   std::string violation;  // Its line in CheckNamespaceReply::violations.
 };
 
-// To the inode's shard. Replaces the lost link with `new_link`. If that is empty, it leaves one name to a
-// directory that does not record the entry. Errors: kNotFound if the link is not lost; kAlreadyExists.
+// To the inode's shard. Replaces the lost link with `new_link`. If that is empty, the inode does not record
+// the entry: a directory keeps one name, and a file gets a hard link. Errors: kNotFound if the link is not
+// lost; kAlreadyExists.
 struct RelinkInodeRequest {
   static constexpr MethodId kMethod = 431;
   static constexpr Role kMinimumRole = Role::kAdmin;

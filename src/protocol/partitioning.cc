@@ -50,4 +50,21 @@ void DirectoryRouter::mark_partitioned(InodeId directory_id) {
   partitioned_directories_.insert(directory_id);
 }
 
+bool DirectoryRouter::update_route(InodeId directory_id, const Error& error, bool& was_reset) {
+  if (error.code == ErrorCode::kWrongShard) {
+    mark_partitioned(directory_id);
+    return true;
+  }
+  if (was_reset || !partitioned_directories_.contains(directory_id) ||
+      error.message != make_missing_directory_error(directory_id).message)
+    return false;
+  partitioned_directories_.erase(directory_id);
+  was_reset = true;
+  return true;
+}
+
+Error make_missing_directory_error(InodeId directory_id) {
+  return make_error(ErrorCode::kNotFound, "no such directory: inode {} has been removed", directory_id);
+}
+
 }  // namespace ridge

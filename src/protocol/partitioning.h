@@ -7,6 +7,7 @@
 
 #include <string_view>
 
+#include "base/result.h"
 #include "protocol/namespace_types.h"
 
 namespace ridge {
@@ -22,6 +23,9 @@ uint32_t get_partition_index(DirectoryCursor position, uint32_t partition_count)
 // Returns the partition's first position. For `partition_index` == `partition_count` it is kEndCursor.
 DirectoryCursor get_partition_begin(uint32_t partition_index, uint32_t partition_count);
 
+// The kNotFound of a shard that has neither the directory nor a partition of it.
+Error make_missing_directory_error(InodeId directory_id);
+
 // Remembers which directories are partitioned. Forgetting one costs a redirect, never a wrong answer.
 class DirectoryRouter {
  public:
@@ -31,6 +35,10 @@ class DirectoryRouter {
   ShardId get_shard(InodeId directory_id, std::string_view name) const;
   // Call it after kWrongShard.
   void mark_partitioned(InodeId directory_id);
+  // Returns true if the request that failed with `error` must be sent again, to another shard. If a partition
+  // is missing, a restore or an override may have discarded the partitioning, so the directory's own shard is
+  // asked once. `was_reset` records that, and is false for a new request.
+  bool update_route(InodeId directory_id, const Error& error, bool& was_reset);
 
  private:
   uint32_t shard_count_;

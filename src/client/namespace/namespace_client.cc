@@ -48,7 +48,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
   co_await deferred_creates_.finish_name(request.directory_id, request.name);
   if constexpr (std::same_as<Request, RenameRequest>)
     co_await deferred_creates_.finish_name(request.new_directory_id, request.new_name);
-  while (true) {
+  for (bool was_route_reset = false;;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     LeaseCache::ChangeScope scope(leases_, shard_id, request.header);
     scope.add_name(request.directory_id, request.name);
@@ -58,8 +58,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
     }
     auto reply = co_await caller_.send_mutation(shard_id, request);
     if (reply) scope.mark_as_applied();
-    if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
-    router_.mark_partitioned(request.directory_id);
+    if (reply || !router_.update_route(request.directory_id, reply.error(), was_route_reset)) co_return reply;
   }
 }
 
@@ -69,7 +68,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
   if (deferred_creates_.has_name(directory_id, name))
     co_await deferred_creates_.finish_name(directory_id, name);
   LookupRequest request{{std::move(credentials)}, directory_id, std::move(name), open};
-  while (true) {
+  for (bool was_route_reset = false;;) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
     const Credentials& user = request.header.credentials;
     if (const auto entry = leases_.find_entry(user, shard_id, directory_id, request.name)) {
@@ -90,8 +89,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
       leases_.insert_reply(stamp, user, *reply, &link);
     }
     if (reply.has_error_code(ErrorCode::kNotFound)) leases_.record_missing_name(user, directory_id);
-    if (!reply.has_error_code(ErrorCode::kWrongShard)) co_return reply;
-    router_.mark_partitioned(directory_id);
+    if (reply || !router_.update_route(directory_id, reply.error(), was_route_reset)) co_return reply;
   }
 }
 
@@ -140,6 +138,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
   RIDGE_CO_TRY(validate_name(request.name));
   if (!is_deferred && deferred_creates_.has_name(request.directory_id, request.name))
     co_await deferred_creates_.finish_name(request.directory_id, request.name);
+  bool was_route_reset = false;
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     request.header.name_set_id = leases_.add_to_name_set(request.directory_id, request.name);
@@ -152,8 +151,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
       reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount};
     }
     if (reply.has_error_code(ErrorCode::kConflict)) reserved_ids_.erase(shard_id);
-    if (reply.has_error_code(ErrorCode::kWrongShard)) {
-      router_.mark_partitioned(request.directory_id);
+    if (!reply && router_.update_route(request.directory_id, reply.error(), was_route_reset)) {
       if (!request.contents || request.contents->chunks.empty()) continue;
       co_return Error{ErrorCode::kGrantClosed, reply.error().message};
     }
@@ -232,11 +230,10 @@ Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link 
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {
-  while (true) {
+  for (bool was_route_reset = false;;) {
     Result<DirectoryPage> page =
         co_await caller_.call_read(router_.get_shard(request.directory_id, request.cursor), request);
-    if (!page.has_error_code(ErrorCode::kWrongShard)) co_return page;
-    router_.mark_partitioned(request.directory_id);
+    if (page || !router_.update_route(request.directory_id, page.error(), was_route_reset)) co_return page;
   }
 }
 

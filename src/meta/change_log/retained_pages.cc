@@ -6,15 +6,12 @@
 namespace ridge {
 namespace {
 
-// A long outage of the other failure domains must not fill the metadata disks.
-constexpr uint64_t kMaxRetainedBytes = 64 * kMiB;
-
 std::string make_page_key(BlobId blob_id) { return make_key(KeyPrefix::kRetainedPage, blob_id); }
 
 }  // namespace
 
-RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connection)
-    : leadership_(leadership), connection_(connection) {
+RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connection, uint64_t max_bytes)
+    : leadership_(leadership), connection_(connection), max_bytes_(max_bytes) {
   scan_prefix(*BackgroundTransaction(leadership_), make_key(KeyPrefix::kRetainedPage),
               [&](std::string_view key, std::string_view value) {
                 sizes_by_blob_id_[take_key_component<BlobId>(key)] = value.size();
@@ -23,7 +20,7 @@ RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connecti
 }
 
 void RetainedPages::retain_page(const StoredPage& page, const ByteChain& data) {
-  if (page.target_ids.size() > 1 || total_bytes_ + data.size() > kMaxRetainedBytes) return;
+  if (page.target_ids.size() > 1 || total_bytes_ + data.size() > max_bytes_) return;
   const ClusterMap& map = *connection_.get_map();
   const DomainId domain_id = map.find_target(page.target_ids.front())->domain_id;
   const auto is_in_other_domain = [&](const TargetInfo& target) {

@@ -11,7 +11,7 @@ namespace ridge {
 class RetainedPages {
  public:
   // Reads the keys in a transaction of its own.
-  RetainedPages(Leadership& leadership, ClusterConnection& connection);
+  RetainedPages(Leadership& leadership, ClusterConnection& connection, uint64_t max_bytes);
 
   // Does nothing if `page` has two copies, the cluster has one failure domain, or the size limit is reached.
   void retain_page(const StoredPage& page, const ByteChain& data);
@@ -25,6 +25,7 @@ class RetainedPages {
 
   Leadership& leadership_;
   ClusterConnection& connection_;
+  uint64_t max_bytes_;
   absl::btree_map<BlobId, size_t> sizes_by_blob_id_;
   uint64_t total_bytes_ = 0;
 };

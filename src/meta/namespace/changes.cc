@@ -104,16 +104,37 @@ void apply_change(Namespace& services, RequestContext& context, const LinkChange
 
 Status check_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
   const Result<Inode> existing = load_unlocked_inode(services.shard, context.transaction, creation.inode.id);
-  if (existing) return make_conflict_error(creation.inode.id);
+  if (existing) {
+    if (get_shard_id(existing->id) == services.shard.get_id()) return make_conflict_error(existing->id);
+    RIDGE_TRY(check_exclusive_lease(services.shard, existing->id));
+    return check_entries_unlocked(services.shard, existing->id);
+  }
   if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
   const Charge charge = get_charge(creation.inode);
   return services.shard.get_quotas().check_growth(context.transaction, charge.directory_id, charge.usage);
 }
 
-void apply_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
-  services.shard.get_inodes().store(context.transaction, creation.inode);
+void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update);
+
+void merge_partition(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
+  apply_change(services, context, get_shared_attributes(creation.inode));
   for (const auto& [name, entry] : creation.entries) {
-    context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
+    const Link link{creation.inode.id, name};
+    const InodeId old_id =
+        load_record<EntryRecord>(context.transaction, make_entry_key(link)).value_or(EntryRecord{}).inode_id;
+    if (old_id != entry.inode_id) apply_change(services, context, EntryChange{link, old_id, entry});
+  }
+}
+
+void apply_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
+  if (get_shard_id(creation.inode.id) != services.shard.get_id() &&
+      services.shard.get_inodes().load(context.transaction, creation.inode.id)) {
+    merge_partition(services, context, creation);
+  } else {
+    services.shard.get_inodes().store(context.transaction, creation.inode);
+    for (const auto& [name, entry] : creation.entries) {
+      context.transaction.put(make_entry_key({creation.inode.id, name}), encode(entry));
+    }
   }
   for (const auto& [key, session_id] : creation.reserved_names)
     std::ignore = services.name_reservations.reserve_name(context.transaction, key, session_id);
@@ -211,6 +232,9 @@ void recall_leases(Shard& shard, const ShardChanges& changes) {
     leases.recall_name_leases(change.link.directory_id, change.expected_id != InodeId{});
   }
   for (const LinkChange& change : changes.link_changes) leases.recall_all_leases(change.inode_id);
+  for (const auto& creation : changes.directory_creations) {
+    if (get_shard_id(creation.inode.id) != shard.get_id()) leases.recall_all_leases(creation.inode.id);
+  }
   for (const auto& removal : changes.directory_removals) leases.recall_all_leases(removal.directory_id);
   for (const auto& update : changes.directory_updates) leases.recall_all_leases(update.directory_id);
 }

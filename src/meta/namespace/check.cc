@@ -172,9 +172,9 @@ class PageChecker {
     }
     const ShardId inode_shard_id = get_shard_id(pair.entry.inode_id);
     bool is_repairable = !*first_has_entry && inode_shard_id == services_.shard.get_id();
-    if (*first_has_entry && pair.entry.is_directory()) {
-      RIDGE_CO_ASSIGN(const auto directory, co_await get_copy(pair.entry.inode_id, inode_shard_id));
-      is_repairable = directory.has_value();
+    if (*first_has_entry) {
+      RIDGE_CO_ASSIGN(const auto inode, co_await get_copy(pair.entry.inode_id, inode_shard_id));
+      is_repairable = inode && inode->link_count > 0;
     }
     add_violation("the name {} in directory inode {} is recorded only by {} {}", quote_name(pair.link.name),
                   pair.link.directory_id, *first_has_entry ? "the directory, not by inode" : "inode",

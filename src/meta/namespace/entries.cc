@@ -18,7 +18,7 @@ Result<Inode*> load_partition(Shard& shard, Transaction& transaction, InodeId di
   RIDGE_TRY(shard.get_intent_locks().check_inode(directory_id));
   Result<Inode*> directory = shard.get_inodes().load_directory(transaction, directory_id);
   if (!directory.has_error_code(ErrorCode::kStaleHandle)) return directory;
-  return make_error(ErrorCode::kNotFound, "no such directory: inode {} has been removed", directory_id);
+  return make_missing_directory_error(directory_id);
 }
 
 Result<PositionRange> get_partition_range(const Namespace& services, const Inode& directory,

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/intent_locks.h"
+#include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/records.h"
 
@@ -14,7 +16,8 @@ constexpr Duration kRequestRepairTimeout = 3s;
 
 }  // namespace
 
-EntryRepairer::EntryRepairer(Shard& shard) : shard_(shard) {
+EntryRepairer::EntryRepairer(Shard& shard, Partitioner& partitioner)
+    : shard_(shard), partitioner_(partitioner) {
   bool is_overridden = false;
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
@@ -25,8 +28,8 @@ EntryRepairer::EntryRepairer(Shard& shard) : shard_(shard) {
   if (is_scan_pending_) tasks_.spawn(run_scans());
 }
 
-bool EntryRepairer::is_remote_directory(EntryRecord entry) const {
-  return entry.is_directory() && get_shard_id(entry.inode_id) != shard_.get_id();
+bool EntryRepairer::is_remote(EntryRecord entry) const {
+  return get_shard_id(entry.inode_id) != shard_.get_id();
 }
 
 Task<> EntryRepairer::notify_shards() {
@@ -57,15 +60,75 @@ Task<> EntryRepairer::run_scans() {
   for (Backoff backoff(2s, 1min);;) {
     co_await backoff.wait();
     const uint64_t request_count = request_count_;
-    const bool is_complete = co_await repair_all_entries();
+    bool is_complete = co_await repair_all_partitions();
+    is_complete &= co_await repair_entries(make_key(KeyPrefix::kEntry));
     if (is_complete && request_count == request_count_) break;
   }
   BackgroundTransaction(shard_.get_leadership())->erase(make_key(KeyPrefix::kPendingEntryScan));
   is_scan_pending_ = false;
 }
 
-Task<bool> EntryRepairer::repair_all_entries() {
-  const std::string prefix = make_key(KeyPrefix::kEntry);
+Task<bool> EntryRepairer::repair_all_partitions() {
+  constexpr InodeId kEndId{UINT64_MAX};
+  bool is_complete = true;
+  for (InodeId first_id{}; first_id != kEndId;) {
+    co_await shard_.get_leadership().yield_to_requests();
+    const InodeTable::Page page = shard_.get_inodes().scan(*BackgroundTransaction(shard_.get_leadership()),
+                                                           first_id, kEndId, kPageEntryCount);
+    first_id = page.end_id;
+    for (const Inode& inode : page.inodes) {
+      if (inode.directory && inode.directory->partition_count > 0)
+        is_complete &= (co_await repair_partition(inode.id)).has_value();
+    }
+  }
+  co_return is_complete;
+}
+
+Task<Status> EntryRepairer::repair_partition(InodeId directory_id) {
+  const ShardId owner_id = get_shard_id(directory_id);
+  if (owner_id == shard_.get_id()) co_return co_await partitioner_.create_partitions(directory_id);
+  ClusterConnection& connection = shard_.get_connection();
+  const Result<InodeReply> directory =
+      co_await connection.call_shard(owner_id, GetInodeRequest{.inode_id = directory_id});
+  if (directory.has_error_code(ErrorCode::kStaleHandle)) co_return erase_partition(directory_id);
+  RIDGE_CO_TRY(directory);
+  if (directory->attributes.partition_count == 0)
+    RIDGE_CO_TRY(co_await connection.call_shard(owner_id, RepairPartitionsRequest{directory_id}));
+  co_return {};
+}
+
+Status EntryRepairer::erase_partition(InodeId directory_id) {
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  Status status = shard_.get_intent_locks().check_inode(directory_id);
+  if (status) status = check_entries_unlocked(shard_, directory_id);
+  if (!status) return refuse_to_wait(shard_, status.error());
+  std::vector<std::string> keys;
+  scan_entries(*transaction, directory_id, {},
+               [&](DirectoryCursor position, std::string_view name, EntryRecord) {
+                 keys.push_back(make_entry_key(directory_id, position, name));
+                 return true;
+               });
+  for (std::string& key : keys) transaction->erase(std::move(key));
+  shard_.get_inodes().erase(*transaction, directory_id);
+  return {};
+}
+
+Task<Result<EmptyReply>> EntryRepairer::handle_repair_partitions(const Identity& /*identity*/,
+                                                                 RepairPartitionsRequest request) {
+  if (get_shard_id(request.directory_id) != shard_.get_id())
+    co_return make_error(ErrorCode::kInvalidArgument, "directory_id {} is not on shard {}",
+                         request.directory_id, shard_.get_id());
+  RIDGE_CO_ASSIGN(const Inode* directory,
+                  shard_.get_inodes().load_directory(*BackgroundTransaction(shard_.get_leadership()),
+                                                     request.directory_id));
+  if (directory->directory->partition_count > 0) co_return EmptyReply{};
+  // The shards that get these entries may have finished their scans.
+  co_await repair_entries(make_key(KeyPrefix::kEntry, request.directory_id));
+  RIDGE_CO_TRY(co_await partitioner_.create_partitions(request.directory_id));
+  co_return EmptyReply{};
+}
+
+Task<bool> EntryRepairer::repair_entries(std::string prefix) {
   bool is_complete = true;
   for (std::string cursor = prefix; !cursor.empty();) {
     co_await shard_.get_leadership().yield_to_requests();
@@ -77,8 +140,8 @@ Task<bool> EntryRepairer::repair_all_entries() {
         return false;
       }
       const auto entry = decode_record<EntryRecord>(value);
-      if (!is_remote_directory(entry)) return true;
-      key.remove_prefix(prefix.size());
+      if (!is_remote(entry)) return true;
+      key.remove_prefix(sizeof(KeyPrefix));
       const auto directory_id = take_key_component<InodeId>(key);
       take_key_component<DirectoryCursor>(key);
       repairs.push_back(repair_entry({entry.inode_id, {directory_id, std::string(key)}}));
@@ -96,7 +159,7 @@ Task<Result<bool>> EntryRepairer::is_unrecorded(LostLink entry) {
       get_shard_id(entry.inode_id), GetLinksRequest{.inode_id = entry.inode_id});
   if (inode.has_error_code(ErrorCode::kStaleHandle)) co_return false;
   RIDGE_CO_TRY(inode);
-  co_return inode->links.size() == 1 && inode->links.front() != entry.link;
+  co_return !inode->links.empty() && std::ranges::count(inode->links, entry.link) == 0;
 }
 
 Task<Status> EntryRepairer::request_repair(LostLink entry) {
@@ -106,7 +169,7 @@ Task<Status> EntryRepairer::request_repair(LostLink entry) {
                              .issue_time_s = connection.get_root_wall_time_s()};
   const Result<EmptyReply> reply =
       co_await connection.call_shard(get_shard_id(entry.inode_id), RelinkInodeRequest{header, entry});
-  if (reply) spdlog::warn("directory inode {} has one name again after an override", entry.inode_id);
+  if (reply) spdlog::warn("the names of inode {} were repaired after an override", entry.inode_id);
   // With kNotFound, the entry or the inode has changed meanwhile.
   if (!reply.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(reply);
   co_return {};
@@ -125,22 +188,21 @@ Task<Status> EntryRepairer::repair_requested_entry(LostLink entry) {
   const std::optional<Status> status = co_await with_timeout(kRequestRepairTimeout, request_repair(entry));
   // A retry would be refused too, as if no name has a path from the root.
   if (status && !*status) co_return {};
-  co_return make_error(ErrorCode::kBusy,
-                       "the name {} of directory inode {} is being repaired after an override",
+  co_return make_error(ErrorCode::kBusy, "the name {} of inode {} is being repaired after an override",
                        quote_name(entry.link.name), entry.inode_id);
 }
 
 Task<Status> EntryRepairer::repair_name(Link link) {
   const auto entry =
       load_record<EntryRecord>(*BackgroundTransaction(shard_.get_leadership()), make_entry_key(link));
-  if (!entry || !is_remote_directory(*entry)) co_return {};
+  if (!entry || !is_remote(*entry)) co_return {};
   co_return co_await repair_requested_entry({entry->inode_id, std::move(link)});
 }
 
 Task<Status> EntryRepairer::repair_page(InodeId directory_id, const DirectoryPage& page) {
   std::vector<Task<Status>> repairs;
   for (const DirectoryEntry& entry : page.entries) {
-    if (is_remote_directory({entry.inode_id, entry.type}))
+    if (is_remote({entry.inode_id, entry.type}))
       repairs.push_back(repair_requested_entry({entry.inode_id, {directory_id, entry.name}}));
   }
   for (const Status& status : co_await when_all(std::move(repairs))) RIDGE_CO_TRY(status);

@@ -44,7 +44,7 @@ struct Namespace final : InodeCreator {
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;
-  EntryRepairer entry_repairer{shard};
+  EntryRepairer entry_repairer{shard, partitioner};
 };
 
 }  // namespace ridge

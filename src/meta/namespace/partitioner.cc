@@ -58,8 +58,7 @@ void Partitioner::record_change(const Inode& directory, SessionId session_id) {
 
 Task<> Partitioner::run_attempt(InodeId directory_id) {
   co_await yield_now();  // The caller is inside a transaction.
-  Status status = co_await check_shards_available(directory_id);
-  if (status) status = co_await partition_directory(directory_id);
+  const Status status = co_await create_partitions(directory_id);
   --attempt_count_;
   if (status) {
     candidates_.erase(directory_id);
@@ -68,6 +67,11 @@ Task<> Partitioner::run_attempt(InodeId directory_id) {
   spdlog::info("shard {} did not partition directory inode {}: {}", shard_.get_id(), directory_id,
                status.error().message);
   candidates_[directory_id].next_attempt_time = get_time() + kRetryDelay;
+}
+
+Task<Status> Partitioner::create_partitions(InodeId directory_id) {
+  RIDGE_CO_TRY(co_await check_shards_available(directory_id));
+  co_return co_await partition_directory(directory_id);
 }
 
 // So that the directory is not locked for a transaction that is bound to time out.
@@ -109,7 +113,7 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
   co_await shard_.get_leases().wait_for_recalls();
   RIDGE_CO_ASSIGN(Inode directory,
                   shard_.get_inodes().load(*BackgroundTransaction(leadership), directory_id));
-  if (directory.directory->partition_count > 0 || directory.directory->entry_count > kMaxMovedEntryCount) {
+  if (directory.directory->partition_count == 0 && directory.directory->entry_count > kMaxMovedEntryCount) {
     co_return {};
   }
   Plan plan;
@@ -129,9 +133,8 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
 
 std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directory) {
   const uint32_t partition_count = get_partition_count(shard_.get_map().get_shard_count());
-  directory.directory =
-      DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
   Inode copy = directory;
+  copy.directory = DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
   copy.links.clear();
   copy.xattr_list_size = 0;
   copy.xattr_total_size = 0;
@@ -150,7 +153,10 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
     moved_keys.push_back(make_entry_key(directory.id, position, name));
     return true;
   };
-  scan_entries(*BackgroundTransaction(shard_.get_leadership()), directory.id, {}, assign_entry);
+  if (directory.directory->partition_count == 0) {
+    directory.directory = copy.directory;
+    scan_entries(*BackgroundTransaction(shard_.get_leadership()), directory.id, {}, assign_entry);
+  }
   for (uint32_t index = 1; index < partition_count; ++index) {
     plan.changes[get_partition_shard(directory.id, index, shard_.get_map().get_shard_count())]
         .directory_creations.push_back(std::move(partitions[index]));

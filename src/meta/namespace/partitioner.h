@@ -20,6 +20,8 @@ class Partitioner {
 
   // An entry of the directory has changed.
   void record_change(const Inode& directory, SessionId session_id);
+  // Partitions a directory of this shard. After an override, some or all of its partitions may exist.
+  Task<Status> create_partitions(InodeId directory_id);
 
   Task<Result<EmptyReply>> handle_touch(const Identity& identity, TouchDirectoryRequest request);
 

@@ -47,7 +47,8 @@ struct ReservedName {
   SessionId session_id{};
 };
 
-// Creates a directory, or one partition of an existing one.
+// Creates a directory, or one partition of an existing one. After an override the partition may exist. It
+// then gets the shared attributes and `entries`, and keeps its other entries.
 struct DirectoryCreation {
   Inode inode;
   std::vector<NamedEntry> entries;
@@ -177,6 +178,16 @@ struct StartEntryRepairRequest {
   static constexpr MethodId kMethod = 458;
   static constexpr Role kMinimumRole = Role::kServer;
   using Reply = EmptyReply;
+};
+
+// Tells a directory's own shard that the sender has a partition of it, although an override has discarded the
+// partitioning there. Safe to retry.
+struct RepairPartitionsRequest {
+  static constexpr MethodId kMethod = 459;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  InodeId directory_id{};
 };
 
 }  // namespace ridge

@@ -99,6 +99,11 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
   // The EntryChange of `link` detects a stale plan. Otherwise the entry is dangling, and can be removed.
   if (directory.has_error_code(ErrorCode::kStaleHandle)) co_return {};
   RIDGE_CO_TRY(directory);
+  // Either the plan is stale, or this is a second entry that an override has left.
+  if (directory->parent_id != link.directory_id) {
+    co_return make_error(ErrorCode::kConflict, "directory inode {} does not record its name {}", inode_id,
+                         quote_name(link.name));
+  }
   for (uint32_t index = 0; index < std::max(directory->partition_count, 1U); ++index) {
     plan.changes[get_partition_shard(inode_id, index, services.shard_count)].directory_removals.push_back(
         {inode_id, directory->partition_count, inspection.is_removal_restricted});

@@ -101,23 +101,38 @@ Task<Status> plan_duplicate_removal(Namespace& services, Plan& plan, const LostL
                        inode_id);
 }
 
+// Any other inode than a directory gets the entry `lost.link` as a hard link, because a discarded rename
+// cannot be distinguished from a discarded link.
+Task<Status> plan_entry_repair(Namespace& services, Plan& plan, const LostLink& lost) {
+  RIDGE_CO_ASSIGN(const Attributes inode, co_await inspect_inode(services, plan, lost.inode_id));
+  if (inode.type == FileType::kDirectory) co_return co_await plan_duplicate_removal(services, plan, lost);
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan, lost.link));
+  if (inspection.entry.inode_id != lost.inode_id) co_return make_not_lost_error(lost);
+  // This only keeps the entry as it is until the decision.
+  plan_entry_change(services, plan, lost.link, inspection, inspection.entry);
+  // With `removed_link`, no quota or link limit refuses a name that already exists.
+  plan.changes[services.shard.get_id()].link_changes.push_back({lost.inode_id, lost.link, lost.link});
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<EmptyReply>> handle_relink_inode(Namespace& services, const Identity& identity,
                                              RelinkInodeRequest request) {
   const LostLink& lost = request.lost_link;
   if (get_shard_id(lost.inode_id) != services.shard.get_id()) co_return make_not_lost_error(lost);
-  const bool is_removal = request.new_link == Link{};
+  const bool is_entry_repair = request.new_link == Link{};
   const auto check_link = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_ASSIGN(const Inode inode, services.shard.get_inodes().load(context.transaction, lost.inode_id));
-    if (!is_removal && std::ranges::count(inode.links, lost.link) == 0) return make_not_lost_error(lost);
+    const bool is_recorded = std::ranges::count(inode.links, lost.link) > 0;
+    if (inode.links.empty() || is_recorded == is_entry_repair) return make_not_lost_error(lost);
     return EmptyReply{};
   };
   co_return co_await run_planned<EmptyReply>(
       services.coordinator, identity, request.header, InodeId{},
       [&](Plan& plan) {
-        return is_removal ? plan_duplicate_removal(services, plan, lost)
-                          : plan_relinking(services, plan, request);
+        return is_entry_repair ? plan_entry_repair(services, plan, lost)
+                               : plan_relinking(services, plan, request);
       },
       check_link);
 }

@@ -54,6 +54,14 @@ Task<std::vector<std::string>> list_servers_without_last_page(SimulatedCluster& 
   co_return names;
 }
 
+// Returns true if the diff is complete. It may fail only by reporting a gap, in a log that can have one.
+bool check_diff_status(const Status& status, bool is_log_complete) {
+  if (status) return true;
+  EXPECT_TRUE(!is_log_complete && status.has_error_code(ErrorCode::kDataUnavailable))
+      << "backup diff fails without a cause: " << status.error().message;
+  return false;
+}
+
 }  // namespace
 
 Task<> BackupCheck::back_up_files() {
@@ -146,13 +154,14 @@ Task<> BackupCheck::roll_back_last_change() {
 
 Task<> BackupCheck::record_newer_file(const TreeEntry& entry) {
   if (entry.entry.type != FileType::kRegular) co_return;
-  if (const auto contents = co_await client_.get_file({}, entry.path, kComparedRange))
-    newer_contents_[entry.path] = contents->data.to_string();
+  const Result<FileContents> contents = co_await client_.get_file({}, entry.path, kComparedRange);
+  CO_ASSERT_OK(contents) << "no convergence: cannot read " << entry.path;
+  newer_contents_[entry.path] = contents->data.to_string();
 }
 
 Task<> BackupCheck::create_newer_backup() {
   for (const char* path : {"/newer", "/only-in-newer-backup"}) {
-    if (!co_await client_.put_file({}, path, ByteChain())) co_return;
+    CO_ASSERT_OK(co_await client_.put_file({}, path, ByteChain()));
   }
   CO_ASSERT_OK(co_await create_backup(client_.get_connection(), kNewerBackupPath));
   const auto report_error = [](const std::string& path, const Error& error) {
@@ -196,7 +205,12 @@ Task<> BackupCheck::check_restore() {
 Task<> BackupCheck::check_newer_restore() {
   std::set<std::string> paths;
   const auto record_path = [&](const std::string& path, std::string_view /*change*/) { paths.insert(path); };
-  if (co_await compare_with_change_log(cluster_.get_connection(), kNewerBackupPath, {}, record_path))
+  const Status status =
+      co_await compare_with_change_log(cluster_.get_connection(), kNewerBackupPath, {}, record_path);
+  // Even a complete log does not record what the restore of the older backup undid.
+  const bool reports_restore =
+      !status && status.error().message.find("back to before this backup") != std::string::npos;
+  if (check_diff_status(status, is_log_complete_ && !reports_restore))
     EXPECT_TRUE(paths.contains("/newer")) << "unsafe answer: backup diff omits what a restore undid";
   // Repair and garbage collection run meanwhile.
   co_await sleep_for(get_random_duration(0s, 20s));
@@ -213,7 +227,10 @@ Task<> BackupCheck::check_newer_restore() {
         << "corrupt read of the newer backup: " << path;
   }
   paths.clear();
-  if (!co_await compare_with_change_log(client->get_connection(), kBackupPath, {}, record_path)) co_return;
+  if (!check_diff_status(
+          co_await compare_with_change_log(client->get_connection(), kBackupPath, {}, record_path),
+          is_log_complete_))
+    co_return;
   increment_counter("check: complete backup diff after two restores");
   EXPECT_TRUE(paths.contains("/only-in-newer-backup")) << "unsafe answer: backup diff omits a restored file";
 }
@@ -240,11 +257,7 @@ Task<> BackupCheck::check_older_restore() {
       client->get_connection(), kBackupPath, {},
       [&](const std::string& path, std::string_view /*change*/) { changed_paths_.erase(path); });
   if (is_log_complete_) increment_counter("check: backup diff of an idle cluster");
-  if (!status) {
-    EXPECT_TRUE(!is_log_complete_ && status.has_error_code(ErrorCode::kDataUnavailable))
-        << "backup diff fails without a cause: " << status.error().message;
-    co_return;
-  }
+  if (!check_diff_status(status, is_log_complete_)) co_return;
   increment_counter("check: complete backup diff");
   EXPECT_THAT(changed_paths_, testing::IsEmpty()) << "unsafe answer: backup diff omits a change";
 }

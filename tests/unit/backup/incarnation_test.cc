@@ -9,8 +9,15 @@ namespace ridge {
 namespace {
 
 struct Incarnations : RestoreTest {
-  explicit Incarnations(uint32_t shard_count = 1)
-      : RestoreTest({.thread_count = 1, .shard_count = shard_count}) {}
+  explicit Incarnations(uint32_t shard_count = 1,
+                        uint64_t partition_entry_count = ShardOptions().partition_entry_count)
+      : RestoreTest(make_options(shard_count, partition_entry_count)) {}
+
+  static SimulatedClusterOptions make_options(uint32_t shard_count, uint64_t partition_entry_count) {
+    SimulatedClusterOptions options{.thread_count = 1, .shard_count = shard_count};
+    options.meta.shard.partition_entry_count = partition_entry_count;
+    return options;
+  }
 
   Task<> stop_survivor() {
     co_await sleep_for(2s);
@@ -176,6 +183,10 @@ struct TwoShardIncarnations : Incarnations {
     co_await create_parent();
     co_await create_tree(ShardId{1}, {parent_id, "tree"});
     CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+    co_await override_with_check(std::move(check));
+  }
+
+  Task<> override_with_check(Task<> check) {
     co_await sleep_for(2s);
     overridden_shard_ids = {ShardId{2}};
     TaskGroup tasks;
@@ -184,8 +195,102 @@ struct TwoShardIncarnations : Incarnations {
     co_await tasks.join();
   }
 
+  // Gives "/parent/file" the name "/file", which the survivor misses.
+  Task<> add_file_name(bool is_rename) {
+    co_await create_parent();
+    CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/parent/file", "contents"));
+    CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+    co_await stop_survivor();
+    if (is_rename) {
+      CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "file"}, {kRootInode, "file"}));
+    } else {
+      CO_ASSERT_OK(co_await client->get_namespace().link({}, file.inode_id, kRootInode, "file"));
+    }
+  }
+
+  Task<> expect_harmless_unlink() {
+    co_await sleep_for(3s);
+    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, parent_id, "file"));
+    co_await sleep_for(10s);
+    EXPECT_EQ(co_await read_file("/file"), "contents") << "the unlink deleted the file of both names";
+  }
+
+  // Also precedes the scan, like fsck after an override by a version without it.
+  Task<> expect_repair_by_fsck() {
+    co_await sleep_for(3s);
+    CO_ASSERT_ASSIGN(const CheckReport report,
+                     co_await check_cluster(client->get_namespace(), client->get_connection(), false));
+    EXPECT_THAT(report.violations,
+                testing::ElementsAre(testing::EndsWith("the inode and its entries now agree")));
+  }
+
+  Task<> expect_removal_by_fsck() {
+    co_await expect_repair_by_fsck();
+    EXPECT_EQ(co_await read_file("/parent/tree/inner"), describe_error(ErrorCode::kNotFound));
+    EXPECT_EQ(co_await read_file("/tree/inner"), "inner");
+  }
+
+  Task<> rename_onto_second_entry(std::string name) {
+    co_await sleep_for(3s);
+    EXPECT_OK(co_await client->get_namespace().rename({}, {kRootInode, name}, {parent_id, "tree"}));
+  }
+
   InodeId parent_id{};
   size_t directory_count = 0;
+};
+
+struct PartitionOverride : Incarnations {
+  static constexpr size_t kFileCount = 20;
+
+  PartitionOverride() : Incarnations(3, 2 * kFileCount) {}
+
+  Task<> create_files(std::string prefix) {
+    for (size_t index = 0; index < kFileCount; ++index)
+      CO_ASSERT_OK(co_await put_file(fmt::format("{}-{}", prefix, index), prefix));
+    CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  }
+
+  Task<size_t> count_readable_files(std::string prefix) {
+    size_t count = 0;
+    for (size_t index = 0; index < kFileCount; ++index)
+      count += size_t{co_await read_file(fmt::format("{}-{}", prefix, index)) == prefix};
+    co_return count;
+  }
+
+  // The root directory, on shard 1, is partitioned after the survivor stopped. `client` stays connected.
+  Task<> discard_partitioning(std::vector<ShardId> shard_ids) {
+    co_await start_cluster();
+    co_await create_files("/old");
+    co_await stop_survivor();
+    co_await create_files("/discarded");
+    CO_ASSERT_ASSIGN(const InodeReply root, co_await client->get_namespace().get_inode({}, kRootInode));
+    CO_ASSERT_EQ(root.attributes.partition_count, 3U);
+    CO_ASSERT_EQ(co_await count_readable_files("/old"), kFileCount);
+    co_await override_shards(std::move(shard_ids));
+  }
+
+  Task<> override_shards(std::vector<ShardId> shard_ids) {
+    co_await sleep_for(2s);
+    overridden_shard_ids = std::move(shard_ids);
+    co_await override_survivor(true);
+    co_await sleep_for(30s);
+  }
+
+  Task<> expect_new_files_on_a_new_client() {
+    co_await create_files("/later");
+    co_await wait_for_restore();
+    EXPECT_EQ(co_await count_readable_files("/later"), kFileCount);
+  }
+
+  // Returns how many inodes fsck has moved to /lost+found.
+  Task<size_t> relink_inodes() {
+    const auto report = co_await check_cluster(client->get_namespace(), client->get_connection(), false);
+    EXPECT_OK(report);
+    if (!report) co_return 0;
+    EXPECT_THAT(report->violations, testing::Each(testing::Not(testing::HasSubstr("partition"))));
+    co_return std::ranges::count_if(report->violations,
+                                    testing::Matches(testing::HasSubstr("it is now /lost+found/")));
+  }
 };
 
 SIMULATION_TEST_F(Incarnations, OverrideReusesNoInodeIdBlobIdOrEpoch) {
@@ -383,6 +488,123 @@ SIMULATION_TEST_F(TwoShardIncarnations, FirstLookupAfterAnOverrideFindsNoSecondE
 
 SIMULATION_TEST_F(TwoShardIncarnations, FirstListingAfterAnOverrideHasNoSecondEntry) {
   co_await run_during_override(expect_empty_listing());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesTheSecondEntryOfADirectory) {
+  co_await run_during_override(expect_removal_by_fsck());
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRemovesASecondEntryWithoutAPrivateLostAndFound) {
+  co_await create_parent();
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, kRootInode, "lost+found", 0755));
+  co_await create_tree(ShardId{1}, {parent_id, "tree"});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+  co_await override_with_check(expect_removal_by_fsck());
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, RenameOntoASecondEntryKeepsItsDirectory) {
+  co_await create_parent();
+  CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, parent_id, "tree", 0755));
+  co_await create_tree(ShardId{1}, {kRootInode, "other"});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+  co_await override_with_check(rename_onto_second_entry("other"));
+  EXPECT_OK(co_await client->get_namespace().lookup({}, kRootInode, "tree"));
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, BothNamesOfARenamedFileBecomeHardLinks) {
+  co_await add_file_name(/*is_rename=*/true);
+  co_await override_shard(ShardId{2});
+  co_await expect_harmless_unlink();
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, InodeRecordsADiscardedHardLinkAgain) {
+  co_await add_file_name(/*is_rename=*/false);
+  co_await override_shard(ShardId{2});
+  co_await expect_harmless_unlink();
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, FsckRecordsTheSecondEntryOfAFile) {
+  co_await add_file_name(/*is_rename=*/true);
+  co_await override_with_check(expect_repair_by_fsck());
+  co_await expect_harmless_unlink();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_UnlinkBeforeTheScanKeepsTheOtherName) {
+  co_await add_file_name(/*is_rename=*/true);
+  co_await override_with_check(expect_harmless_unlink());
+}
+
+SIMULATION_TEST_F(PartitionOverride, DirectoryIsPartitionedAgain) {
+  co_await discard_partitioning(std::vector(1, ShardId{1}));
+  co_await expect_new_files_on_a_new_client();
+  EXPECT_EQ(co_await count_readable_files("/old"), kFileCount);
+  EXPECT_EQ(co_await relink_inodes(), 0);
+}
+
+SIMULATION_TEST_F(PartitionOverride, MissingPartitionIsCreatedAgain) {
+  co_await discard_partitioning(std::vector(1, ShardId{2}));
+  co_await expect_new_files_on_a_new_client();
+  const size_t relinked_count = co_await relink_inodes();
+  EXPECT_GE(co_await count_readable_files("/old") + relinked_count, kFileCount);
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(PartitionOverride, PartitionsOfADiscardedDirectoryAreErased) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  CO_ASSERT_ASSIGN(const InodeReply directory,
+                   co_await client->get_namespace().make_directory({}, kRootInode, "directory", 0755));
+  co_await create_files("/directory/first");
+  co_await create_files("/directory/second");
+  co_await create_files("/directory/third");
+  co_await override_shards(std::vector(1, get_shard_id(directory.attributes.inode_id)));
+  EXPECT_GT(co_await relink_inodes(), 0);
+}
+
+SIMULATION_TEST_F(PartitionOverride, ClientFollowsADiscardedPartitioning) {
+  const std::vector shard_ids{kRootShard, ShardId{1}, ShardId{2}, ShardId{3}};
+  co_await discard_partitioning(shard_ids);
+  EXPECT_EQ(co_await count_readable_files("/old"), kFileCount);
+}
+
+SIMULATION_TEST_F(PartitionOverride, ClientCreatesFilesAfterADiscardedPartitioning) {
+  const std::vector shard_ids{kRootShard, ShardId{1}, ShardId{2}, ShardId{3}};
+  co_await discard_partitioning(shard_ids);
+  co_await expect_new_files_on_a_new_client();
+}
+
+SIMULATION_TEST_F(Incarnations, FilesSurviveAnOverrideThatDiscardsTheEnablingOfTheirServers) {
+  co_await start_cluster();
+  ClusterConnection& connection = cluster.get_connection();
+  const std::vector<std::string> old_names = cluster.get_storage_names();
+  const std::array names{"storage-4", "storage-5", "storage-6"};
+  for (const char* name : names) cluster.start_node(name);
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  for (const char* name : names)
+    CO_ASSERT_OK(co_await send_operator_command(connection, ChangeServerRequest{name, ServerAction::kFail}));
+  CO_ASSERT_OK(co_await put_file("/file", make_contents(0)));
+  co_await back_up("/backups/1");
+  co_await stop_survivor();
+  for (const char* name : names)
+    CO_ASSERT_OK(
+        co_await send_operator_command(connection, ChangeServerRequest{name, ServerAction::kEnable}));
+  co_await sleep_for(10s);
+  for (const std::string& name : old_names)
+    CO_ASSERT_OK(co_await send_operator_command(connection, ChangeServerRequest{name, ServerAction::kDrain}));
+  CO_ASSERT_OK(co_await wait_for_repair(connection));
+  overridden_shard_ids = {kRootShard};
+  co_await start_override(true);
+  co_await sleep_for(2min);
+  for (const char* name : names)
+    CO_ASSERT_OK(
+        co_await send_operator_command(connection, ChangeServerRequest{name, ServerAction::kEnable}));
+  co_await wait_for_restore();
+  EXPECT_TRUE(co_await read_file("/file") == make_contents(0));
+  co_await expect_consistency();
 }
 
 SIMULATION_TEST_F(TwoShardIncarnations, DirectoryKeepsItsOnlyEntry) {

@@ -10,7 +10,8 @@ namespace ridge {
 namespace {
 
 struct RepeatedRestore : RestoreTest {
-  RepeatedRestore() : RestoreTest({.shard_count = 1}) {}
+  explicit RepeatedRestore(SimulatedClusterOptions options = {.shard_count = 1})
+      : RestoreTest(std::move(options)) {}
 
   Task<std::vector<StoredPage>> list_pages() {
     EXPECT_OK(co_await cluster.get_connection().refresh_map());
@@ -20,6 +21,30 @@ struct RepeatedRestore : RestoreTest {
          pages = co_await lister.list_next_pages())
       std::ranges::move(pages, std::back_inserter(all_pages));
     co_return all_pages;
+  }
+
+  Task<> lose_only_copy_after_outage() {
+    co_await start_cluster();
+    CO_ASSERT_OK(co_await put_file("/deleted", ""));
+    co_await back_up("/backups/1");
+    co_await sleep_for(5s);
+    SimulatedHost& host = cluster.get_host("storage-0");
+    const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+    for (const char* name : {"storage-1", "storage-2", "storage-3"}) cluster.get_host(name).kill();
+    co_await sleep_for(20s);
+    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
+    for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
+    for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+    co_await sleep_for(30s);
+    for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
+    host.kill();
+    host.get_disk().restore_snapshot(old_disk);
+    for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+    for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+    co_await sleep_for(30s);
+    co_await restore({"/backups/1"});
+    EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"))
+        << "the page with one copy was lost";
   }
 
   Task<> change_server(std::string name, ServerAction action) {
@@ -201,26 +226,41 @@ SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyWhileOtherSer
 }
 
 SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyAfterAnOutageAndAFailover) {
+  co_await lose_only_copy_after_outage();
+}
+
+struct FullPageRetention : RepeatedRestore {
+  FullPageRetention() : RepeatedRestore(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{.shard_count = 1};
+    options.meta.shard.max_retained_page_bytes = 1;
+    return options;
+  }
+};
+
+SIMULATION_TEST_F(FullPageRetention, DISABLED_PageSurvivesTheLossOfItsOnlyCopy) {
+  co_await lose_only_copy_after_outage();
+}
+
+SIMULATION_TEST_F(RepeatedRestore, DISABLED_RestartsAddNoCopiesOfPages) {
   co_await start_cluster();
-  CO_ASSERT_OK(co_await put_file("/deleted", ""));
+  cluster.start_node("storage-4");
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
   co_await back_up("/backups/1");
-  co_await sleep_for(5s);
-  SimulatedHost& host = cluster.get_host("storage-0");
-  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
-  for (const char* name : {"storage-1", "storage-2", "storage-3"}) cluster.get_host(name).kill();
-  co_await sleep_for(20s);
-  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
-  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
-  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
-  co_await sleep_for(30s);
-  for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
-  host.kill();
-  host.get_disk().restore_snapshot(old_disk);
-  for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
-  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
-  co_await sleep_for(30s);
-  co_await restore({"/backups/1"});
-  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+  for (size_t index = 0; index < 20; ++index) CO_ASSERT_OK(co_await put_file(fmt::format("/{}", index), ""));
+  co_await sleep_for(10s);
+  const std::vector<StoredPage> old_pages = co_await list_pages();
+  for (const char* name : {"storage-0", "storage-1"}) cluster.get_host(name).kill();
+  for (const char* name : {"storage-0", "storage-1"}) {
+    co_await sleep_for(15s);
+    cluster.start_node(name);
+  }
+  co_await sleep_for(15s);
+  const std::vector<StoredPage> pages = co_await list_pages();
+  CO_ASSERT_TRUE(!old_pages.empty() && pages.size() >= old_pages.size());
+  for (size_t index = 0; index < old_pages.size(); ++index)
+    EXPECT_LE(pages[index].target_ids.size(), old_pages[index].target_ids.size()) << "a restart added a copy";
 }
 
 SIMULATION_TEST_F(RepeatedRestore, ReadsServersThatWereRemovedAtTheBackup) {
