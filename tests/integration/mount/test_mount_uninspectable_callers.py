@@ -19,6 +19,11 @@ IN_OPEN = 0x20
 
 def test_close_of_a_locked_file_does_not_read_the_stat_file(directories) -> None:
     """On some kernels that read waits for an execve(2), which can be waiting for the mount."""
+    # inotify does not name the reader. The mount would read at every close, and a program like ps at some.
+    assert not all(is_stat_file_read_during_close(directories, str(index)) for index in range(5))
+
+
+def is_stat_file_read_during_close(directories, name: str) -> bool:
     source = """
 import fcntl, os, sys
 descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
@@ -28,16 +33,16 @@ os.close(os.dup(descriptor))
 print()
 input()
 """
-    with (start_python(source, directories[0] / "file") as caller,
+    with (start_python(source, directories[0] / name) as caller,
           open(libc.inotify_init(), "rb", 0) as events):
         for directory in (f"/proc/{caller.pid}", f"/proc/{caller.pid}/task/{caller.pid}"):
             assert libc.inotify_add_watch(events.fileno(), f"{directory}/stat".encode(), IN_OPEN) > 0
         print(file=caller.stdin, flush=True)
         caller.stdout.readline()
         # This request waits until the mount has concluded that no RELEASE follows the close.
-        with open(directories[1] / "file") as file, pytest.raises(BlockingIOError):
+        with open(directories[1] / name) as file, pytest.raises(BlockingIOError):
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        assert not select.select([events], [], [], 0)[0]
+        return bool(select.select([events], [], [], 0)[0])
 
 
 @mark_known_issue("the mount cannot see the signals of a caller outside its PID namespace", False)
