@@ -11,12 +11,14 @@
 **Fix:** [write claims](../docs/namespace.md#write-claims), which use the recalls of content leases.
 
 **Incomplete at first:** a second tester showed that `truncate` by path and appends recalled nothing, and that a resumed mount used its expired claim on the whole file.
+Letting an only writer buffer after 3 s of an outage failed too: a third tester lost a synced write just after a partition. Its calls now wait for the shard.
 
 **Rejected without a trial:** saving each write while a file has two writers, because each save is a layer, a log write and a recall of all other mounts.
 Ordering saves by the time of the write, because a barrier is faster than clocks are exact, and sieving would still read old bytes.
 
 **Cost:** two requests for each file that a mount opens for writing, of which the open waits for one. With several writers, one request for each `read` and `write`.
 On four mounts of a loaded machine, interleaved writes of 4 KiB took 9 times as long, of 64 KiB 2.8 times, and of 1 MiB 1.4 times (medians of five runs).
+Six mounts made 6,900 small appends a second instead of 150,000, and 670 instead of 30,000 beside `fsync` (one run each).
 
 **Tests:** `test_mount_write_order.py`, whose tests failed without the fix, and the simulated `WriteClaiming.*`, with random calls on three mounts across failovers.
 

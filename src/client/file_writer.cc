@@ -174,7 +174,11 @@ void FileWriter::seal_preceding_buffers(const Change& change) {
     if (entry->second->last_growth_time < change.first_write_time)
       preceding_changes.push_back(entry->second.get());
   }
-  for (Change* preceding_change : preceding_changes) enqueue_buffer(*preceding_change);
+  for (Change* preceding_change : preceding_changes) {
+    // It may hold a header that counts the records in `change`.
+    preceding_change->is_grouped_with_next = true;
+    enqueue_buffer(*preceding_change);
+  }
 }
 
 void FileWriter::enqueue_buffer(Change& change) {

@@ -1,12 +1,6 @@
 #include "client/namespace/write_claims.h"
 
 namespace ridge {
-namespace {
-
-// Longer than other mounts keep a write in their buffers.
-constexpr Duration kConfirmationTimeout = 3s;
-
-}  // namespace
 
 std::shared_ptr<WriteClaims::File> WriteClaims::find_file(InodeId inode_id) const {
   const auto entry = files_.find(inode_id);
@@ -26,16 +20,9 @@ Task<Result<ClaimRangeReply>> WriteClaims::send_claim(InodeId inode_id, File& fi
 
 Task<Result<ClaimRangeReply>> WriteClaims::claim_range(InodeId inode_id, File& file, ClaimKind kind,
                                                        ByteRange range) {
-  if (!file.has_whole_file) co_return co_await send_claim(inode_id, file, kind, range);
-  if (get_time() < get_expiry_time_(inode_id)) {
-    file.is_shard_silent = false;
-  } else if (!file.is_shard_silent) {
-    // The shard may have given the range to another mount. An only writer still buffers during an outage.
-    const auto reply = co_await with_timeout(kConfirmationTimeout, send_claim(inode_id, file, kind, range));
-    if (reply) co_return *reply;
-    if (!file.has_whole_file) co_return co_await send_claim(inode_id, file, kind, range);
-    file.is_shard_silent = true;
-  }
+  // After the expiry, the shard may have given the range to another mount.
+  if (!file.has_whole_file || get_time() >= get_expiry_time_(inode_id))
+    co_return co_await send_claim(inode_id, file, kind, range);
   co_return ClaimRangeReply{.is_granted = true};
 }
 
@@ -80,8 +67,7 @@ Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range,
   const uint64_t recall_count = file->recall_count;
   RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
                   co_await claim_range(inode_id, *file, ClaimKind::kWrite, range));
-  const bool is_claimed = reply.is_granted && !file->is_shard_silent;
-  RIDGE_CO_TRY(co_await write(is_claimed ? WriteSource::kClaimedCall : WriteSource::kCall));
+  RIDGE_CO_TRY(co_await write(reply.is_granted ? WriteSource::kClaimedCall : WriteSource::kCall));
   if (!reply.is_granted || file->recall_count != recall_count) co_await save_writes_(inode_id);
   co_return {};
 }
@@ -89,7 +75,7 @@ Task<Status> WriteClaims::run_write(InodeId inode_id, ByteRange range,
 void WriteClaims::invalidate_claims(InodeId inode_id) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) {
     ++file->recall_count;
-    file->has_whole_file = file->is_shard_silent = false;
+    file->has_whole_file = false;
   }
 }
 

@@ -46,7 +46,6 @@ class WriteClaims {
     uint32_t reference_count = 0;
     uint64_t recall_count = 0;
     bool has_whole_file = false;
-    bool is_shard_silent = false;  // Since the content lease expired.
   };
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;

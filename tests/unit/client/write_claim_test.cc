@@ -206,16 +206,17 @@ SIMULATION_TEST_F(WriteClaiming, ResumedMountDoesNotReadItsSupersededBytes) {
   co_await resume_mount();
 }
 
-SIMULATION_TEST_F(WriteClaiming, WriteWithoutAClaimIsNotSuperseded) {
+SIMULATION_TEST_F(WriteClaiming, WriteOfAnIsolatedMountWaitsForItsClaim) {
   CO_ASSERT_OK(co_await start_mounts(1));
   Mount& mount = mounts.front();
   CO_ASSERT_OK(co_await mount.close_file());
   co_await sleep_for(1s);
   co_await start_paused_mount("fill", [](Mount& isolated_mount) -> Task<> {
-    EXPECT_OK(co_await isolated_mount.write_bytes(0, "last"));
+    EXPECT_FALSE(co_await with_timeout(10s, isolated_mount.write_bytes(0, "last")));
     // The request for the claim is lost.
     get_simulator().get_network().reset_connections("paused");
     get_simulator().get_network().heal();
+    EXPECT_OK(co_await isolated_mount.write_bytes(0, "last"));
   });
   get_simulator().get_network().isolate("paused");
   CO_ASSERT_OK(co_await mount.open_file());
