@@ -277,6 +277,7 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
   if (kind != ForcedReplyKind::kTruncation) co_await context.refresher.wait_for_repeated_refresh(inode_id);
   uint64_t max_size = UINT64_MAX;
   while (true) {
+    co_await context.page_cache.wait_for_size_increases(inode_id);
     if (kind != ForcedReplyKind::kLink)
       max_size = co_await context.page_cache.find_max_setattr_size(inode_id, requested_size, attributes.size);
     if (kind == ForcedReplyKind::kTruncation) {

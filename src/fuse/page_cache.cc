@@ -178,7 +178,10 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     const SizeBounds bounds{data.empty() ? 0 : end_offset, end_offset < range.end ? end_offset : UINT64_MAX};
     // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.
     std::optional<uint64_t> kernel_size;
-    if (bounds.has_padded_page()) kernel_size = co_await find_spliced_file_size(thread_id);
+    if (bounds.has_padded_page()) {
+      co_await wait_for_size_increases(inode_id);
+      kernel_size = co_await find_spliced_file_size(thread_id);
+    }
     const bool has_timed_out = truncation_deadline && get_time() >= *truncation_deadline;
     // Another thread's splice can take the pages of a page fault. Only its readahead may fail at the timeout:
     // that unlocks the pages, and the kernel then reads a single one.
@@ -302,20 +305,46 @@ Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_defe
   // The reply to a truncation has a newer size.
   if (attributes.size == 0 || (!is_refresh_deferred && truncation_times_.contains(inode_id))) co_return {};
   refresher_.mark_size_as_uncertain(inode_id);
-  auto notification = threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
   if (is_refresh_deferred) {
     // The size may be outdated if the resize has ended, or a page read has found an earlier end of the file.
     const std::shared_ptr<File> file = find_file(inode_id);
     if (!file || !refresher_.has_deferred_refresh(inode_id) ||
-        (file->record_replied_size(attributes.size) && attributes.size > file->size_bounds.maximum))
+        (file->record_replied_size(attributes.size) &&
+         attributes.size > std::min(file->size_bounds.maximum, file->dropping_size_bounds.maximum)))
       co_return {};
+    TaskGroup notification;
+    co_await with_timeout(kTruncationTimeout,
+                          apply_size_increase(inode_id, file, attributes.size, notification));
     // It sets the size and then waits for a page lock, which a truncation can block.
-    co_await with_timeout(kBlockedDropTimeout, std::move(notification));
+    co_await with_timeout(kBlockedDropTimeout, notification.join());
     co_return {};
   }
-  co_await notification;
+  co_await threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
   co_await drop_pages(inode_id);
   co_return {};
+}
+
+Task<> PageCache::apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
+                                      TaskGroup& notification) {
+  ++file->size_increase_count;
+  const absl::Cleanup finish_increase = [&] {
+    --file->size_increase_count;
+    file->size_increase_finished.notify_all();
+  };
+  // The kernel's size shows that a notification has arrived only if no other one can have set it.
+  const Semaphore::Permit permit = co_await file->size_increase_mutex.acquire();
+  Backoff backoff(200us, 10ms);
+  for (bool is_sent = false; !is_sent || notification.size() > 0; co_await backoff.wait()) {
+    const Result<CachedAttributes> cached = co_await refresher_.read_kernel_attributes(inode_id, threads_);
+    if (cached && cached->size >= size) break;
+    if (!std::exchange(is_sent, true))
+      notification.spawn(threads_.run(session_.prepare_size_increase(inode_id, size)));
+  }
+}
+
+Task<> PageCache::wait_for_size_increases(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  while (file && file->size_increase_count > 0) co_await file->size_increase_finished.wait();
 }
 
 Task<> PageCache::update_kernel_size(InodeId inode_id) {

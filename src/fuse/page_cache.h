@@ -63,6 +63,9 @@ class PageCache final : private ExternalCache {
   // The kernel does the same if fallocate(2) extends its size to `size`, and keeps that page. This raises the
   // size first.
   Task<> prepare_fallocate_reply(InodeId inode_id, uint64_t size);
+  // Returns once the kernel has the sizes of the notifications that were sent during a resize. It cannot
+  // discard an outdated one, so a truncation's reply or a padded page must not overtake them.
+  Task<> wait_for_size_increases(InodeId inode_id);
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);
@@ -159,6 +162,9 @@ class PageCache final : private ExternalCache {
     uint32_t delayed_read_count = 0;  // Of the page reads that wait for a smaller size in the kernel.
     uint32_t discard_count = 0;       // Of the running calls of invalidate_discarded_pages().
     Condition discard_finished;
+    uint32_t size_increase_count = 0;  // Of the running calls of apply_size_increase().
+    Semaphore size_increase_mutex{1};
+    Condition size_increase_finished;
     SizeBounds size_bounds;
     SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
     std::list<PageRead> reads;
@@ -171,6 +177,10 @@ class PageCache final : private ExternalCache {
   Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
   Task<> update_kernel_size(InodeId inode_id);
   Task<Status> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
+  // Returns once the kernel's size is at least `size`. The task that it adds to `notification` can last
+  // longer.
+  Task<> apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
+                             TaskGroup& notification);
   Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);
   Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
 
