@@ -11,6 +11,7 @@
 #include "client/client_context.h"
 #include "client/extent_buffer.h"
 #include "client/open_file.h"
+#include "client/unsynced_ranges.h"
 #include "client/unsynced_targets.h"
 #include "protocol/file_messages.h"
 
@@ -161,6 +162,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   }
   // Waits until no other mount caches contents from before the finished commits.
   Task<Status> wait_for_invalidation();
+  // `map` precedes the commit of `change`, which has produced `generation`.
+  void record_unsynced_ranges(const Change& change, const std::shared_ptr<const ClusterMap>& map,
+                              Generation generation);
+  // Returns an error if bytes that `caller` has committed since its last successful sync are lost.
+  Task<Status> check_unsynced_ranges(const Caller& caller);
 
   // Deferred creates, in file_writer_create.cc.
   void expedite_create();
@@ -221,6 +227,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t last_caller_id_ = 0;
   absl::btree_set<uint64_t> caller_ids_;
   absl::btree_set<uint64_t> mapping_caller_ids_;
+  absl::btree_map<uint64_t, UnsyncedRanges> unsynced_ranges_;  // By caller id.
   // Those of `mapping_caller_ids_` that can still report the unreported writes of kMappingCallerId.
   absl::btree_set<uint64_t> mapping_reporter_ids_;
   absl::btree_set<uint64_t> read_write_caller_ids_;

@@ -163,6 +163,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   if (layout_->sync_mode == SyncMode::kImmediate)
     unsynced_targets_.add_chunks(chunks, attributes_.data_generation);
 
+  const std::shared_ptr<const ClusterMap> map = context_.connection->get_map();
   is_commit_in_flight_ = true;
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));
   Status status;
@@ -170,6 +171,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     // The shard may have moved an append.
     if (first_change.is_append())
       queue_.front()->base_offset = reply->attributes.size - first_change.buffer.get_byte_count();
+    for (size_t index = 0; index < change_count; ++index)
+      record_unsynced_ranges(*queue_[index], map, reply->attributes.data_generation);
     const bool has_discarded_bytes = !unreported_writes_.empty() || !discarded_store_ranges_.empty();
     for (size_t index = 0; index < change_count && has_discarded_bytes; ++index)
       supersede_unreported_writes(queue_[index]->get_file_ranges(), reply->attributes.data_generation);

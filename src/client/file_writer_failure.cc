@@ -71,6 +71,7 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_
 }
 
 void FileWriter::remove_caller(const Caller& caller) {
+  unsynced_ranges_.erase(caller.id);
   caller_ids_.erase(caller.id);
   mapping_caller_ids_.erase(caller.id);
   read_write_caller_ids_.erase(caller.id);

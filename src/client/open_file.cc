@@ -214,7 +214,10 @@ Task<> OpenFile::save_fenced_files() {
       continue;
     const std::shared_ptr<FileWriter> writer = entry->second->shared_from_this();
     const uint64_t saved_sequence = context.fenced_write_sequences[key];
-    std::ignore = co_await writer->sync(handle_->caller, /*is_reported=*/false);
+    // A caller id is valid only for its own writer.
+    FileWriter::Caller caller = handle_->caller;
+    caller.id = 0;
+    std::ignore = co_await writer->sync(caller, /*is_reported=*/false);
     if (context.fenced_write_sequences[key] <= saved_sequence) context.fenced_write_sequences.erase(key);
   }
 }

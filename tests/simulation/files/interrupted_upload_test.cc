@@ -133,6 +133,42 @@ SIMULATION_TEST_F(InterruptedUpload, ImmediateSyncProtectsItsBackgroundSaves) {
   co_await expect_contents(file);
 }
 
+SIMULATION_TEST_F(InterruptedUpload, DISABLED_ImmediateSyncIsProtectedJustAfterAServerPauses) {
+  co_await start_cluster({.meta = {.root = {.failure_delay = 10h}}});
+  file = co_await put_file("file", 0, kImmediateMirrors);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+  CO_ASSERT_OK(co_await handle.write(0, Bytes::copy_from("new")));
+  co_await sleep_for(1min);
+  const std::string server_name = co_await get_server(file, 1);
+  cluster->get_host(server_name).pause();
+  co_await sleep_for(1s);
+  EXPECT_OK(co_await handle.sync());
+  EXPECT_EQ(co_await wait_for_resync(10s), WaitOutcome::kProtected) << "the sync returned unprotected";
+  cluster->get_host(server_name).resume();
+}
+
+SIMULATION_TEST_F(InterruptedUpload, SyncFailsUntilItsLostBytesAreWrittenAgain) {
+  co_await start_cluster();
+  for (const SyncMode sync_mode : {SyncMode::kImmediate, SyncMode::kDelayed}) {
+    file =
+        co_await put_file(fmt::format("file-{}", static_cast<int>(sync_mode)), 0, {.sync_mode = sync_mode});
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+    CO_ASSERT_OK(co_await handle.write(kChunkSize + 10, Bytes::copy_from("old")));
+    co_await sleep_for(1min);
+    co_await destroy_server(co_await get_server(file, 1));
+    co_await sleep_for(10s);
+    EXPECT_ERROR(co_await handle.sync(), ErrorCode::kDataUnavailable);
+
+    CO_ASSERT_ASSIGN(OpenFile other_handle, co_await client->open_file({}, file.name, O_WRONLY));
+    CO_ASSERT_OK(co_await other_handle.write(kChunkSize, Bytes::copy_from("other")));
+    EXPECT_OK(co_await other_handle.close());
+
+    EXPECT_ERROR(co_await handle.sync(), ErrorCode::kDataUnavailable);
+    CO_ASSERT_OK(co_await handle.write(kChunkSize + 10, Bytes::copy_from("new")));
+    EXPECT_OK(co_await handle.close());
+  }
+}
+
 SIMULATION_TEST_F(InterruptedUpload, PutDoesNotRelyOnParityThatTheExistingFileDiscards) {
   co_await create_old_file();
   co_await expect_complete_put(file.name, 40, wipe_server(),
