@@ -9,9 +9,11 @@ With `ftruncate`, the write-back also replaced the saved bytes with zeros, in 14
 
 **Fix.** A notification, which the kernel does not ignore, raises the size first. A second refresh follows it. The same scripts then lost nothing in 500 and 1,200 rounds.
 
-**Open.** The kernel cannot discard an outdated notification. With loops of appends and of truncations on both mounts, 2 of 5.6 million `sendfile` calls returned zeros for truncated bytes.
-The notification is now skipped if the resize has ended or a page shows a smaller size, which narrows that race.
+The notification is skipped if the resize has ended or a page shows a smaller size, and is [ordered with other replies](bug-truncation-overtakes-size-notification.md).
 
-**Test.** `test_store_into_saved_bytes_lasts_during_an_extension`. Both cases failed before.
+**Second find.** Another model found that a skipped notification, followed by a refresh that the next resize deferred, still left the old size. Five consecutive `fallocate` calls lost 46 of 930 stores.
+The mount now repeats both steps until one takes effect, for at most 3 s.
+
+**Test.** `test_store_into_saved_bytes_lasts_during_an_extension`. Each case failed before its fix.
 
 **Cost.** Two more requests for the attributes in such a recall, and up to 1.5 s if a truncation blocks the last page. Not measured.

@@ -353,11 +353,15 @@ bool is_writer(const Request& request, const FileHandle& handle, uint64_t owner_
          entry->second.process_id == read_process_id(request.get_thread_id());
 }
 
+bool is_opener(const Request& request, const FileHandle& handle) {
+  return is_same_process(request.get_thread_id(), handle.opening_process_id != 0 ? handle.opening_process_id
+                                                                                 : handle.opening_thread_id);
+}
+
 // A failed save counts as reported only by a close(2) of the process that opened the file or of one that
 // wrote it. Otherwise it stays for the other descriptors of the handle, and the RELEASE marks it.
 Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id) {
-  if (co_await handle.file.flush() && (is_writer(request, handle, owner_id) ||
-                                       is_same_process(request.get_thread_id(), handle.opening_thread_id))) {
+  if (co_await handle.file.flush() && (is_writer(request, handle, owner_id) || is_opener(request, handle))) {
     ThreadPool& threads = request.get_context().notification_threads;
     CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
     if (call == CloseCall::kBusError) {

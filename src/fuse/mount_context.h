@@ -64,7 +64,7 @@ struct FileHandle {
   bool is_synchronous = false;
   bool is_flushed = false;  // One of its descriptors was closed.
   pid_t opening_thread_id = 0;
-  pid_t opening_process_id = 0;  // Only for O_RDWR.
+  pid_t opening_process_id = 0;  // Only for a writable handle.
   pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
   // The descriptor tables that have written through this handle, by owner id.
   absl::btree_map<uint64_t, HandleWriter> writers;

@@ -24,7 +24,7 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
-  if ((info.flags & O_ACCMODE) == O_RDWR)
+  if ((info.flags & O_ACCMODE) != O_RDONLY)
     handle->opening_process_id = read_process_id(request.get_thread_id());
   info.fh = context.files.add(handle);
   if ((info.flags & O_ACCMODE) == O_RDWR) context.read_write_handle_ids.emplace(lease.inode_id, info.fh);

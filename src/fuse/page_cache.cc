@@ -295,7 +295,7 @@ Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> f
 }
 
 // It needs no path to the mount, but cannot lower the size.
-Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_deferred) {
+Task<Result<bool>> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_deferred) {
   RIDGE_CO_ASSIGN(InodeReply reply, co_await client_.get_namespace().get_inode({}, inode_id));
   Attributes& attributes = reply.attributes;
   co_await client_.wait_for_concurrent_commit(attributes);
@@ -303,7 +303,7 @@ Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_defe
   co_await prepare_attribute_reply(attributes);
   client_.apply_buffered_writes(attributes);
   // The reply to a truncation has a newer size.
-  if (attributes.size == 0 || (!is_refresh_deferred && truncation_times_.contains(inode_id))) co_return {};
+  if (attributes.size == 0 || (!is_refresh_deferred && truncation_times_.contains(inode_id))) co_return true;
   refresher_.mark_size_as_uncertain(inode_id);
   if (is_refresh_deferred) {
     // The size may be outdated if the resize has ended, or a page read has found an earlier end of the file.
@@ -311,17 +311,17 @@ Task<Status> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_defe
     if (!file || !refresher_.has_deferred_refresh(inode_id) ||
         (file->record_replied_size(attributes.size) &&
          attributes.size > std::min(file->size_bounds.maximum, file->dropping_size_bounds.maximum)))
-      co_return {};
+      co_return false;
     TaskGroup notification;
     co_await with_timeout(kTruncationTimeout,
                           apply_size_increase(inode_id, file, attributes.size, notification));
     // It sets the size and then waits for a page lock, which a truncation can block.
     co_await with_timeout(kBlockedDropTimeout, notification.join());
-    co_return {};
+    co_return true;
   }
   co_await threads_.run(session_.prepare_size_increase(inode_id, attributes.size));
   co_await drop_pages(inode_id);
-  co_return {};
+  co_return true;
 }
 
 Task<> PageCache::apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
@@ -351,13 +351,21 @@ Task<> PageCache::update_kernel_size(InodeId inode_id) {
   Status status = co_await refresher_.try_refresh_inode(inode_id);
   const std::shared_ptr<File> file = find_file(inode_id);
   if (status.has_error_code(ErrorCode::kUnsupported)) {
-    status = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/false);
-  } else if (status && file && (file->has_started_page_read || file->has_writable_handle) &&
-             refresher_.has_deferred_refresh(inode_id)) {
-    // The kernel would discard the stores beyond its size. The second refresh corrects a size that is
-    // outdated by then, and makes a truncation's reply include the new one.
-    status = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/true);
-    if (status) status = co_await refresher_.try_refresh_inode(inode_id);
+    const Result<bool> is_raised = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/false);
+    if (is_raised) co_return;
+  }
+  // The kernel would discard the stores beyond its size. The next refresh corrects a size that is outdated by
+  // then, and makes a truncation's reply include the new one. Another resize can defer that refresh too.
+  for (const TimePoint deadline = get_time() + kTruncationTimeout;
+       status && file && (file->has_started_page_read || file->has_writable_handle) &&
+       refresher_.has_deferred_refresh(inode_id);) {
+    const Result<bool> is_raised = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/true);
+    if (!is_raised) {
+      status = is_raised.error();
+      break;
+    }
+    status = co_await refresher_.try_refresh_inode(inode_id);
+    if (*is_raised || get_time() >= deadline) break;
   }
   if (status) co_return;
   if (file && !std::exchange(file->is_repeating_refresh, true))

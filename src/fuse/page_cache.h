@@ -176,7 +176,8 @@ class PageCache final : private ExternalCache {
   // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
   Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
   Task<> update_kernel_size(InodeId inode_id);
-  Task<Status> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
+  // Returns false if it has skipped a size that may be outdated.
+  Task<Result<bool>> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
   // Returns once the kernel's size is at least `size`. The task that it adds to `notification` can last
   // longer.
   Task<> apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,

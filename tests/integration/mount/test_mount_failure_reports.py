@@ -119,6 +119,20 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
 
 
+def test_close_reports_a_failure_after_the_opening_thread_has_ended(cluster, mount_point):
+    process = mount_in_foreground(cluster, mount_point)
+    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
+from concurrent.futures import ThreadPoolExecutor
+with ThreadPoolExecutor(1) as pool:
+    descriptor = pool.submit(os.open, sys.argv[1], os.O_WRONLY).result()
+while len(os.listdir("/proc/self/task")) > 1:
+    os.sched_yield()
+run_child(os.pwrite, descriptor, b"n" * 500_000, 0)
+expect_failure(os.close, descriptor)
+""", mount_point / "limited/file")
+    assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
+
+
 def test_close_with_the_owner_id_of_an_ended_writer_reports_nothing(cluster: Cluster) -> None:
     """On one CPU, the kernel soon reuses the memory of a descriptor table."""
     run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """

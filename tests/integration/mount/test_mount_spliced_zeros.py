@@ -53,7 +53,9 @@ def test_local_change_hides_no_append_of_another_mount(directories, change):
 @pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 @pytest.mark.parametrize("extend_file", [
     pytest.param(os.ftruncate, id="ftruncate"),
-    pytest.param(lambda descriptor, size: os.posix_fallocate(descriptor, 0, size - 9), id="fallocate")])
+    pytest.param(lambda descriptor, size: os.posix_fallocate(descriptor, 0, size - 9), id="fallocate"),
+    pytest.param(lambda descriptor, size: [os.posix_fallocate(descriptor, 0, size - 9) for _ in range(20)],
+                 id="repeated_fallocate")])
 def test_store_into_saved_bytes_lasts_during_an_extension(directories, extend_file):
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(b"x" * mmap.PAGESIZE)
