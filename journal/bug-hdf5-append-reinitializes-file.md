@@ -10,7 +10,8 @@ and the mount repeated a refused `flock` after 50 ms, by when the holder had sav
 **Fix:** a write to an empty file under an exclusive `flock` is saved at once. The repeated request fails if the size has changed since the call began.
 The repetition stays, because no request precedes the release of a lock by `munmap`. The same program then kept 30 of 30 files.
 
-**Limit:** as on a local disk, a holder can still extend and close the file between HDF5's two calls. By reading, HDF5 then reports a truncated file.
+**Limit:** as on a local disk, a holder can still extend and close the file between HDF5's two calls. HDF5 then reports a truncated file, or initializes one that was empty:
+3 of 950 files with the driver "stdio" under load, and 0 of 700 with the default driver. Refusing a free lock because of an earlier `fstat` would break other programs, so `test_size_from_before_a_flock_is_current` is an expected failure.
 That interval includes the wait for [an announced close](bug-d7-lock-outlives-close.md), which can take 50 ms.
 
 **Cost:** one more save for each such file, and one more request for a repeated `flock` that succeeds. Not measured.

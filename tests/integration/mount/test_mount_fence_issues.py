@@ -64,9 +64,9 @@ def run_next_holder(directory, should_write=True):
 
 def finish_holder(holder, path):
     print(file=holder.stdin, flush=True)
-    if holder.stdout.readline() != "waiting\n":
+    if (line := holder.stdout.readline()) != "waiting\n":
         holder.communicate()
-        return
+        return line
     with contextlib.ExitStack() as stack:
         cache_page(stack, path)
         holder.communicate("\n")
@@ -98,8 +98,8 @@ def test_mark_of_a_refused_store_spares_only_the_saves_after_the_loss(start_clus
             saved_contents = {name: (directory / name / "data").read_bytes() for name in cases}
         with open_descriptor(mount_point / "local-save-after-loss/data", os.O_WRONLY) as descriptor:
             os.write(descriptor, b"n")
-        for name, holder in holders.items():
-            finish_holder(holder, mount_point / name / "data")
+        lines = {name: finish_holder(holder, mount_point / name / "data") for name, holder in holders.items()}
+        assert lines["open-after-loss"] == "EIO\n"
         with contextlib.suppress(OSError):  # A descriptor of cache_page() shares a failed save.
             stack.close()
     mount_process.terminate()  # It finishes the background saves and their marks.
@@ -161,5 +161,5 @@ def test_restart_fences_a_holder_without_the_descriptor(start_cluster, mount_poi
         mount_process.wait()
         mount_in_foreground(cluster, mount_point)
         run_next_holder(directory / "job")
-        finish_holder(holder, mount_point / "job/data")
+        assert finish_holder(holder, mount_point / "job/data") == "EIO\n"
     check_outcome(read_contents_or_error(directory / "job/data"), b"next")

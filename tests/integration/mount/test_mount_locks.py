@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
+from known_issues import check_outcome, mark_known_issue
 from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, try_lock
 from mount_support import (Directories, expect_error, kill_mount, mount_in_foreground, open_descriptor,
                            start_python, wait_for_blocked_request)
@@ -192,3 +193,14 @@ def test_refused_flock_keeps_the_lock_of_another_thread(directories):
             attempt.result()
             assert not try_lock(holder, "flock")
             fcntl.flock(shared, fcntl.LOCK_UN)
+
+
+@mark_known_issue("HDF5 uses the size from before its flock")
+def test_size_from_before_a_flock_is_current(directories):
+    with (open_descriptor(directories[0] / "file", OPEN_FLAGS) as holder,
+          open_descriptor(directories[1] / "file", OPEN_FLAGS) as caller):
+        size = os.fstat(caller).st_size
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        os.write(holder, b"header")
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        check_outcome(try_lock(caller, "flock") and os.fstat(caller).st_size != size, False)
