@@ -19,6 +19,10 @@ Tests left records behind, because they never reuse a mount point. A holder outl
 
 Another such model found that the first fix missed a lock taken through a bind mount, because it looked for detached mounts, and a process with over 4,096 descriptors.
 
+A third found two more holders: one whose mapping kept the `flock` of a closed descriptor, and the orphan of a child that inherited the descriptor after the search.
+The search now reads mappings too, and a process group is searched again once its holder has ended (the cases `mapping` and `orphan-of-new-holder`, which failed before).
+A read of mappings can block, so the start waits at most 10 s for it. A child that inherits only the mapping, and whose parent then ends, is missed until the next search.
+
 **Test.** `test_restart_fences_a_holder_on_a_bind_mount` and `test_holder_is_fenced_after_restarts_of_its_mount`.
 
 **Cost.** Two system calls for each lock. While such a process exists, the mount searches /proc every 10 s.

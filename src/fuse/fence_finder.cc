@@ -21,6 +21,12 @@ constexpr Duration kMaxBurstTime = 1500ms;
 constexpr int kBudgetDivisor = 10;
 constexpr Duration kTimeoutCacheTime = 10s;
 constexpr Duration kLostLockSearchInterval = 10s;
+// A process that hangs on another file system must not prevent the start of the mount.
+constexpr Duration kMappingSearchTimeout = 10s;
+
+bool has_ended(pid_t process_id) {
+  return process_id != 0 && (::getpgid(process_id) < 0 || is_exiting(process_id));
+}
 
 }  // namespace
 
@@ -46,22 +52,37 @@ bool FenceFinder::has_read_budget() const {
   return budget_refill_time_ < get_time() + kBudgetDivisor * kMaxBurstTime;
 }
 
-Task<> FenceFinder::find_lost_locks(LockRecords records) {
-  LostLocks locks = co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records));
+Task<> FenceFinder::find_lost_locks(LockRecords records, bool includes_mappings) {
+  LostLocks locks =
+      co_await threads_.run(std::bind_front(&LockRecords::find_lost_locks, records, includes_mappings));
   lost_locks_ = std::move(locks.files);
-  lost_lock_holder_ids_ = std::move(locks.holder_process_ids);
+  lost_lock_group_ids_ = std::move(locks.holder_group_ids);
 }
 
 Task<> FenceFinder::load_lost_locks(LockRecords records) {
   if (!records.has_earlier_records()) co_return;
-  co_await find_lost_locks(records);
+  co_await find_lost_locks(records, /*includes_mappings=*/false);
   tasks_.spawn(update_lost_locks(std::move(records)));
+  co_await mappings_searched_.wait_until(get_time() + kMappingSearchTimeout);
 }
 
 Task<> FenceFinder::update_lost_locks(LockRecords records) {
-  while (!lost_locks_.empty()) {
+  while (true) {
+    co_await find_lost_locks(records, /*includes_mappings=*/true);
+    if (!mappings_searched_.is_set()) mappings_searched_.set();
+    if (lost_locks_.empty()) co_return;
     co_await sleep_for(kLostLockSearchInterval);
-    co_await find_lost_locks(records);
+  }
+}
+
+void FenceFinder::replace_ended_holders(pid_t group_id) {
+  const auto is_ended_member = [group_id](const auto& holder) {
+    return holder.second == group_id && has_ended(holder.first);
+  };
+  if (std::erase_if(lost_lock_group_ids_, is_ended_member) == 0) return;
+  for (const pid_t process_id : list_process_ids()) {
+    if (::getpgid(process_id) == group_id && get_open_files(process_id, process_id).has_lost_lock)
+      lost_lock_group_ids_[process_id] = group_id;
   }
 }
 
@@ -82,8 +103,8 @@ FenceFinder::Lineage FenceFinder::get_lineage(pid_t thread_id) {
   return lineage;
 }
 
-FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
-                                                    const std::set<MountedFile>& lost_locks) {
+FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id, const std::set<MountedFile>& lost_locks,
+                                                    bool includes_mappings) {
   OpenFiles files;
   std::error_code error;
   size_t descriptor_count = 0;
@@ -102,6 +123,10 @@ FenceFinder::OpenFiles FenceFinder::read_open_files(pid_t thread_id,
       }};
     }
   }
+  for (const MountedFile& file : includes_mappings ? list_mapped_files(thread_id) : std::set<MountedFile>()) {
+    if (lost_locks.contains(file))
+      return {.has_lost_lock = [file, thread_id] { return list_mapped_files(thread_id).contains(file); }};
+  }
   files.is_denied = error == std::errc::permission_denied;
   return files;
 }
@@ -110,8 +135,8 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
   static const OpenFiles unknown_files{.is_incomplete = true};
   const OpenFiles* cached = open_files_.find(process_id);
   if (cached != nullptr && get_time() < cached->expiry_time) return *cached;
-  if (!has_read_budget() && !lost_lock_holder_ids_.contains(process_id))
-    return cached != nullptr ? *cached : unknown_files;
+  const bool is_former_holder = lost_lock_group_ids_.contains(process_id);
+  if (!has_read_budget() && !is_former_holder) return cached != nullptr ? *cached : unknown_files;
   if (cached != nullptr && cached->has_lost_lock) {
     const TimePoint refill_time = budget_refill_time_;
     if (run_proc_read(cached->has_lost_lock).value_or(false)) {
@@ -120,7 +145,8 @@ const FenceFinder::OpenFiles& FenceFinder::get_open_files(pid_t process_id, pid_
       return *cached;
     }
   }
-  const auto result = run_proc_read<OpenFiles>(std::bind_front(read_open_files, thread_id, lost_locks_));
+  const auto result =
+      run_proc_read<OpenFiles>(std::bind_front(read_open_files, thread_id, lost_locks_, is_former_holder));
   OpenFiles files = result.value_or(OpenFiles{.is_incomplete = true});
   files.expiry_time = get_time() + (result ? kCacheTime : kTimeoutCacheTime);
   // This mount does not see the close of a descriptor of an ended mount.
@@ -162,7 +188,8 @@ std::vector<SessionFence> FenceFinder::list_fences(pid_t thread_id, bool is_chan
     };
     std::ranges::copy_if(locks_.list_holder_process_ids(), std::back_inserter(holder_ids),
                          may_be_former_ancestor);
-    for (const pid_t holder_id : lost_lock_holder_ids_) {
+    replace_ended_holders(lineage.orphan_group_id);
+    for (const auto& [holder_id, group_id] : lost_lock_group_ids_) {
       if (may_be_former_ancestor(holder_id) && get_open_files(holder_id, holder_id).has_lost_lock)
         return {kLostFence};
     }
@@ -209,8 +236,7 @@ bool FenceFinder::may_have_mapping(pid_t process_id, InodeId inode_id, bool must
 
 std::vector<SessionFence> FenceFinder::list_mapping_fences(InodeId inode_id, pid_t opening_process_id) {
   if (!has_fences()) return {};
-  const bool has_opener_ended =
-      opening_process_id != 0 && (::getpgid(opening_process_id) < 0 || is_exiting(opening_process_id));
+  const bool has_opener_ended = has_ended(opening_process_id);
   std::vector<pid_t> holder_ids = locks_.list_holder_process_ids();
   std::erase_if(holder_ids, [&](pid_t holder_id) {
     if (std::ranges::count(get_lineage(holder_id).process_ids, opening_process_id) > 0) return false;

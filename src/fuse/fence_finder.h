@@ -71,8 +71,11 @@ class FenceFinder {
   bool may_have_locked_descriptor(pid_t process_id, const OpenFiles& files, InodeId inode_id);
   Lineage get_lineage(pid_t thread_id);
   const OpenFiles& get_open_files(pid_t process_id, pid_t thread_id);
-  static OpenFiles read_open_files(pid_t thread_id, const std::set<MountedFile>& lost_locks);
-  Task<> find_lost_locks(LockRecords records);
+  static OpenFiles read_open_files(pid_t thread_id, const std::set<MountedFile>& lost_locks,
+                                   bool includes_mappings);
+  Task<> find_lost_locks(LockRecords records, bool includes_mappings);
+  // If a holder of an earlier mount's lock in the process group has ended, searches the group again.
+  void replace_ended_holders(pid_t group_id);
   Task<> update_lost_locks(LockRecords records);
 
   const LockTable& locks_;
@@ -83,7 +86,9 @@ class FenceFinder {
   BoundedCache<pid_t, OpenFiles> open_files_;
   BoundedCache<std::tuple<pid_t, InodeId, bool>, Mapping> mappings_;
   std::set<MountedFile> lost_locks_;
-  std::set<pid_t> lost_lock_holder_ids_;  // Their descriptors are read even without budget.
+  // By process id. The descriptors and mappings of these holders are read even without budget.
+  std::map<pid_t, pid_t> lost_lock_group_ids_;
+  Event mappings_searched_;
   TaskGroup tasks_;
 };
 

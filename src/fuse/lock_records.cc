@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
+
+#include <fstream>
+#include <sstream>
 
 #include "fuse/system_call.h"
 #include "runtime/runtime.h"
@@ -20,6 +24,23 @@ bool has_inode(const std::set<std::pair<InodeId, Value>>& entries, InodeId inode
 }
 
 }  // namespace
+
+// The format is that of proc_pid_maps(5).
+std::set<MountedFile> list_mapped_files(pid_t thread_id) {
+  std::set<MountedFile> files;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(maps, line);) {
+    std::string ignored_field;
+    unsigned major_id = 0;
+    unsigned minor_id = 0;
+    char separator = 0;
+    uint64_t number = 0;
+    std::istringstream(line) >> ignored_field >> ignored_field >> ignored_field >> std::hex >> major_id >>
+        separator >> minor_id >> std::dec >> number;
+    files.emplace(InodeId{number}, makedev(major_id, minor_id));
+  }
+  return files;
+}
 
 LockRecords::LockRecords(const std::string& mount_point)
     : path_prefix_(
@@ -49,24 +70,29 @@ std::string LockRecords::create_record(InodeId inode_id) {
   return path;
 }
 
-LostLocks LockRecords::find_lost_locks() const {
+LostLocks LockRecords::find_lost_locks(bool includes_mappings) const {
   auto records = earlier_records_;
   // After a lazy unmount, the earlier mount still runs and can release its locks.
   std::erase_if(records, [](const auto& record) { return ::access(record.second.c_str(), F_OK) != 0; });
   LostLocks locks;
-  for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
+  for (const pid_t process_id : list_process_ids()) {
+    const std::filesystem::path process_path = fmt::format("/proc/{}", process_id);
+    // A mapping keeps the flock of a closed descriptor.
+    auto files = includes_mappings ? list_mapped_files(process_id) : std::set<MountedFile>();
     for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
       const DescriptorInfo info = read_descriptor_info(info_path.string());
-      if (!has_inode(records, info.inode_id)) continue;
-      const MountedFile file{info.inode_id, read_device_id(process_path / "fd" / info_path.filename())};
+      if (has_inode(records, info.inode_id))
+        files.emplace(info.inode_id, read_device_id(process_path / "fd" / info_path.filename()));
+    }
+    for (const MountedFile& file : files) {
       const std::string prefix = get_record_prefix(file);
-      const auto record = records.lower_bound({info.inode_id, prefix});
+      const auto record = records.lower_bound({file.first, prefix});
       if (record == records.end() || !record->second.starts_with(prefix)) continue;
       locks.files.insert(file);
-      locks.holder_process_ids.insert(
-          static_cast<pid_t>(std::strtol(process_path.filename().c_str(), nullptr, 10)));
+      locks.holder_group_ids[process_id] = ::getpgid(process_id);
     }
   }
+  if (!includes_mappings) return locks;
   for (const auto& [inode_id, path] : records) {
     if (!has_inode(locks.files, inode_id)) ::unlink(path.c_str());
   }

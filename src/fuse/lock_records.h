@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -17,8 +18,11 @@ using MountedFile = std::pair<InodeId, dev_t>;
 
 struct LostLocks {
   std::set<MountedFile> files;
-  std::set<pid_t> holder_process_ids;
+  std::map<pid_t, pid_t> holder_group_ids;  // By process id.
 };
+
+// It blocks while another thread has locked the address space.
+std::set<MountedFile> list_mapped_files(pid_t thread_id);
 
 class LockRecords {
  public:
@@ -28,8 +32,9 @@ class LockRecords {
   // Returns the record's path. The caller removes it when the lock is released.
   std::string create_record(InodeId inode_id);
   // Returns the files that were locked on an earlier mount, and that a process still has open there. It
-  // removes the other records of earlier mounts. It blocks.
-  LostLocks find_lost_locks() const;
+  // removes the other records of earlier mounts. It blocks. Without `includes_mappings`, it searches only
+  // descriptors and removes nothing.
+  LostLocks find_lost_locks(bool includes_mappings) const;
   bool has_earlier_records() const { return !earlier_records_.empty(); }
 
  private:

@@ -114,6 +114,15 @@ std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::pa
   return paths;
 }
 
+std::vector<pid_t> list_process_ids() {
+  std::vector<pid_t> process_ids;
+  for (const std::filesystem::path& path : list_proc_directory("/proc")) {
+    const auto process_id = static_cast<pid_t>(std::strtol(path.filename().c_str(), nullptr, 10));
+    if (process_id > 0) process_ids.push_back(process_id);
+  }
+  return process_ids;
+}
+
 dev_t read_device_id(const std::string& path) {
   struct statx status{};
   ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);

@@ -18,6 +18,7 @@ namespace ridge {
 
 // The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
 std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path);
+std::vector<pid_t> list_process_ids();
 // Returns zero on failure. It sends no request to the file system.
 dev_t read_device_id(const std::string& path);
 

@@ -148,6 +148,11 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
 
 @pytest.mark.parametrize("first_source, second_source", [
     pytest.param(f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()", WRITE, id="orphan"),
+    pytest.param(LOCK, f"exit_parent(); continue_in_child(); os.closerange(descriptor, descriptor + 1);"
+                       f"exit_parent(); {WRITE}", id="orphan-of-new-holder"),
+    pytest.param(f"{LOCK}; import ctypes;"
+                 "ctypes.CDLL(None).mmap(None, 4, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None);"
+                 "os.close(descriptor)", WRITE, id="mapping"),
     pytest.param(LOCK, f"{STORE_INTO_CACHED_PAGE}; os.closerange(descriptor, descriptor + 1);"
                        "mapping.flush()", id="store-before-close")])
 def test_restart_fences_a_holder_without_the_descriptor(start_cluster, mount_point, first_source,
