@@ -31,3 +31,6 @@ All 4,000 daemons of 20 runs of the last were fenced, with five runs and four bu
 
 **Cost.** A process that has inherited or duplicated any descriptor of the locked file is fenced too. While another process has a lock, the mount reads the descriptors of each caller and its ancestors once a second.
 On a shared host, a one-byte write and read took 41 to 51 µs without such a lock, and 34 to 63 µs with one (three runs each).
+
+**Open.** A write-back has no caller, so a daemon is missed if it inherited both the mapping and the lock from ended processes (the case `daemon` of `test_lost_lock_fences_and_marks_only_its_holders_changes`).
+A search of the mappings of all processes fenced it in both of two runs. It was dropped: it stops when the budget is low, and the event loop would wait for any hung process of the host.
