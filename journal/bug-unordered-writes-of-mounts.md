@@ -45,3 +45,7 @@ the simulated `WriteClaiming.WritesBeforeDuringAndAfterAPauseTakeEffectInTheirOr
 
 **Open:** [the remaining cases](../docs/namespace.md#write-claims). The record is only in the leader's memory, and ends with the session. Storing it would make claims
 log writes, because a record that misses a later claim discards a write that must win. A truncation's request looks like that of a read. Neither change was tried.
+
+**A tester of that fix** found that dropping bytes could split a buffer into more ranges than a layer holds, which failed the whole save. Such a buffer is now saved whole
+(`WriteClaiming.ManySupersededRangesFailNoSave`). It also found the further cases that the manual lists, which are open. A program that reads a silent mount's range through a read-only open
+or a mapping and writes it back now replaces that mount's bytes, because its call is the later one.

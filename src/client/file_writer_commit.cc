@@ -239,6 +239,10 @@ Task<Result<bool>> FileWriter::erase_superseded_bytes(size_t change_count) {
 bool FileWriter::Change::erase_ranges(const RangeList& file_ranges) {
   const RangeList erased_ranges = intersect_ranges(get_file_ranges(), file_ranges);
   if (erased_ranges.empty()) return false;
+  if (subtract_ranges(get_file_ranges(), erased_ranges).size() > kMaxLayerRangeCount) {
+    is_claimed = false;  // The rest would not fit in a layer, so the whole buffer is saved.
+    return false;
+  }
   for (const ByteRange range : erased_ranges)
     buffer.erase_range({range.begin - base_offset, range.end - base_offset});
   const RangeList remaining_ranges = buffer.get_ranges();

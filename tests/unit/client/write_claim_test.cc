@@ -206,6 +206,18 @@ SIMULATION_TEST_F(WriteClaiming, ResumedMountDoesNotReadItsSupersededBytes) {
   co_await resume_mount();
 }
 
+SIMULATION_TEST_F(WriteClaiming, ManySupersededRangesFailNoSave) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  constexpr uint64_t kLastOffset = 2 * kMaxLayerRangeCount;
+  co_await start_paused_mount(std::string(kLastOffset + 1, 'a'), nullptr);
+  for (uint64_t offset = 1; offset < kLastOffset; offset += 2)
+    CO_ASSERT_OK(co_await mount.write_bytes(offset, "b"));
+  CO_ASSERT_OK(co_await mount.file->sync());
+  co_await resume_mount();
+  EXPECT_TRUE(has_bytes(co_await mount.read_bytes({kLastOffset, kLastOffset + 1}), "a"));
+}
+
 SIMULATION_TEST_F(WriteClaiming, WriteOfAnIsolatedMountWaitsForItsClaim) {
   CO_ASSERT_OK(co_await start_mounts(1));
   Mount& mount = mounts.front();
