@@ -6,7 +6,9 @@
 
 **Cause:** a lock's fence names its caller by process id until the lock is released.
 
-**Open; no fix was tried.** Comparing start times would read `/proc/PID/stat` at each lock. That read can wait for the process, and a wrong mismatch
-would remove a holder's fence, which is worse than this error.
+**Fix:** each lock records the inode number of its caller's pidfd, and a process with another number does not get the fence. If either number is unknown, the fence stays.
+Before Linux 6.9 all pidfds share one inode, so the bug remains there. Start times would work on those kernels, but a read of `/proc/PID/stat` can wait for the process.
 
-**Test:** the case `reused-process-id` of `test_lost_lock_fences_and_marks_only_its_holders_changes` is expected to fail.
+**Cost:** three system calls for each lock, and for each holder among a request's processes. Not measured.
+
+**Test:** `test_lost_lock_spares_a_process_with_a_reused_id`, which failed before.

@@ -1,8 +1,12 @@
 #include "fuse/lock_table.h"
 
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <ranges>
+
+#include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
 namespace {
@@ -18,6 +22,13 @@ void append_releases(std::deque<FileLock>& releases, FileLock lock, LockMode mod
     lock.end_offset = range.end;
     releases.push_back(lock);
   }
+}
+
+// Returns zero on failure. Since Linux 6.9 the result is unique. Before, it is the same for all processes.
+uint64_t read_pidfd_inode(pid_t process_id) {
+  const UniqueDescriptor descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+  struct stat status{};
+  return descriptor.is_valid() && ::fstat(descriptor.get(), &status) == 0 ? status.st_ino : 0;
 }
 
 Error make_abandoned_error() { return {ErrorCode::kInterrupted, "a signal interrupted the lock request"}; }
@@ -168,6 +179,7 @@ bool LockTable::has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const 
 }
 
 void LockTable::add_fence(Owner& owner, const ProcessFence& fence) {
+  pidfd_inodes_[fence.first] = read_pidfd_inode(fence.first);
   if (!owner.fences.insert(fence).second) return;
   ++fence_counts_[fence];
   ++total_fence_counts_[fence.second];
@@ -177,6 +189,15 @@ void LockTable::remove_fence(Owner& owner, ProcessFence fence) {
   owner.fences.erase(fence);
   if (--fence_counts_[fence] == 0) fence_counts_.erase(fence);
   if (--total_fence_counts_[fence.second] == 0) total_fence_counts_.erase(fence.second);
+  const auto next = fence_counts_.lower_bound({fence.first, {}});
+  if (next == fence_counts_.end() || next->first.first != fence.first) pidfd_inodes_.erase(fence.first);
+}
+
+bool LockTable::is_reused_id(pid_t process_id) const {
+  const auto entry = pidfd_inodes_.find(process_id);
+  if (entry == pidfd_inodes_.end() || entry->second == 0) return false;
+  const uint64_t pidfd_inode = read_pidfd_inode(process_id);
+  return pidfd_inode != 0 && pidfd_inode != entry->second;
 }
 
 std::vector<SessionFence> LockTable::list_all_fences() const {
@@ -200,6 +221,7 @@ absl::btree_set<SessionFence> LockTable::list_fences(std::span<const pid_t> proc
   }
   absl::btree_set<SessionFence> fences;
   for (const pid_t process_id : process_ids) {
+    if (is_reused_id(process_id)) continue;
     for (auto entry = fence_counts_.lower_bound({process_id, {}});
          entry != fence_counts_.end() && entry->first.first == process_id; ++entry) {
       if (std::cmp_greater(entry->second, closed_fences.count(entry->first)))

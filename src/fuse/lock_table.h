@@ -92,6 +92,8 @@ class LockTable {
   std::vector<OwnerKey> list_owners(InodeId inode_id, uint64_t handle_id) const;
   void add_fence(Owner& owner, const ProcessFence& fence);
   void remove_fence(Owner& owner, ProcessFence fence);
+  // True only if the id is known to belong to another process than at its last lock.
+  bool is_reused_id(pid_t process_id) const;
   // The caller holds the owner's mutex.
   Task<Status> send_pending_releases(const OwnerReference& owner);
   Task<Status> release_range(const OwnerReference& owner, FileLock lock);
@@ -102,6 +104,7 @@ class LockTable {
   absl::btree_set<std::pair<InodeId, uint64_t>> closed_handles_;
   absl::btree_map<ProcessFence, uint64_t> fence_counts_;        // The number of owners with each fence.
   absl::btree_map<SessionFence, uint64_t> total_fence_counts_;  // The sums over all processes.
+  absl::btree_map<pid_t, uint64_t> pidfd_inodes_;               // Of the processes in `fence_counts_`.
   std::map<OwnerKey, Owner> owners_;
   TaskGroup retry_tasks_;
 };

@@ -10,7 +10,7 @@ import pytest
 from known_issues import check_outcome, mark_known_issue
 from lock_holder_scripts import HOLDER_SCRIPT, LOCK, MAP, STORE, WRITE
 from lock_support import take_lock
-from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, requires_root, start_python
 
 # The test then reads the page through another mapping, so a later store sends no request.
 WAIT_FOR_PAGE = "print('waiting'); input()"
@@ -113,6 +113,24 @@ def test_mark_of_a_refused_store_spares_only_the_saves_after_the_loss(start_clus
 
 
 @pytest.mark.slow
+@requires_root
+def test_lost_lock_spares_a_process_with_a_reused_id(start_cluster, mount_point):
+    with contextlib.ExitStack() as stack:
+        descriptors = [os.pidfd_open(process_id) for process_id in (1, os.getpid())]
+        for descriptor in descriptors:
+            stack.callback(os.close, descriptor)
+        if os.path.sameopenfile(*descriptors):
+            pytest.skip("pidfds have unique inodes since Linux 6.9")
+        cluster = start_cluster(storage_count=1)
+        mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+        process = start_holder(stack, mount_point / "job", REUSE_PROCESS_ID, WRITE)
+        with pause_processes(mount_process.pid):
+            run_next_holder(directory / "job")
+        finish_holder(process, mount_point / "job/data")
+    assert (directory / "job/data").read_bytes() == b"late"
+
+
+@pytest.mark.slow
 @mark_known_issue("a mount cannot always tell which changes depend on a lost lock")
 def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, mount_point):
     cluster = start_cluster(storage_count=2)
@@ -125,7 +143,6 @@ def test_lost_lock_fences_and_marks_only_its_holders_changes(start_cluster, moun
         "duplicate": ("sockets = socket.socketpair();"
                       "run_child(lambda: socket.send_fds(sockets[0], [b'x'], [lock_file(open_lock_file())]));"
                       "os.dup(open_lock_file())", WRITE, b"late"),
-        "reused-process-id": (REUSE_PROCESS_ID, WRITE, b"late"),
         "daemon": (f"{MAP}; exit_parent(); {LOCK}; exit_parent()", f"{WAIT_FOR_PAGE}; {STORE}", b"next"),
         "receiver": ("sender, receiver = socket.socketpair();"
                      "run_child(lambda: socket.send_fds(sender, [b'x'], [lock_file(open_lock_file())]))",
