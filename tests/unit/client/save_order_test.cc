@@ -1,4 +1,4 @@
-#include <fcntl.h>
+// What a file's size, times and bytes are between a write and its save.
 
 #include "unit/client/client_fixture.h"
 
@@ -31,6 +31,83 @@ SIMULATION_TEST_F(SaveOrder, HeaderIsCommittedWithTheCompleteChunkThatSealsIt) {
 
 SIMULATION_TEST_F(SaveOrder, DISABLED_HeaderIsCommittedWithManyChunks) {
   co_await expect_one_commit(5000, 16);
+}
+
+SIMULATION_TEST_F(SaveOrder, SequentialWriterExposesNoHole) {
+  CO_ASSERT_OK(co_await start());
+  const std::string data(2 * kChunkSize, 'x');
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_WRONLY | O_CREAT));
+  CO_ASSERT_ASSIGN(OpenFile reader, co_await other_client->open_file(root_user, "/a", O_RDONLY));
+  CO_ASSERT_OK(co_await file.write(0, to_chain(data.substr(0, 100))));
+  CO_ASSERT_OK(co_await file.sync());
+  CO_ASSERT_OK(co_await file.write(100, to_chain(data.substr(100))));
+  for (uint64_t offset = 0; offset < data.size(); co_await sleep_for(10ms)) {
+    CO_ASSERT_ASSIGN(const ByteChain bytes, co_await reader.read(offset, kChunkSize));
+    EXPECT_TRUE(has_bytes(bytes, data.substr(offset, bytes.size())));
+    offset += bytes.size();
+  }
+}
+
+SIMULATION_TEST_F(SaveOrder, SaveKeepsTheTimesOfTheLastWrite) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->open_file(root_user, in_root("a"), O_WRONLY | O_CREAT, 0666));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({.user_id = 7}, "/a", O_WRONLY));
+  for (const uint64_t offset : {uint64_t{0}, 3 * kChunkSize}) {
+    const Attributes initial = file.get_cached_attributes();
+    CO_ASSERT_OK(co_await file.write(offset, to_chain("first")));
+    CO_ASSERT_OK(co_await file.write(1, to_chain("last")));
+    const Attributes buffered = file.get_cached_attributes();
+    EXPECT_GT(buffered.modification_time, initial.modification_time);
+    EXPECT_GT(buffered.change_time, initial.change_time);
+    co_await sleep_for(500ms);
+    CO_ASSERT_OK(co_await file.sync());
+    CO_ASSERT_ASSIGN(const InodeReply saved,
+                     co_await other_client->get_namespace().get_inode(root_user, file.get_inode_id()));
+    EXPECT_EQ(saved.attributes.modification_time, buffered.modification_time);
+    EXPECT_EQ(saved.attributes.change_time, buffered.change_time);
+  }
+}
+
+SIMULATION_TEST_F(SaveOrder, SaveIsNewerThanAnotherClientsReadOfTheOldState) {
+  CO_ASSERT_OK(co_await start());
+  for (const std::string access : {"stat", "open"}) {
+    CO_ASSERT_ASSIGN(OpenFile file,
+                     co_await client->open_file(root_user, in_root(access), O_WRONLY | O_CREAT));
+    const auto read_attributes = [&] {
+      return other_client->get_namespace().get_inode(root_user, file.get_inode_id());
+    };
+    std::optional<Result<OpenFile>> reader;
+    if (access == "open") reader = co_await other_client->open_file(root_user, "/open", O_RDONLY);
+    co_await sleep_for(10ms);
+    CO_ASSERT_OK(co_await file.write(0, to_chain("new")));
+    co_await sleep_for(100ms);
+    const WallTime read_time = get_runtime().get_wall_time();
+    if (access != "open") CO_ASSERT_OK(co_await read_attributes());
+    co_await sleep_for(100ms);
+    CO_ASSERT_OK(co_await file.sync());
+    CO_ASSERT_ASSIGN(const InodeReply saved, co_await read_attributes());
+    EXPECT_GT(saved.attributes.modification_time, read_time) << access;
+    EXPECT_GT(saved.attributes.change_time, read_time) << access;
+  }
+}
+
+Task<Status> append_and_read(Client& client, int writer_index) {
+  RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, in_root("log"), O_RDWR | O_CREAT));
+  for (int index = 0; index < 100; ++index) {
+    const std::string record = fmt::format("<{}:{}>", writer_index, index);
+    RIDGE_CO_TRY(co_await file.append(to_chain(record)));
+    RIDGE_CO_ASSIGN(const ByteChain contents, co_await file.read(0, kMiB));
+    EXPECT_NE(contents.to_string().find(record), std::string::npos) << record;
+    co_await sleep_for(get_random_duration(0ms, 10ms));
+  }
+  co_return co_await file.close();
+}
+
+SIMULATION_TEST_F(SaveOrder, HandleReadsItsAppendBesideOtherHandles) {
+  CO_ASSERT_OK(co_await start());
+  std::vector<Task<Status>> writers;
+  for (const int index : {0, 1, 2, 3}) writers.push_back(append_and_read(*client, index));
+  for (const Status& status : co_await when_all(std::move(writers))) CO_ASSERT_OK(status);
 }
 
 }  // namespace
