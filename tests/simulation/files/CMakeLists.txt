@@ -11,3 +11,8 @@ add_test(NAME known_issue_immediate_sync_beside_paused_server
                  --gtest_filter=InterruptedUpload.DISABLED_ImmediateSyncIsProtectedJustAfterAServerPauses)
 set_tests_properties(known_issue_immediate_sync_beside_paused_server PROPERTIES
                      PASS_REGULAR_EXPRESSION "the sync returned unprotected")
+add_test(NAME known_issue_idle_handle_after_loss
+         COMMAND files_test --gtest_also_run_disabled_tests
+                 --gtest_filter=InterruptedUpload.DISABLED_IdleMappingIgnoresTheLossOfSyncedStores)
+set_tests_properties(known_issue_idle_handle_after_loss PROPERTIES
+                     PASS_REGULAR_EXPRESSION "the sync of an idle handle failed")

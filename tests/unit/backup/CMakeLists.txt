@@ -16,3 +16,8 @@ add_test(NAME known_issue_surplus_change_log_copies
                  --gtest_filter=RepeatedRestore.DISABLED_RestartsAddNoCopiesOfPages)
 set_tests_properties(known_issue_surplus_change_log_copies PROPERTIES
                      PASS_REGULAR_EXPRESSION "a restart added a copy")
+add_test(NAME known_issue_restored_name_of_open_file
+         COMMAND backup_test --gtest_also_run_disabled_tests
+                 --gtest_filter=TwoShardIncarnations.DISABLED_RestoredNameOfAnOpenFileKeepsItsSaves)
+set_tests_properties(known_issue_restored_name_of_open_file PROPERTIES
+                     PASS_REGULAR_EXPRESSION "the last close deleted a file that has a name")

@@ -644,6 +644,26 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckNamesALostAndFoundThatIsNotPrivate) 
       testing::ElementsAre(testing::EndsWith("/lost+found is not a directory of root with mode 0700")));
 }
 
+SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_RestoredNameOfAnOpenFileKeepsItsSaves) {
+  co_await create_parent();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "old"));
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await names.rename({}, {kRootInode, "file"}, {parent_id, "file"}));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await stop_survivor();
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.inode_id, O_RDWR));
+  CO_ASSERT_OK(co_await names.unlink({}, parent_id, "file"));
+  co_await sleep_for(2s);
+  overridden_shard_ids = {ShardId{2}};
+  co_await override_survivor(true);
+  CO_ASSERT_EQ(co_await read_file("/parent/file"), "old");
+  co_await write_in_place(file.inode_id, "new");
+  CO_ASSERT_EQ(co_await read_file("/parent/file"), "new");
+  CO_ASSERT_OK(co_await OpenFile(std::move(handle)).close());
+  co_await sleep_for(5min);
+  EXPECT_EQ(co_await read_file("/parent/file"), "new") << "the last close deleted a file that has a name";
+}
+
 SIMULATION_TEST_F(Incarnations, NodesThatReturnAfterAnOverrideDiscardTheirHistory) {
   co_await start_cluster();
   co_await stop_survivor();
