@@ -27,7 +27,7 @@ struct ClientOptions {
   // How long a read waits for a server with its bytes to return, before it fails.
   Duration unavailable_timeout = 3s;
   // Answers repeated lookups, opens and layout checks from leases (journal/171-leases.md). It is off because
-  // a client whose clocks have stopped then reads old data (journal/bug-m2-frozen-lease-holder.md). Turn it
+  // a client whose clocks have stopped then reads old data (journal/bugs/m2-frozen-lease-holder.md). Turn it
   // on for repeated reads on hosts that are never frozen, where it tripled the rate of small reads.
   bool uses_leases = false;
   // Takes exclusive leases for Client::defer_create(), which saves a new file one of its three durable steps

@@ -30,7 +30,7 @@ struct NodeLink {
 };
 
 // Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id,
-// or an alias of a file (journal/bug-g1-rename-race.md).
+// or an alias of a file (journal/bugs/g1-rename-race.md).
 //
 // The kernel keeps a directory's node below one parent. If a lookup returns it below another, the kernel
 // tries to move it, and fails with ESTALE or ELOOP if a lock is taken or its tree has the opposite nesting.

@@ -9,7 +9,7 @@ namespace ridge {
 // The kernel discards the attributes of a lookup or getattr if newer ones have overtaken them. The size of a
 // setattr, a link or a truncating open is *forced*: the caller's thread applies it whenever it next runs, and
 // discards the dirty pages beyond it. This class orders such replies with the file's other replies
-// (journal/bug-link-lowers-kernel-size.md).
+// (journal/bugs/link-lowers-kernel-size.md).
 class ForcedSizeTracker {
  public:
   // Spans a setattr or link request, for which the kernel holds the inode's lock.

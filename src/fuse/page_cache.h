@@ -23,7 +23,7 @@ class FuseSession;
 // reply.
 //
 // A drop also detaches the pages that direct I/O has pinned, whose new bytes are then lost. So only pages
-// that may be outdated are dropped (journal/bug-c1-read-into-mapping.md).
+// that may be outdated are dropped (journal/bugs/c1-read-into-mapping.md).
 class PageCache final : private ExternalCache {
  public:
   // The FUSE session must end before `threads` is destroyed.

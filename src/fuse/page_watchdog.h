@@ -13,7 +13,7 @@
 namespace ridge {
 
 // A child process that drops the kernel's cached pages if the mount's process does not run when their content
-// leases expire, and when it ends (journal/bug-m1-paused-mount.md).
+// leases expire, and when it ends (journal/bugs/m1-paused-mount.md).
 class PageWatchdog {
  public:
   struct SharedState;

@@ -1,11 +1,0 @@
-# Opens for reading stall on a metadata disk with 0 free bytes
-
-Found by a model that did not write the code. Open.
-
-- **Symptom.** Another program filled the disk of the only metadata node, including its released reserve. `cat` of 1,000 files stopped after about 125, until space was freed.
-- **Cause.** The first open of a file waits for a log write, so reads use up the log's remaining space.
-- **Failed attempt.** The log preallocated a sixteenth of the free space, up to 16 MiB. The test then stalled after 581 opens instead of 62. That only delays the stall, and was not kept.
-- **Rejected.** Opening without that write. The next leader's disk would not depend on which files a silent client has open. It must then either delete an unlinked file that is open
-  ([M3](bug-m3-pause-deletes-unlinked-files.md)), or keep every unlinked file for a day, so that no deletion frees the full disk.
-- **Not tried.** Reusing log segments in place. A segment is free only after a flush of the store, which also needs new blocks, so RocksDB's files would need a preallocated pool too.
-- **Test.** `test_files_open_on_a_full_metadata_disk`, expected to fail.
