@@ -53,14 +53,6 @@ bool has_same_shape(const FileLayout& left, const FileLayout& right) {
          std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::geometry, &Mirror::geometry);
 }
 
-uint64_t get_max_commit_size(const FileLayout& layout) {
-  // An upper bound for one chunk. With delayed sync too, a commit may carry all copies and parity.
-  uint64_t blob_count = 0;
-  for (const Mirror& mirror : layout.mirrors)
-    blob_count += 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
-  return std::min<uint64_t>(kMaxPutChunkCount, kMaxCommitBlobCount / blob_count) * kChunkSize;
-}
-
 std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {
   if (source.data_chunk_indexes) return *source.data_chunk_indexes;
   std::vector<ChunkIndex> indexes(divide_rounding_up(source.size, kChunkSize));
@@ -178,7 +170,7 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
     hints_.erase(link.directory_id);
     co_return layout.error();
   }
-  if (get_data_size(source) > get_max_commit_size(*layout))
+  if (get_data_size(source) > get_max_commit_chunk_count(*layout, kMaxPutChunkCount) * kChunkSize)
     co_return co_await overwrite_with_oversized_source(context_, credentials, link, source, options);
 
   RIDGE_CO_ASSIGN(const InodeReply reply,

@@ -93,6 +93,10 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     const ChunkIndex index = (offset + position) / kChunkSize;
     const uint64_t chunk_offset = (offset + position) % kChunkSize;
     const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
+    if (!open_chunks_.contains(index) &&
+        open_chunks_.size() >= get_max_commit_chunk_count(*layout_, kMaxBatchChunkCount))
+      seal_buffers();
+    if (open_chunks_.empty()) open_extent_count_ = 0;
     std::unique_ptr<Change>& slot = open_chunks_[index];
     if (!slot) slot = create_buffer(caller.credentials, index);
     add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length), source);
@@ -144,45 +148,26 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
                               std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);
   if (buffer.get_byte_count() == 0) change.first_write_time = last_write_time_;
   change.last_write_time = last_write_time_;
-  if (offset + data.size() > buffer.get_end_offset()) change.last_growth_time = last_write_time_;
+  open_extent_count_ -= buffer.get_extent_count();
   buffer.write(offset, data);
+  open_extent_count_ += buffer.get_extent_count();
   change.account->record_write(buffer.get_memory_bytes() + kBufferOverheadBytes);
   last_written_index_ = change.chunk_index;
   if (write_back_deadline_ == TimePoint::max()) {
     write_back_deadline_ = get_time() + context_.options.write_back_delay / 2;
     wake_committer();
   }
-  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize) {
-    seal_buffer(change);
-  } else if (buffer.get_extent_count() >= kMaxLayerRangeCount ||
-             buffer.get_memory_bytes() >= kMaxBufferMemoryBytes) {
-    // It may hold a header, which must not be saved before the records that it counts.
+  // Each other buffer has an earlier write, so a commit of `change` alone would not be a prefix of the
+  // writes.
+  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
+      buffer.get_extent_count() >= kMaxLayerRangeCount || open_extent_count_ >= kMaxBatchRangeCount ||
+      buffer.get_memory_bytes() >= kMaxBufferMemoryBytes)
     seal_buffers();
-  }
   context_.write_budget.flush_excess();
 }
 
 void FileWriter::seal_buffer(Change& change) {
-  if (change.chunk_index) seal_preceding_buffers(change);
-  enqueue_buffer(change);
-}
-
-// Until the earlier bytes of a sequential writer are committed, a later chunk would expose them as a hole.
-void FileWriter::seal_preceding_buffers(const Change& change) {
-  std::vector<Change*> preceding_changes;
-  for (auto entry = open_chunks_.lower_bound(attributes_.size / kChunkSize);
-       entry != open_chunks_.end() && entry->first < *change.chunk_index; ++entry) {
-    if (entry->second->last_growth_time < change.first_write_time)
-      preceding_changes.push_back(entry->second.get());
-  }
-  for (Change* preceding_change : preceding_changes) {
-    // It may hold a header that counts the records in `change`.
-    preceding_change->is_grouped_with_next = true;
-    enqueue_buffer(*preceding_change);
-  }
-}
-
-void FileWriter::enqueue_buffer(Change& change) {
+  open_extent_count_ -= change.buffer.get_extent_count();
   change.sequence = ++queued_sequence_;
   change.account->mark_flushing();
   if (change.is_append()) {

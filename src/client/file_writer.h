@@ -21,7 +21,8 @@ namespace ridge {
 //
 // A write goes to an open buffer: one for each chunk, or a single one for appends. Sealing a buffer puts it
 // in a queue and starts storing its blobs. One background task commits the queue in order, so no caller's
-// cancellation can lose or reorder a change.
+// cancellation can lose or reorder a change. Buffers are sealed in groups that fit in one commit, so the
+// committed contents are always the result of a prefix of the writes.
 class FileWriter : public std::enable_shared_from_this<FileWriter> {
  public:
   // The part of a handle that the writer needs.
@@ -133,8 +134,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
-  void seal_preceding_buffers(const Change& change);
-  void enqueue_buffer(Change& change);
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
   Task<Result<Attributes>> run_in_order(Operation operation);
   Task<> wait_for_sequence(uint64_t sequence);
@@ -203,6 +202,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // At most one of these two is not empty.
   absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
   std::unique_ptr<Change> open_append_;
+  size_t open_extent_count_ = 0;  // Of `open_chunks_`, unless that is empty.
   TimePoint write_back_deadline_ = TimePoint::max();
   std::deque<std::unique_ptr<Change>> queue_;
 

@@ -6,6 +6,10 @@
 
 namespace ridge {
 
+// With kMaxCommitBlobCount, these keep a commit far below kMaxMessageSize.
+inline constexpr size_t kMaxBatchChunkCount = 2048;
+inline constexpr size_t kMaxBatchRangeCount = 131072;
+
 // A buffer of bytes, or an operation that is ordered with the buffers.
 struct FileWriter::Change {
   bool is_append() const { return !operation && !chunk_index; }
@@ -36,10 +40,9 @@ struct FileWriter::Change {
   // Each write's caller id and range of `buffer`. Empty while there is only one caller.
   std::vector<std::pair<uint64_t, ByteRange>> caller_ranges;
   std::optional<WriteBudget::Account> account;
-  // These four are values of `last_write_time_`.
+  // These three are values of `last_write_time_`.
   WallTime first_write_time;
   WallTime last_write_time;
-  WallTime last_growth_time;          // Of the last write that raised the end offset of `buffer`.
   WallTime write_time;                // For the commit.
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
   bool is_closing = false;

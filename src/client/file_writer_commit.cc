@@ -8,9 +8,6 @@
 namespace ridge {
 namespace {
 
-// With kMaxCommitBlobCount, these keep a commit far below kMaxMessageSize.
-constexpr size_t kMaxBatchChunkCount = 2048;
-constexpr size_t kMaxBatchRangeCount = 131072;
 // An append conflicts only when another one succeeded, so it may try for much longer than other changes.
 constexpr int kMaxAppendAttemptCount = 1000;
 constexpr Duration kMaxConflictDelay = 20ms;
@@ -134,7 +131,7 @@ Task<size_t> FileWriter::wait_for_batch() {
     chunk_indexes.insert(chunk.index);
     if (!change.is_grouped_with_next) group_end_index = change_count + 1;
   }
-  // A group is divided only if it exceeds a batch.
+  // A group exceeds a batch only if the file has gained mirrors or units since the group was sealed.
   co_return group_end_index > 0 ? group_end_index : change_count;
 }
 

@@ -60,6 +60,14 @@ Task<bool> release_grants(GrantPool& pool) {
 
 }  // namespace
 
+size_t get_max_commit_chunk_count(const FileLayout& layout, size_t limit) {
+  // An upper bound for one chunk. With delayed sync too, a commit may carry all copies and parity.
+  size_t blob_count = 0;
+  for (const Mirror& mirror : layout.mirrors)
+    blob_count += 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
+  return std::min(limit, kMaxCommitBlobCount / blob_count);
+}
+
 bool should_store_again(ErrorCode code) { return code == ErrorCode::kConflict || is_grant_lost(code); }
 
 WritePath::WritePath(ShardCaller& caller, NamespaceClient& names, const ConnectionOptions& options)

@@ -38,6 +38,9 @@ class WritePath {
   RedundancyCommitter redundancy_committer_{caller_};
 };
 
+// Returns how many chunks of a file with `layout` always fit in one commit, up to `limit`.
+size_t get_max_commit_chunk_count(const FileLayout& layout, size_t limit);
+
 // True if a commit that failed with `code` may succeed with newly stored chunks.
 bool should_store_again(ErrorCode code);
 

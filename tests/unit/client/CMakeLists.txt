@@ -10,8 +10,3 @@ add_test(NAME known_issue_lost_lock_fails_other_writer
                  --gtest_filter=LockFencing.DISABLED_SavesTheWritesOfAHandleWithoutTheLock)
 set_tests_properties(known_issue_lost_lock_fails_other_writer PROPERTIES
                      PASS_REGULAR_EXPRESSION "the save without a lock failed with EIO")
-add_test(NAME known_issue_header_before_many_chunks
-         COMMAND client_test --gtest_also_run_disabled_tests
-                 --gtest_filter=SaveOrder.DISABLED_HeaderIsCommittedWithManyChunks)
-set_tests_properties(known_issue_header_before_many_chunks PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the header was committed before its last record")

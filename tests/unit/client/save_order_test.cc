@@ -23,14 +23,56 @@ class SaveOrder : public ClientFixture {
     EXPECT_EQ(size, record_count * kChunkSize + record_size)
         << "the header was committed before its last record";
   }
+
+  // Writes records in ascending order, and counts each in a header at offset 0, which another client polls.
+  Task<> expect_header_to_count_committed_records(Policy policy, uint64_t chunk_count,
+                                                  uint64_t records_per_chunk) {
+    CO_ASSERT_OK(co_await start(policy, {.write_back_delay = 1h}));
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, in_root("file"), O_WRONLY | O_CREAT));
+    CO_ASSERT_ASSIGN(OpenFile reader, co_await other_client->open_file({}, "/file", O_RDONLY));
+    const uint64_t record_count = chunk_count * records_per_chunk;
+    const auto get_offset = [&](uint64_t index) {
+      return (1 + index / records_per_chunk) * kChunkSize + index % records_per_chunk * 2;
+    };
+    const ByteChain record = to_chain("r");
+    for (uint64_t index = 0; index < record_count; ++index) {
+      CO_ASSERT_OK(co_await file.write(get_offset(index), record));
+      CO_ASSERT_OK(co_await file.write(0, to_chain(fmt::format("{:08}", index + 1))));
+    }
+    std::optional<Status> sync_status;
+    TaskGroup tasks;
+    tasks.spawn(store_result(file.sync(), sync_status));
+    for (uint64_t header_count = 0; header_count < record_count && sync_status.value_or(Status());) {
+      CO_ASSERT_ASSIGN(const ByteChain header, co_await reader.read(0, 8));
+      header_count = std::strtoull(header.to_string().c_str(), nullptr, 10);
+      if (header_count == 0) continue;
+      CO_ASSERT_TRUE(has_bytes(co_await reader.read(get_offset(header_count - 1), 1), "r"));
+    }
+    co_await tasks.join();
+    EXPECT_OK(*sync_status);
+  }
 };
 
 SIMULATION_TEST_F(SaveOrder, HeaderIsCommittedWithTheCompleteChunkThatSealsIt) {
   co_await expect_one_commit(1, kChunkSize);
 }
 
-SIMULATION_TEST_F(SaveOrder, DISABLED_HeaderIsCommittedWithManyChunks) {
-  co_await expect_one_commit(5000, 16);
+SIMULATION_TEST_F(SaveOrder, CommitsOfManyChunksArePrefixesOfTheWrites) {
+  co_await expect_header_to_count_committed_records(kTwoMirrors, 5000, 1);
+}
+
+SIMULATION_TEST_F(SaveOrder, CommitsOfManyRangesArePrefixesOfTheWrites) {
+  co_await expect_header_to_count_committed_records(kTwoMirrors, 150, 1000);
+}
+
+SIMULATION_TEST_F(SaveOrder, CompleteChunkIsCommittedWithAllEarlierWrites) {
+  CO_ASSERT_OK(co_await start(kTwoMirrors, {.write_back_delay = 1h}));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, in_root("file"), O_WRONLY | O_CREAT));
+  CO_ASSERT_OK(co_await file.write(4 * kChunkSize, to_chain("record")));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("count=1")));
+  CO_ASSERT_OK(co_await file.write(kChunkSize, to_chain(std::string(kChunkSize, 'x'))));
+  while (file.get_committed_attributes().size == 0) co_await sleep_for(10us);
+  EXPECT_EQ(file.get_committed_attributes().size, 4 * kChunkSize + 6);
 }
 
 SIMULATION_TEST_F(SaveOrder, SequentialWriterExposesNoHole) {
