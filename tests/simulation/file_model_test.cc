@@ -1,6 +1,8 @@
 #include "simulation/cluster/file_model.h"
 
+#include "layout/chunk.h"
 #include "simulation/cluster/append_model.h"
+#include "simulation/cluster/clock_model.h"
 #include "support/assertions.h"
 
 namespace ridge {
@@ -64,6 +66,64 @@ TEST_F(FileModelTest, ReadMayMissAConcurrentWriteButAGenerationHasOneVersion) {
   EXPECT_OK(model.check_read(start_time, snapshot));
   snapshot.data = Bytes::copy_from(new_contents);
   EXPECT_FALSE(model.check_read(start_time, snapshot));
+}
+
+// Cell 7 crosses the end of chunk 0.
+class CrossingCellTest : public FileModelTest {
+ protected:
+  CrossingCellTest() {
+    model = FileModel("/file", 1'100'000);
+    model.acknowledge_write(model.begin_write({0, 0, kCellCount, true, false, 0}));
+  }
+
+  std::string make_contents(FileModel::WriteId id) const {
+    std::string contents;
+    for (uint32_t cell = 0; cell < kCellCount; ++cell) contents += model.make_cell_data(id, cell).view();
+    return contents;
+  }
+};
+
+TEST_F(CrossingCellTest, UnacknowledgedWriteMayEndOnlyAtTheChunkBoundary) {
+  const FileModel::WriteId id = model.begin_write({0, kCellCount, kCellCount});
+  const std::string contents = make_contents(id);
+  const uint64_t cell_offset = model.get_cell_range(7).begin;
+  const Bytes first_part = Bytes::copy_from(contents.substr(cell_offset, kChunkSize - cell_offset));
+  EXPECT_OK(check_read(contents.substr(0, kChunkSize)));
+  EXPECT_OK(model.check_cell_read(model.begin_read(), 7, first_part));
+  EXPECT_FALSE(check_read(contents.substr(0, kChunkSize - 8)));
+  EXPECT_FALSE(check_read(contents.substr(0, kChunkSize + 8)));
+  model.acknowledge_write(id);
+  EXPECT_FALSE(check_read(contents.substr(0, kChunkSize)));
+  EXPECT_FALSE(model.check_cell_read(model.begin_read(), 7, first_part));
+  EXPECT_OK(check_read(contents));
+}
+
+TEST_F(CrossingCellTest, RejectsAPartOfAPutAndAStaleOrCorruptSecondPart) {
+  const FileModel::Change put{0, kCellCount, kCellCount, true, false, kCellCount};
+  const FileModel::WriteId old_id = model.begin_write(put);
+  const std::string old_contents = make_contents(old_id);
+  EXPECT_FALSE(check_read(old_contents.substr(0, kChunkSize)));
+  model.acknowledge_write(old_id);
+  std::string new_contents = make_contents(model.begin_write(put));
+  const std::string mixed_contents = new_contents.substr(0, kChunkSize) + old_contents.substr(kChunkSize);
+  EXPECT_FALSE(check_read(mixed_contents));
+  EXPECT_OK(check_read(new_contents));
+  EXPECT_FALSE(model.check_cell_read(model.begin_read(), 7,
+                                     Bytes::copy_from(mixed_contents.substr(model.get_cell_range(7).begin))));
+  new_contents.back() ^= 1;
+  EXPECT_FALSE(check_read(new_contents));
+}
+
+TEST(FastestClockModel, FollowsTheFastestClockAtEachMoment) {
+  FastestClockModel clock;
+  clock.begin_drift(0s, -800'000);
+  EXPECT_EQ(clock.get_time(10s), 10s);
+  clock.begin_drift(10s, 4'000'000);
+  clock.begin_drift(11s, 100'000);
+  EXPECT_EQ(clock.get_time(12s), 20s);
+  clock.end_drift(12s, 4'000'000);
+  clock.end_drift(22s, 100'000);
+  EXPECT_EQ(clock.get_time(23s), 32s);
 }
 
 TEST(AppendModel, RejectsMissingRepeatedTornAndReorderedRecords) {

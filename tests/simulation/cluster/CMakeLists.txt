@@ -1,4 +1,4 @@
-add_library(ridge_simulation_models STATIC append_model.cc file_model.cc)
+add_library(ridge_simulation_models STATIC append_model.cc clock_model.cc file_model.cc)
 target_include_directories(ridge_simulation_models PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ridge_simulation_models PUBLIC ridge_layout)
 

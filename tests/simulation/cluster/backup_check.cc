@@ -214,6 +214,8 @@ Task<> BackupCheck::check_newer_restore() {
     EXPECT_TRUE(paths.contains("/newer")) << "unsafe answer: backup diff omits what a restore undid";
   // Repair and garbage collection run meanwhile.
   co_await sleep_for(get_random_duration(0s, 20s));
+  // The repairs after the first restore unseal the log again.
+  is_log_complete_ = is_log_complete_ && co_await wait_until_idle();
   co_await restore_metadata(cluster_, {kNewerBackupPath});
   co_await recover_storage_servers();
   CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after the second restore";

@@ -247,10 +247,15 @@ Task<> FaultInjector::skew_clock(std::string host_name, Duration duration) {
   clock.jump_wall_time(get_random_duration(-max_jump, max_jump));
   const bool has_default_margin =
       scenario_.cluster.meta.shard.max_clock_rate_percent == ShardOptions().max_clock_rate_percent;
-  clock.set_drift(has_default_margin ? draw_value({-100'000, 100'000})
-                                     : draw_value({-800'000, -100'000, 100'000, 4'000'000}));
+  const int64_t drift = has_default_margin ? draw_value({-100'000, 100'000})
+                                           : draw_value({-800'000, -100'000, 100'000, 4'000'000});
+  const int64_t meta_drift = host_name.starts_with("meta") ? drift : 0;
+  const Scheduler& scheduler = get_simulator().get_scheduler();
+  clock.set_drift(drift);
+  get_hooks().fastest_meta_clock.begin_drift(scheduler.get_time(), meta_drift);
   co_await sleep_for(duration);
   clock.set_drift(0);
+  get_hooks().fastest_meta_clock.end_drift(scheduler.get_time(), meta_drift);
 }
 
 }  // namespace ridge

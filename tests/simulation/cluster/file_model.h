@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -19,6 +18,8 @@ namespace ridge {
 // The file has kCellCount cells. Each cell is a linearizable register, and so is the existence of the file. A
 // write fills cells with bytes that encode its id, or with zeros; a cell past the end of the file reads as
 // zeros. A write that was never acknowledged may take effect at any time after its start, or never.
+//
+// A cell that crosses a chunk boundary is two registers, because a writer saves a complete chunk on its own.
 class FileModel {
  public:
   static constexpr uint32_t kCellCount = 8;
@@ -41,8 +42,8 @@ class FileModel {
     ByteChain data;
   };
 
-  // `cell_size` is at least 8. With `cells_per_chunk` below kCellCount, each group of that many cells starts
-  // a chunk and is followed by a hole, so that a file of several chunks needs few bytes.
+  // `cell_size` is from 8 to kChunkSize. With `cells_per_chunk` below kCellCount, each group of that many
+  // cells starts a chunk and is followed by a hole, so that a file of several chunks needs few bytes.
   FileModel(std::string path, uint64_t cell_size, uint32_t cells_per_chunk = kCellCount);
 
   const std::string& get_path() const { return path_; }
@@ -64,31 +65,39 @@ class FileModel {
   Status check_cell_read(uint64_t start_time, uint32_t cell, const ByteChain& bytes) const;
 
  private:
-  static constexpr uint32_t kExistenceRegister = kCellCount;
-  // The write whose data each cell holds, or 0 for zeros.
-  using CellValues = std::array<WriteId, kCellCount>;
+  // The part of a cell that is in one chunk.
+  struct Register {
+    uint32_t cell = 0;
+    ByteRange range;
+  };
+
+  // The write whose data each of `registers_` holds, or 0 for zeros.
+  using RegisterValues = std::vector<WriteId>;
 
   struct Write {
     Change change;
     uint64_t start_time = 0;
-    std::array<uint64_t, kCellCount + 1> end_times{};  // By then it had taken effect on each register.
+    std::vector<uint64_t> end_times;  // By then it had taken effect on each register, and on the existence.
   };
 
-  Result<WriteId> identify_cell(const ByteChain& bytes, uint32_t cell) const;
-  Result<CellValues> identify_cells(const ByteChain& data) const;
-  Status check_generation(InodeId inode_id, uint64_t generation, const CellValues& values, uint64_t size);
-  // `value` is 1 for a file that exists. `observed_values` are of the same generation.
-  Status check_register(uint32_t index, WriteId value, const CellValues& observed_values,
+  Result<WriteId> identify_register(const ByteChain& bytes, const Register& cell_register) const;
+  Result<RegisterValues> identify_registers(const ByteChain& data) const;
+  Status check_size(uint64_t size) const;
+  Status check_generation(InodeId inode_id, uint64_t generation, const RegisterValues& values, uint64_t size);
+  // The `index` after those of `registers_` is the existence, whose `value` is 1 for a file that exists.
+  // `observed_values` are of the same generation.
+  Status check_register(size_t index, WriteId value, const RegisterValues& observed_values,
                         uint64_t start_time) const;
 
   std::string path_;
   uint64_t cell_size_;
   uint32_t cells_per_chunk_;
+  std::vector<Register> registers_;
   uint64_t time_ = 0;
   // Indexed by id. The first is the initial state, a missing file.
   std::vector<Write> writes_;
-  // The cells and the size of each generation that was observed.
-  std::map<std::pair<InodeId, uint64_t>, std::pair<CellValues, uint64_t>> generations_;
+  // The values and the size of each generation that was observed.
+  std::map<std::pair<InodeId, uint64_t>, std::pair<RegisterValues, uint64_t>> generations_;
 };
 
 }  // namespace ridge

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "runtime/synchronization.h"
+#include "simulation/cluster/clock_model.h"
 
 namespace ridge {
 
@@ -17,7 +18,8 @@ struct SimulationHooks {
   bool has_injected_fault = false;                     // In the present run.
   std::multiset<std::string_view> active_fault_names;  // For RIDGE_IS_FAULT_INJECTED.
   std::map<std::string, uint64_t, std::less<>> counters;
-  uint64_t work_count = 0;  // The calls of RIDGE_COUNT_WORK in the step at `work_step_time`.
+  FastestClockModel fastest_meta_clock;  // Of the metadata nodes, in the present run.
+  uint64_t work_count = 0;               // The calls of RIDGE_COUNT_WORK in the step at `work_step_time`.
   Duration work_step_time{};
   // Notified by each RIDGE_RECORD_BRANCH, after it has set the next two.
   Condition branch_reached;

@@ -39,6 +39,7 @@ class FailureCollector final : public testing::EmptyTestEventListener {
 
 Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only) {
   get_hooks().has_injected_fault = false;
+  get_hooks().fastest_meta_clock = {};
   get_hooks().abandoned_inode_ids.clear();
   Scenario scenario = draw_scenario();
   if (is_page_cache_only) {

@@ -19,6 +19,11 @@ uint64_t count_expired_sessions() {
   return counter == counters.end() ? 0 : counter->second;
 }
 
+// The shard's leaders measure the retention, so the client's clock says nothing about its end.
+Duration get_fastest_meta_time() {
+  return get_hooks().fastest_meta_clock.get_time(get_simulator().get_scheduler().get_time());
+}
+
 class OpenFileWorkload final : public Workload {
  public:
   explicit OpenFileWorkload(const Scenario& scenario)
@@ -46,15 +51,15 @@ class OpenFileWorkload final : public Workload {
   Task<Status> open_and_check_file(Client& client) {
     const uint64_t expired_count = count_expired_sessions();
     const Link link{directory_id_, kFileName};
-    const TimePoint retention_end_time = get_time() + orphan_retention_;
+    const Duration retention_end_time = get_fastest_meta_time() + orphan_retention_;
     const bool is_unnamed = draw_boolean(0.3);
     auto open = is_unnamed ? client.create_unnamed_file({}, link)
                            : client.open_file({}, link, draw_value({O_RDONLY, O_RDONLY | O_CREAT}));
     RIDGE_CO_ASSIGN(const OpenFile file, co_await open);
     for (int index = 0; index < 4; ++index, co_await sleep_for(kKeepAliveInterval)) {
       const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, file.get_inode_id());
-      const bool may_be_erased =
-          count_expired_sessions() != expired_count && (is_unnamed || get_time() >= retention_end_time);
+      const bool may_be_erased = count_expired_sessions() != expired_count &&
+                                 (is_unnamed || get_fastest_meta_time() >= retention_end_time);
       EXPECT_FALSE(reply.has_error_code(ErrorCode::kStaleHandle) && !may_be_erased)
           << "open file erased: inode " << to_integer(file.get_inode_id());
       RIDGE_CO_TRY(reply);

@@ -137,6 +137,17 @@ SIMULATION_TEST_F(RepeatedRestore, NewerBackupKeepsTheBlobsThatTheOlderOneReplac
     EXPECT_TRUE(co_await read_file(fmt::format("/{}", index)) == make_contents(index) + "end") << index;
 }
 
+SIMULATION_TEST_F(RepeatedRestore, SecondRestoreOfABusyShardMakesTheDiffIncomplete) {
+  co_await back_up_new_files();
+  co_await sleep_for(30s);
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::IsEmpty());
+  for (int index = 0; index < 100; ++index) CO_ASSERT_OK(co_await put_file("/0", "new"));
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              testing::Contains(describe_error(ErrorCode::kDataUnavailable)));
+}
+
 SIMULATION_TEST_F(RepeatedRestore, RepairWaitCoversPagesThatAnOldDiskLacks) {
   co_await start_cluster();
   SimulatedHost& host = cluster.get_host("storage-0");

@@ -162,6 +162,22 @@ SIMULATION_TEST_F(Sessions, UnlinkedFileOfASilentClientLivesForTheRetentionTime)
   co_await expect_consistent_namespace();
 }
 
+SIMULATION_TEST_F(Sessions, RetentionLastsItsFullTimeByTheClockOfTheLeader) {
+  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+  const InodeId inode_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> silent_client = co_await connect_client();
+  CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  silent_client.reset();
+  // The metadata nodes' clocks run 5 times as fast as the test's.
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_clock().set_drift(4'000'000);
+  co_await sleep_for(2min);
+  EXPECT_TRUE(co_await has_inode(inode_id));
+  co_await sleep_for(30s);
+  EXPECT_FALSE(co_await has_inode(inode_id));
+}
+
 SIMULATION_TEST_F(Sessions, GrowthOfARetainedFileCountsForTheRetentionTime) {
   CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
   const InodeId inode_id = co_await create_file(kRootInode, "file");
