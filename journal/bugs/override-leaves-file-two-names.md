@@ -9,5 +9,5 @@ Found by a model that did not write the code.
 - **Tests.** In `TwoShardIncarnations`: `BothNamesOfARenamedFileBecomeHardLinks`, `InodeRecordsADiscardedHardLinkAgain`, `FsckRecordsTheSecondEntryOfAFile` and
   `RenameOntoASecondEntryKeepsItsDirectory`. Each fails without the fix.
 - **Cost.** The scan, and each lookup or listing during it, sends one request for each entry of another shard's file. The added link can exceed a quota.
-- **Open.** Removing the recorded name still deletes the file if neither the scan, `fsck` nor a lookup has reached the other name (`known_issue_unlink_just_after_override`).
+- **Open until 0.5.0** ([the fix](../400-links-after-an-override.md)). Removing the recorded name still deleted the file if neither the scan, `fsck` nor a lookup had reached the other name.
   Only the other shard knows that name. Refusing deletions until all shards have finished their scans was rejected without a trial: one shard without a leader would stop them for good.

@@ -4,4 +4,6 @@
 
 **Cause:** the entry and the inode are on different shards, and the repair of entries and `fsck` skip an inode without links.
 
-**Open.** No fix was tried. **Test:** `known_issue_restored_name_of_open_file`.
+**Fix:** the scan, `fsck` and each request that uses the name [record it in the inode](../400-links-after-an-override.md).
+
+**Tests:** `RestoredNameOfAnOpenFileKeepsItsSaves` and `CreateRecordsTheRestoredNameOfAnOpenFile`. Both fail on 8d5bd20.

@@ -142,7 +142,7 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   SessionTable::fence_lock_holders(transaction);
   MapTracker::schedule_full_verification(transaction);
   if (!incarnation.marker) {
-    transaction.put(make_key(KeyPrefix::kUnannouncedOverride), {});
+    transaction.put(make_key(KeyPrefix::kUnresolvedOverride), {});
     transaction.put(make_key(KeyPrefix::kPendingEntryScan), {});
   }
 

@@ -8,7 +8,7 @@ namespace ridge {
 // to src/audit.
 enum class KeyPrefix : uint8_t {
   kActiveSession = 'a',
-  kUnannouncedOverride = 'b',
+  kUnresolvedOverride = 'b',
   kCommitDecision = 'c',
   kPendingEntryScan = 'd',
   kEntry = 'e',

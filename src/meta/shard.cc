@@ -81,6 +81,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                             const RequestHeader& header, InodeId subject_id,
                                                             bool is_mutation, RequestBody<std::string> body,
                                                             ReplyBarrier* barrier) {
+  if (!admission_status_) co_return admission_status_.error();
   Caller caller = make_caller(identity, header.credentials);
   Status precondition;
   if (caller.is_user_key && subject_id != InodeId{}) {

@@ -95,6 +95,9 @@ class Shard {
   // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
   Task<Status> check_reachability(const Caller& caller, InodeId inode_id);
 
+  // While `status` is an error, run_mutation() and run_read() return it without running their bodies.
+  void set_admission_status(Status status) { admission_status_ = std::move(status); }
+
   // True if run_mutation() would not run its body. A request that prepares asynchronously skips the
   // preparation then. Either way it ends in run_mutation(), whose body also returns the preparation's error.
   bool has_stored_result(const RequestHeader& header);
@@ -151,6 +154,7 @@ class Shard {
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   AcknowledgementGate* acknowledgement_gate_ = nullptr;
+  Status admission_status_;
   std::unique_ptr<SessionTable> sessions_;
   CapabilityAuthority capabilities_;
   ReceiptAuthority receipts_;

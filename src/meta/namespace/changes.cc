@@ -50,7 +50,8 @@ Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& ino
                         const LinkChange& change) {
   const Link& link = *change.added_link;
   QuotaEnforcer& quotas = shard.get_quotas();
-  if (inode.links.empty()) RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
+  if (inode.links.empty() && !change.removed_link)
+    RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
   const Charge charge = get_charge(inode);
   // Neither the trees that count the file nor those that already have this link grow.
   return quotas.check_growth(

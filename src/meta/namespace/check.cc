@@ -174,7 +174,7 @@ class PageChecker {
     bool is_repairable = !*first_has_entry && inode_shard_id == services_.shard.get_id();
     if (*first_has_entry) {
       RIDGE_CO_ASSIGN(const auto inode, co_await get_copy(pair.entry.inode_id, inode_shard_id));
-      is_repairable = inode && inode->link_count > 0;
+      is_repairable = inode.has_value();
     }
     add_violation("the name {} in directory inode {} is recorded only by {} {}", quote_name(pair.link.name),
                   pair.link.directory_id, *first_has_entry ? "the directory, not by inode" : "inode",

@@ -231,6 +231,8 @@ Task<Result<InodeReply>> handle_create(Namespace& services, const Identity& iden
                                        ReplyBarrier& barrier) {
   request.open.chunk_limit = 0;  // The reply is stored.
   const AuditScope audit_scope(services.shard, identity, request);
+  if (services.entry_repairer.is_scan_pending())
+    RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
   if (request.type != FileType::kDirectory) {
     bool needs_plan = false;
     Result<InodeReply> reply = co_await services.shard.run_mutation<InodeReply>(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "meta/namespace/inode_lifetime.h"
+#include "meta/namespace/participant.h"
 #include "meta/namespace/partitioner.h"
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
@@ -11,29 +13,38 @@ namespace ridge {
 // record, or its part of a partitioning. So an overridden shard makes every shard check its partitions, and
 // its entries of other shards' inodes. Until that scan has finished, requests repair each such entry before
 // they use it.
+//
+// The overridden shard serves no request until every shard has started its scan, and deletes no unlinked file
+// until every shard has finished it.
 class EntryRepairer {
  public:
   // Resumes the work of earlier terms. Construct it outside any transaction.
-  EntryRepairer(Shard& shard, Partitioner& partitioner);
+  EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant, InodeLifetime& lifetime);
 
   Task<Result<EmptyReply>> handle_start_repair(const Identity& identity, StartEntryRepairRequest request);
+  Task<Result<GetEntryRepairStateReply>> handle_get_state(const Identity& identity,
+                                                          GetEntryRepairStateRequest request);
   Task<Result<EmptyReply>> handle_repair_partitions(const Identity& identity,
                                                     RepairPartitionsRequest request);
 
   bool is_scan_pending() const { return is_scan_pending_; }
-  // These two return kBusy if the request must be retried, because an entry was not recorded. They leave an
-  // entry as it is if its inode's shard does not answer.
+  // These two return kBusy if the request must be retried, because an entry was not recorded or its
+  // inode's shard did not answer.
   Task<Status> repair_name(Link link);
   Task<Status> repair_page(InodeId directory_id, const DirectoryPage& page);
 
  private:
   bool is_remote(EntryRecord entry) const;
-  Task<> notify_shards();
-  Task<> notify_shard(ShardId shard_id);
+  EntryRecord load_entry(const Link& link);
+  Task<> resolve_override();
+  Task<> start_remote_scan(ShardId shard_id);
+  Task<> wait_for_remote_scan(ShardId shard_id);
+  void update_admission_status();
   Task<> run_scans();
-  // These two return false if something could not be checked or repaired.
-  Task<bool> repair_all_partitions();
-  Task<bool> repair_entries(std::string prefix);
+  // Continues after an error, and returns the last one.
+  Task<Status> repair_all_partitions();
+  // Continues after an error, and returns one of the errors: kRefused only if there is no other.
+  Task<Status> repair_entries(std::string prefix);
   Task<Status> repair_partition(InodeId directory_id);
   // For a directory that no longer exists. `ridge fsck` gives new names to the inodes of its entries.
   Status erase_partition(InodeId directory_id);
@@ -44,6 +55,9 @@ class EntryRepairer {
 
   Shard& shard_;
   Partitioner& partitioner_;
+  Participant& participant_;
+  InodeLifetime& lifetime_;
+  absl::btree_set<ShardId> unnotified_shard_ids_;  // They may not know of this shard's override.
   bool is_scan_pending_ = false;
   uint64_t request_count_ = 0;  // Of StartEntryRepairRequests in this term.
   TaskGroup tasks_;

@@ -47,6 +47,8 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
     : shard_(shard), files_(files), file_locks_(file_locks) {
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
+    may_lack_links_ = transaction->get(make_key(KeyPrefix::kUnresolvedOverride)).has_value() &&
+                      !RIDGE_IS_BUG_PLANTED("override-trusts-links");
     const auto is_reporting = [this](SessionId session_id) {
       const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
       return session != nullptr && session->keeps_files_open;
@@ -289,9 +291,15 @@ bool InodeLifetime::may_be_open(InodeId inode_id) const {
   return !unreported_session_ids_.empty() || shard_.get_opens().is_open(inode_id);
 }
 
+void InodeLifetime::confirm_links() {
+  may_lack_links_ = false;
+  candidates_changed_.notify_all();
+}
+
 void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
   shard_.get_leases().recall_leases({inode.id, LeaseKind::kInode});
-  if (inode.type != FileType::kRegular || !may_be_open(inode.id)) {
+  const bool may_have_entry = may_lack_links_ && !inode.directory;
+  if (!may_have_entry && (inode.type != FileType::kRegular || !may_be_open(inode.id))) {
     erase_inode(transaction, inode);
     return;
   }
@@ -322,7 +330,8 @@ Task<> InodeLifetime::reclaim_orphans() {
   for (std::vector<InodeId> locked_ids;; locked_ids.clear()) {
     // It starts by yielding, because the constructor runs before the other parts of the namespace exist.
     co_await yield_now();
-    while (candidate_ids_.empty() || !unreported_session_ids_.empty()) co_await candidates_changed_.wait();
+    while (candidate_ids_.empty() || !unreported_session_ids_.empty() || may_lack_links_)
+      co_await candidates_changed_.wait();
     co_await shard_.get_leadership().wait_for_capacity();
     for (size_t count = 0; count < kReclaimBatchSize && !candidate_ids_.empty(); ++count) {
       const InodeId inode_id = candidate_ids_.extract(candidate_ids_.begin()).value();

@@ -23,6 +23,9 @@ class FileStore;
 //
 // A session that expires may only be paused, so it keeps its opens for ShardOptions::orphan_retention. For a
 // later leader, they are stored as a list at the expiry, and before it in StoredOpens.
+//
+// After an override of this shard, other shards can have entries that its inodes do not record. Until
+// EntryRepairer has found them all, every inode but a directory stays an orphan when it loses its last link.
 class InodeLifetime {
  public:
   InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
@@ -46,6 +49,8 @@ class InodeLifetime {
   void adopt_orphan(Transaction& transaction, Inode& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
   bool may_be_open(InodeId inode_id) const;
+  // Call it once every entry of this shard's inodes is recorded again after an override.
+  void confirm_links();
 
  private:
   // `open_time` is the latest time at which the open may take place.
@@ -69,6 +74,7 @@ class InodeLifetime {
   FileStore& files_;
   FileLocks& file_locks_;
   TimePoint start_time_ = get_time();
+  bool may_lack_links_ = false;  // From an override until confirm_links().
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;
   absl::btree_set<SessionId> unreported_session_ids_;  // They may have opened files in earlier terms.
   // Until when each expired session keeps its opens.

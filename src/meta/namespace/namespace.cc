@@ -86,6 +86,7 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&participant, &Participant::handle_finish);
   service.add_handler(&partitioner, &Partitioner::handle_touch);
   service.add_handler(&entry_repairer, &EntryRepairer::handle_start_repair);
+  service.add_handler(&entry_repairer, &EntryRepairer::handle_get_state);
   service.add_handler(&entry_repairer, &EntryRepairer::handle_repair_partitions);
 }
 

@@ -44,7 +44,7 @@ struct Namespace final : InodeCreator {
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;
-  EntryRepairer entry_repairer{shard, partitioner};
+  EntryRepairer entry_repairer{shard, partitioner, participant, lifetime};
 };
 
 }  // namespace ridge

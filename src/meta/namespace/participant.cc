@@ -1,5 +1,7 @@
 #include "meta/namespace/participant.h"
 
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/changes.h"
@@ -102,6 +104,13 @@ Task<Result<EmptyReply>> Participant::handle_finish(const Identity& identity, Fi
         finish(context.transaction, request.transaction_id, request.committed_token);
         return EmptyReply{};
       });
+}
+
+Task<> Participant::wait_for_prepared_transactions() {
+  const auto keys = std::views::keys(prepared_);
+  for (const TransactionId& transaction_id : std::vector(keys.begin(), keys.end())) {
+    while (prepared_.contains(transaction_id)) co_await sleep_for(kQueryInterval);
+  }
 }
 
 Task<> Participant::resolve_transactions() {

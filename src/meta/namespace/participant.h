@@ -26,6 +26,8 @@ class Participant {
 
   Task<Result<PrepareReply>> handle_prepare(const Identity& identity, PrepareRequest request);
   Task<Result<EmptyReply>> handle_finish(const Identity& identity, FinishRequest request);
+  // Returns once the transactions that are prepared at the time of the call have finished.
+  Task<> wait_for_prepared_transactions();
 
  private:
   struct PreparedTransaction {

@@ -58,7 +58,7 @@ void Partitioner::record_change(const Inode& directory, SessionId session_id) {
 
 Task<> Partitioner::run_attempt(InodeId directory_id) {
   co_await yield_now();  // The caller is inside a transaction.
-  const Status status = co_await create_partitions(directory_id);
+  const Status status = co_await create_partitions(directory_id, /*are_entries_repaired=*/false);
   --attempt_count_;
   if (status) {
     candidates_.erase(directory_id);
@@ -69,9 +69,15 @@ Task<> Partitioner::run_attempt(InodeId directory_id) {
   candidates_[directory_id].next_attempt_time = get_time() + kRetryDelay;
 }
 
-Task<Status> Partitioner::create_partitions(InodeId directory_id) {
+Task<Status> Partitioner::create_partitions(InodeId directory_id, bool are_entries_repaired) {
+  if (!are_entries_repaired) RIDGE_CO_TRY(check_no_entry_scan());
   RIDGE_CO_TRY(co_await check_shards_available(directory_id));
-  co_return co_await partition_directory(directory_id);
+  co_return co_await partition_directory(directory_id, are_entries_repaired);
+}
+
+Status Partitioner::check_no_entry_scan() {
+  if (!BackgroundTransaction(shard_.get_leadership())->get(make_key(KeyPrefix::kPendingEntryScan))) return {};
+  return make_error(ErrorCode::kBusy, "the shard has not finished its entry scan after an override");
 }
 
 // So that the directory is not locked for a transaction that is bound to time out.
@@ -86,7 +92,7 @@ Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
   co_return {};
 }
 
-Task<Status> Partitioner::partition_directory(InodeId directory_id) {
+Task<Status> Partitioner::partition_directory(InodeId directory_id, bool are_entries_repaired) {
   IntentLocks& locks = shard_.get_intent_locks();
   while (true) {
     RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
@@ -95,12 +101,12 @@ Task<Status> Partitioner::partition_directory(InodeId directory_id) {
   }
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);
-  const Status status = co_await partition_locked_directory(directory_id);
+  const Status status = co_await partition_locked_directory(directory_id, are_entries_repaired);
   locks.set_inode_lock(directory_id, false);
   co_return status;
 }
 
-Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
+Task<Status> Partitioner::partition_locked_directory(InodeId directory_id, bool are_entries_repaired) {
   RIDGE_RECORD_BRANCH("directory partitioned");
   Leadership& leadership = shard_.get_leadership();
   const TimePoint deadline = get_time() + kStepTimeout;
@@ -119,7 +125,8 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id) {
   Plan plan;
   std::vector<std::string> moved_keys = plan_partitions(plan, directory);
   Coordinator::Attempt attempt;
-  const Status status = co_await coordinator_.prepare(attempt, plan, kStepTimeout);
+  Status status = co_await coordinator_.prepare(attempt, plan, kStepTimeout);
+  if (status && !are_entries_repaired) status = check_no_entry_scan();
   if (status) {
     Transaction& transaction = leadership.begin_transaction();
     for (std::string& key : moved_keys) transaction.erase(std::move(key));

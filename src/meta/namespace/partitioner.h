@@ -20,8 +20,10 @@ class Partitioner {
 
   // An entry of the directory has changed.
   void record_change(const Inode& directory, SessionId session_id);
-  // Partitions a directory of this shard. After an override, some or all of its partitions may exist.
-  Task<Status> create_partitions(InodeId directory_id);
+  // Partitions a directory of this shard. After an override, some or all of its partitions may exist. While
+  // the shard's entry scan is pending, it returns kBusy unless `are_entries_repaired`, because the shards
+  // that get the entries may have finished their scans.
+  Task<Status> create_partitions(InodeId directory_id, bool are_entries_repaired);
 
   Task<Result<EmptyReply>> handle_touch(const Identity& identity, TouchDirectoryRequest request);
 
@@ -33,9 +35,10 @@ class Partitioner {
   };
 
   Task<> run_attempt(InodeId directory_id);
+  Status check_no_entry_scan();
   Task<Status> check_shards_available(InodeId directory_id);
-  Task<Status> partition_directory(InodeId directory_id);
-  Task<Status> partition_locked_directory(InodeId directory_id);
+  Task<Status> partition_directory(InodeId directory_id, bool are_entries_repaired);
+  Task<Status> partition_locked_directory(InodeId directory_id, bool are_entries_repaired);
   // Returns the keys of the entries that leave this shard.
   std::vector<std::string> plan_partitions(Plan& plan, Inode& directory);
   Task<> send_modification_times();

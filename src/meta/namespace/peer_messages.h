@@ -180,6 +180,17 @@ struct StartEntryRepairRequest {
   using Reply = EmptyReply;
 };
 
+struct GetEntryRepairStateReply {
+  bool is_scan_pending = false;
+};
+
+// Asks whether the scan that a StartEntryRepairRequest began has finished. Safe to retry.
+struct GetEntryRepairStateRequest {
+  static constexpr MethodId kMethod = 457;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = GetEntryRepairStateReply;
+};
+
 // Tells a directory's own shard that the sender has a partition of it, although an override has discarded the
 // partitioning there. Safe to retry.
 struct RepairPartitionsRequest {

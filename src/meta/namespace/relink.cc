@@ -125,7 +125,7 @@ Task<Result<EmptyReply>> handle_relink_inode(Namespace& services, const Identity
   const auto check_link = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_ASSIGN(const Inode inode, services.shard.get_inodes().load(context.transaction, lost.inode_id));
     const bool is_recorded = std::ranges::count(inode.links, lost.link) > 0;
-    if (inode.links.empty() || is_recorded == is_entry_repair) return make_not_lost_error(lost);
+    if (is_recorded == is_entry_repair) return make_not_lost_error(lost);
     return EmptyReply{};
   };
   co_return co_await run_planned<EmptyReply>(

@@ -16,6 +16,7 @@
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/lost_grant_check.h"
+#include "simulation/cluster/override_check.h"
 
 namespace ridge {
 namespace {
@@ -123,12 +124,14 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t seed_count = 1;
   std::string required_fault_name;
   bool is_page_cache_only = false;
+  bool should_check_override = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
   parser.add_option("first_seed", first_seed);
   parser.add_option("seed_count", seed_count);
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
+  parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   CLI11_PARSE(parser, argument_count, arguments);
 
   testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
@@ -139,6 +142,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
+          if (should_check_override) return ridge::check_override(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
         },
         seed, std::chrono::minutes(20));

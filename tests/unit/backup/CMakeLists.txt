@@ -1,11 +1,6 @@
 ridge_add_test(backup ridge_admin ridge_client ridge_test_cluster)
 
 # Expected to fail: see the known issues in README.md.
-add_test(NAME known_issue_unlink_just_after_override
-         COMMAND backup_test --gtest_also_run_disabled_tests
-                 --gtest_filter=TwoShardIncarnations.DISABLED_UnlinkBeforeTheScanKeepsTheOtherName)
-set_tests_properties(known_issue_unlink_just_after_override PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the unlink deleted the file of both names")
 add_test(NAME known_issue_page_beyond_retention_limit
          COMMAND backup_test --gtest_also_run_disabled_tests
                  --gtest_filter=FullPageRetention.DISABLED_PageSurvivesTheLossOfItsOnlyCopy)
@@ -16,8 +11,3 @@ add_test(NAME known_issue_surplus_change_log_copies
                  --gtest_filter=RepeatedRestore.DISABLED_RestartsAddNoCopiesOfPages)
 set_tests_properties(known_issue_surplus_change_log_copies PROPERTIES
                      PASS_REGULAR_EXPRESSION "a restart added a copy")
-add_test(NAME known_issue_restored_name_of_open_file
-         COMMAND backup_test --gtest_also_run_disabled_tests
-                 --gtest_filter=TwoShardIncarnations.DISABLED_RestoredNameOfAnOpenFileKeepsItsSaves)
-set_tests_properties(known_issue_restored_name_of_open_file PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the last close deleted a file that has a name")

@@ -24,6 +24,14 @@ struct Incarnations : RestoreTest {
     cluster.get_host("meta-2").kill();
   }
 
+  Task<> override_replicas(std::span<const ShardId> shard_ids) {
+    for (const ShardId shard_id : shard_ids) {
+      CO_ASSERT_OK(co_await cluster.get_connection().get_rpc_client().call(
+          cluster.get_meta_options("meta-2").node.address, kNodeRoute,
+          OverrideReplicaRequest{shard_id, true}));
+    }
+  }
+
   // The other two nodes return with empty disks, or with those of the discarded history.
   Task<> start_override(bool should_keep_disks = false) {
     for (const char* name : {"meta-0", "meta-1"}) {
@@ -32,11 +40,7 @@ struct Incarnations : RestoreTest {
     }
     cluster.start_node("meta-2");
     co_await sleep_for(2s);
-    for (const ShardId shard_id : overridden_shard_ids) {
-      CO_ASSERT_OK(co_await cluster.get_connection().get_rpc_client().call(
-          cluster.get_meta_options("meta-2").node.address, kNodeRoute,
-          OverrideReplicaRequest{shard_id, true}));
-    }
+    co_await override_replicas(overridden_shard_ids);
     co_await sleep_for(2s);
     for (const char* name : {"meta-0", "meta-1"}) cluster.start_node(name);
     co_await sleep_for(10s);
@@ -233,6 +237,42 @@ struct TwoShardIncarnations : Incarnations {
   Task<> rename_onto_second_entry(std::string name) {
     co_await sleep_for(3s);
     EXPECT_OK(co_await client->get_namespace().rename({}, {kRootInode, name}, {parent_id, "tree"}));
+  }
+
+  // The override of shard 2 restores the name "/parent/file" of an orphan on shard 1, which `handle` has
+  // open.
+  Task<> unlink_open_file(std::optional<OpenFile>& handle) {
+    co_await create_parent();
+    CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "old"));
+    NamespaceClient& names = client->get_namespace();
+    CO_ASSERT_OK(co_await names.rename({}, {kRootInode, "file"}, {parent_id, "file"}));
+    CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+    co_await stop_survivor();
+    CO_ASSERT_ASSIGN(handle, co_await client->open_file({}, file.inode_id, O_RDWR));
+    CO_ASSERT_OK(co_await names.unlink({}, parent_id, "file"));
+  }
+
+  // Precedes the scan. The open sends a create, and no lookup.
+  Task<> write_to_restored_name(std::optional<OpenFile>& handle) {
+    co_await sleep_for(3s);
+    const Link link{parent_id, "file"};
+    CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, link, O_WRONLY | O_CREAT));
+    CO_ASSERT_ASSIGN(const InodeReply reply,
+                     co_await client->get_namespace().get_inode({}, file.get_inode_id()));
+    EXPECT_EQ(reply.attributes.link_count, 1U);
+    CO_ASSERT_OK(co_await file.write(0, Bytes::copy_from("new")));
+    CO_ASSERT_OK(co_await file.close());
+    CO_ASSERT_OK(co_await handle->close());
+    handle.reset();
+  }
+
+  // Precedes the scan, which must end the retention of the file.
+  Task<> expect_delayed_deletion(InodeId inode_id) {
+    co_await sleep_for(3s);
+    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, parent_id, "file"));
+    EXPECT_OK(co_await client->get_namespace().get_inode({}, inode_id));
+    co_await sleep_for(1min);
+    EXPECT_ERROR(co_await client->get_namespace().get_inode({}, inode_id), ErrorCode::kStaleHandle);
   }
 
   InodeId parent_id{};
@@ -533,7 +573,7 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckRecordsTheSecondEntryOfAFile) {
   co_await expect_harmless_unlink();
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_UnlinkBeforeTheScanKeepsTheOtherName) {
+SIMULATION_TEST_F(TwoShardIncarnations, UnlinkBeforeTheScanKeepsTheOtherName) {
   co_await add_file_name(/*is_rename=*/true);
   co_await override_with_check(expect_harmless_unlink());
 }
@@ -644,22 +684,56 @@ SIMULATION_TEST_F(TwoShardIncarnations, FsckNamesALostAndFoundThatIsNotPrivate) 
       testing::ElementsAre(testing::EndsWith("/lost+found is not a directory of root with mode 0700")));
 }
 
-SIMULATION_TEST_F(TwoShardIncarnations, DISABLED_RestoredNameOfAnOpenFileKeepsItsSaves) {
+SIMULATION_TEST_F(TwoShardIncarnations, FileWithoutANameIsDeletedAfterTheScans) {
   co_await create_parent();
-  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "old"));
-  NamespaceClient& names = client->get_namespace();
-  CO_ASSERT_OK(co_await names.rename({}, {kRootInode, "file"}, {parent_id, "file"}));
-  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/parent/file", "contents"));
   co_await stop_survivor();
-  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.inode_id, O_RDWR));
-  CO_ASSERT_OK(co_await names.unlink({}, parent_id, "file"));
+  co_await override_with_check(expect_delayed_deletion(file.inode_id));
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, OverriddenShardServesNoNameUntilTheOtherShardScans) {
+  co_await create_parent();
+  co_await create_tree(ShardId{2}, {parent_id, "tree"});
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await names.rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+  co_await sleep_for(2s);
+  for (const char* name : {"meta-0", "meta-1"}) cluster.get_host(name).kill();
+  cluster.start_node("meta-2");
+  co_await sleep_for(2s);
+  // Shard 1 stays without a leader.
+  const std::array shard_ids{kRootShard, ShardId{2}};
+  co_await override_replicas(shard_ids);
+  co_await sleep_for(10s);
+  const Result<InodeReply> reply = co_await names.lookup({}, parent_id, "tree");
+  CO_ASSERT_FALSE(reply.has_value());
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("shard 2 was overridden and waits for shard 1"));
+  for (const char* name : {"meta-0", "meta-1"}) cluster.start_node(name);
+  EXPECT_EQ(co_await read_file("/parent/tree/inner"), "inner");
+  EXPECT_EQ(co_await read_file("/tree/inner"), describe_error(ErrorCode::kNotFound));
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, CreateRecordsTheRestoredNameOfAnOpenFile) {
+  std::optional<OpenFile> handle;
+  co_await unlink_open_file(handle);
+  co_await override_with_check(write_to_restored_name(handle));
+  co_await sleep_for(5min);
+  EXPECT_EQ(co_await read_file("/parent/file"), "new");
+  co_await expect_consistency();
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, RestoredNameOfAnOpenFileKeepsItsSaves) {
+  std::optional<OpenFile> handle;
+  co_await unlink_open_file(handle);
+  CO_ASSERT_TRUE(handle.has_value());
   co_await sleep_for(2s);
   overridden_shard_ids = {ShardId{2}};
   co_await override_survivor(true);
   CO_ASSERT_EQ(co_await read_file("/parent/file"), "old");
-  co_await write_in_place(file.inode_id, "new");
+  co_await write_in_place(handle->get_inode_id(), "new");
   CO_ASSERT_EQ(co_await read_file("/parent/file"), "new");
-  CO_ASSERT_OK(co_await OpenFile(std::move(handle)).close());
+  CO_ASSERT_OK(co_await handle->close());
+  handle.reset();
   co_await sleep_for(5min);
   EXPECT_EQ(co_await read_file("/parent/file"), "new") << "the last close deleted a file that has a name";
 }
