@@ -16,5 +16,4 @@ That takes only the space of those blobs. A streamed upload does so before it ge
 **Cost:** the call waits for those copies. While any target is down, an immediate put sends one more request. Without a failure domain or space for the copies, the call
 now fails, after up to 60 s, although a put or `fsync` has saved its data.
 
-**Open:** in the 6 s before a paused server is marked as down, the call still returns. A probe in each sync would shorten that time but not remove it, and is untried.
-Its test is `known_issue_immediate_sync_beside_paused_server`.
+**Later:** the call still returned in the 6 s before a paused server was marked as down. [The shard now asks the targets](../426-shard-confirms-saves.md).

@@ -235,7 +235,9 @@ int ridge_get_attributes(ridge_file* file, ridge_attributes* attributes) {
 }
 
 int ridge_sync(ridge_file* file) {
-  return call_with_object(file, [&] { return report_status(call_method(*file, &OpenFile::sync)); });
+  return call_with_object(file, [&] {
+    return report_status(call_method(*file, [](OpenFile& handle) { return handle.sync(); }));
+  });
 }
 
 int ridge_stop_reporting(ridge_file* file) {

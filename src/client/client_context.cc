@@ -30,13 +30,7 @@ Task<Status> run_resync(ClientContext& context, ResyncFileRequest request) {
       co_await backoff.wait();
       continue;
     }
-    if (!reply) {
-      Error error = add_context(reply.error(), "the data is saved, but its immediate sync failed");
-      // Too few failure domains are no lack of permission.
-      if (error.code == ErrorCode::kRefused) error.code = ErrorCode::kUnreachable;
-      spdlog::error("inode {}: {}", inode_id, error.message);
-      co_return error;
-    }
+    if (!reply) co_return report_immediate_sync_error(inode_id, reply.error());
     if (!reply->next_chunk_index) co_return {};
     if (*reply->next_chunk_index > request.first_chunk_index) deadline = get_time() + kStoreRetryPeriod;
     request.first_chunk_index = *reply->next_chunk_index;
@@ -44,6 +38,18 @@ Task<Status> run_resync(ClientContext& context, ResyncFileRequest request) {
 }
 
 }  // namespace
+
+Error convert_refusal(Error error) {
+  if (error.code == ErrorCode::kRefused) error.code = ErrorCode::kUnreachable;
+  return error;
+}
+
+Error report_immediate_sync_error(InodeId inode_id, Error cause) {
+  Error error =
+      add_context(convert_refusal(std::move(cause)), "the data is saved, but its immediate sync failed");
+  spdlog::error("inode {}: {}", inode_id, error.message);
+  return error;
+}
 
 Task<Result<GetLayoutReply>> ClientContext::fetch_layout(const Credentials& credentials, InodeId inode_id) {
   Result<GetLayoutReply> reply = co_await caller.call_read(
@@ -56,14 +62,6 @@ Task<Status> ClientContext::resync_file(const Credentials& credentials, InodeId 
                                         Generation lost_base_generation) {
   return run_resync(
       *this, {.header = {credentials}, .inode_id = inode_id, .lost_base_generation = lost_base_generation});
-}
-
-Task<Status> ClientContext::repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,
-                                                  Generation base_generation) {
-  return run_resync(*this, {.header = {credentials},
-                            .inode_id = inode_id,
-                            .exposed_base_generation = base_generation,
-                            .map_epoch = connection->get_map()->epoch});
 }
 
 Status require_regular_file(const Attributes& attributes) {

@@ -19,6 +19,11 @@ class FileWriter;
 // How often a change is tried after kGrantClosed or kSessionExpired.
 inline constexpr int kMaxCommitAttemptCount = 8;
 
+// Too few failure domains are no lack of permission, so it replaces kRefused.
+Error convert_refusal(Error error);
+// Logs that the committed bytes of the file lack their redundancy, and returns the error for the caller.
+Error report_immediate_sync_error(InodeId inode_id, Error cause);
+
 // The state that the parts of one Client share.
 struct ClientContext {
   ClientContext(ClientOptions client_options, std::unique_ptr<ClusterConnection> cluster_connection)
@@ -30,9 +35,6 @@ struct ClientContext {
   // chunks that have not changed after `lost_base_generation`.
   Task<Status> resync_file(const Credentials& credentials, InodeId inode_id,
                            Generation lost_base_generation = 0);
-  // Returns once each chunk that changed after `base_generation` has redundancy on targets that are up.
-  Task<Status> repair_exposed_chunks(const Credentials& credentials, InodeId inode_id,
-                                     Generation base_generation);
 
   const ClientOptions options;
   const std::unique_ptr<ClusterConnection> connection;

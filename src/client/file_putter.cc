@@ -4,8 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "client/oversized_put.h"
-#include "client/upload_check.h"
-#include "cluster/target_states.h"
+#include "client/save_check.h"
 #include "layout/health.h"
 #include "protocol/file_messages.h"
 
@@ -15,6 +14,7 @@ namespace {
 constexpr size_t kMaxPutChunkCount = 2 * size_t{RIDGE_STEP_SIZE(kMaxCommitChunkCount / 2)};
 // After this time, the process may have been paused while the cluster map changed.
 constexpr Duration kLongUploadTime = 1s;
+constexpr Duration kMapRefreshTimeout = 2s;
 // Bounds the size of the commit of a sparse source, whose shortest holes are stored as zeros.
 constexpr uint64_t kMaxPutHoleCount = 16384;
 constexpr size_t kMaxHintCount = 8192;
@@ -173,6 +173,7 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
   if (get_data_size(source) > get_max_commit_chunk_count(*layout, kMaxPutChunkCount) * kChunkSize)
     co_return co_await overwrite_with_oversized_source(context_, credentials, link, source, options);
 
+  const TimePoint start_time = get_time();
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await store_and_commit(credentials, link, source, options, *layout));
   if (!reply.layout) co_return Error{ErrorCode::kProtocol, "the reply to a put has no layout"};
@@ -180,8 +181,11 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
   if (reply.layout->sync_mode == SyncMode::kImmediate && has_stale_mirror(*reply.layout)) {
     RIDGE_CO_TRY(co_await context_.resync_file(credentials, reply.attributes.inode_id));
   }
-  if (reply.layout->sync_mode == SyncMode::kImmediate && has_down_target(*context_.connection->get_map()))
-    RIDGE_CO_TRY(co_await context_.repair_exposed_chunks(credentials, reply.attributes.inode_id, 0));
+  // With delayed sync, the commit itself has shown that no byte is lost.
+  if (reply.layout->sync_mode == SyncMode::kImmediate && !is_store_recent(start_time, start_time)) {
+    RIDGE_CO_TRY(co_await check_saved_ranges(context_, credentials, reply.attributes.inode_id,
+                                             {{kWholeFile}, {kWholeFile}}));
+  }
   co_return std::optional(reply.attributes);
 }
 
@@ -212,7 +216,9 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
     if (code == ErrorCode::kStaleHandle && remote_inode_id) {
       remote_inode_id.reset();
     } else if (code == ErrorCode::kConflict) {
-      RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));
+      RIDGE_CO_ASSIGN(FileLayout new_layout, co_await fetch_put_layout(context_, credentials, link, options));
+      if (have_mirrors_changed(fetched_layout ? *fetched_layout : layout, new_layout)) --attempt_count;
+      fetched_layout = std::move(new_layout);
     } else if (!should_store_again(code)) {
       co_return reply;
     }
@@ -246,7 +252,8 @@ Task<Result<StoredChunks>> FilePutter::store_source(ShardId shard_id, const File
     }
     co_await group.join();
     RIDGE_CO_TRY(upload.status);
-    if (get_time() - start_time >= kLongUploadTime) co_await refresh_map_before_commit(context_);
+    if (get_time() - start_time >= kLongUploadTime)
+      co_await with_timeout(kMapRefreshTimeout, context_.connection->refresh_map());
   }
   co_return std::move(upload.chunks);
 }

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/file_writer_change.h"
-#include "cluster/target_states.h"
 
 namespace ridge {
 namespace {
@@ -302,56 +301,13 @@ Task<Status> FileWriter::wait_for_invalidation() {
   co_return {};
 }
 
-Task<Status> FileWriter::sync(const Caller& caller, bool is_reported) {
+Task<Status> FileWriter::sync(const Caller& caller, bool is_reported, SyncCall call) {
   co_await flush();
   const Status invalidation = co_await wait_for_invalidation();
   if (caller.initial_failure_count != failure_count_)
     co_return is_reported ? report_failure(caller) : last_failure_;
   RIDGE_CO_TRY(invalidation);
-  // A commit updates only the mirrors that were in sync, so one that was added may still be stale.
-  const Generation generation = written_generation_;
-  if (layout_->sync_mode != SyncMode::kImmediate) co_return co_await check_unsynced_ranges(caller);
-  if (generation > synchronized_generation_) {
-    RIDGE_CO_TRY(co_await context_.resync_file(caller.credentials, inode_id_,
-                                               unsynced_targets_.get_base_generation(generation)));
-    synchronized_generation_ = std::max(synchronized_generation_, generation);
-  }
-  if (const auto base_generation =
-          unsynced_targets_.find_degraded_base_generation(*context_.connection->get_map()))
-    RIDGE_CO_TRY(co_await context_.repair_exposed_chunks(caller.credentials, inode_id_, *base_generation));
-  unsynced_targets_.record_sync(generation);
-  co_return co_await check_unsynced_ranges(caller);
-}
-
-void FileWriter::record_unsynced_ranges(const Change& change, const std::shared_ptr<const ClusterMap>& map,
-                                        Generation generation) {
-  const RangeList file_ranges = change.get_file_ranges();
-  absl::btree_set<uint64_t> writer_ids(change.caller_ids.begin(), change.caller_ids.end());
-  if (writer_ids.contains(kMappingCallerId))
-    writer_ids.insert(mapping_caller_ids_.begin(), mapping_caller_ids_.end());
-  for (const uint64_t caller_id : writer_ids) {
-    if (!caller_ids_.contains(caller_id)) continue;
-    UnsyncedRanges& ranges = unsynced_ranges_[caller_id];
-    if (!ranges.initial_map) ranges.initial_map = map;
-    ranges.generation = generation;
-    ranges.add_ranges(file_ranges);
-  }
-}
-
-Task<Status> FileWriter::check_unsynced_ranges(const Caller& caller) {
-  auto entry = unsynced_ranges_.find(caller.id);
-  if (entry == unsynced_ranges_.end()) co_return {};
-  const Generation generation = entry->second.generation;
-  const std::shared_ptr<const ClusterMap> map = context_.connection->get_map();
-  const std::shared_ptr<const ClusterMap> initial_map = entry->second.initial_map;
-  if (map != initial_map &&
-      (map->targets.size() != initial_map->targets.size() || !has_same_intact_blobs(*initial_map, *map))) {
-    RIDGE_CO_TRY(co_await check_ranges_are_intact(context_, caller.credentials, inode_id_, entry->second));
-    entry = unsynced_ranges_.find(caller.id);
-  }
-  if (entry != unsynced_ranges_.end() && entry->second.generation == generation)
-    unsynced_ranges_.erase(entry);
-  co_return {};
+  co_return co_await confirm_commits(caller, call);
 }
 
 uint64_t FileWriter::get_buffered_end_offset() const {

@@ -11,8 +11,8 @@
 #include "client/client_context.h"
 #include "client/extent_buffer.h"
 #include "client/open_file.h"
+#include "client/save_check.h"
 #include "client/unsynced_ranges.h"
-#include "client/unsynced_targets.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -92,7 +92,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Waits until every earlier change is committed or has failed.
   Task<> flush();
   // With `is_reported`, a failed save in the result counts as reported.
-  Task<Status> sync(const Caller& caller, bool is_reported);
+  Task<Status> sync(const Caller& caller, bool is_reported, SyncCall call);
 
   // It waits for the changes in flight. It commits the buffered appends unless `caller` wrote all of them,
   // because only the commit fixes their offset, on which a reader that follows the file depends.
@@ -161,11 +161,14 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   }
   // Waits until no other mount caches contents from before the finished commits.
   Task<Status> wait_for_invalidation();
-  // `map` precedes the commit of `change`, which has produced `generation`.
-  void record_unsynced_ranges(const Change& change, const std::shared_ptr<const ClusterMap>& map,
-                              Generation generation);
-  // Returns an error if bytes that `caller` has committed since its last successful sync are lost.
-  Task<Status> check_unsynced_ranges(const Caller& caller);
+
+  // The confirmation of committed bytes, in file_writer_sync.cc.
+  // The commit of `change` has produced `generation`.
+  void record_unsynced_ranges(const Change& change, Generation generation);
+  Task<Status> synchronize_mirrors(Credentials credentials);
+  // Returns nullopt if the receipts and replies since the start of `call` confirm all that it covers.
+  std::optional<SaveCheck> plan_save_check(const Caller& caller, SyncCall call) const;
+  Task<Status> confirm_commits(const Caller& caller, SyncCall call);
 
   // Deferred creates, in file_writer_create.cc.
   void expedite_create();
@@ -219,7 +222,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.
   uint64_t finished_recall_count_ = 0;
-  UnsyncedTargets unsynced_targets_;  // Only with immediate sync.
+  UnsyncedRanges unchecked_ranges_;           // Of all callers, since the last successful sync of any kind.
+  Generation last_unsynced_generation_ = 0;   // Of the last commit with bytes.
+  TimePoint intact_time_ = TimePoint::min();  // When the last commit was sent whose reply had `is_intact`.
   uint32_t truncating_handle_count_ = 0;
   uint32_t throttled_write_count_ = 0;  // The calls that wait for buffer space.
   bool has_throttled_write_ = false;    // One has waited since the last write-back check.
@@ -227,7 +232,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t last_caller_id_ = 0;
   absl::btree_set<uint64_t> caller_ids_;
   absl::btree_set<uint64_t> mapping_caller_ids_;
-  absl::btree_map<uint64_t, UnsyncedRanges> unsynced_ranges_;  // By caller id.
+  absl::btree_map<uint64_t, UnsyncedRanges>
+      unsynced_ranges_;  // By caller id, since its last SyncKind::kSync.
   // Those of `mapping_caller_ids_` that can still report the unreported writes of kMappingCallerId.
   absl::btree_set<uint64_t> mapping_reporter_ids_;
   absl::btree_set<uint64_t> read_write_caller_ids_;

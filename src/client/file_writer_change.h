@@ -49,6 +49,7 @@ struct FileWriter::Change {
   bool is_claimed = true;  // Each write to `buffer` was a WriteSource::kClaimedCall.
   int attempt_count = 0;
 
+  TimePoint store_time;  // When the store of `stored_chunks` began.
   std::optional<Result<StoredChunks>> stored_chunks;
   TaskGroup store_task;
 };

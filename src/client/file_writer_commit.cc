@@ -96,6 +96,7 @@ Task<> FileWriter::run_first_operation() {
 
 void FileWriter::start_storing(Change& change) {
   change.stored_chunks.reset();
+  change.store_time = get_time();
   change.store_task.spawn(store_blobs(change));
 }
 
@@ -157,10 +158,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
   }
   request.header.credentials.lock_fences.assign(lock_fences.begin(), lock_fences.end());
-  if (layout_->sync_mode == SyncMode::kImmediate)
-    unsynced_targets_.add_chunks(chunks, attributes_.data_generation);
 
-  const std::shared_ptr<const ClusterMap> map = context_.connection->get_map();
+  const TimePoint send_time = get_time();
   is_commit_in_flight_ = true;
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));
   Status status;
@@ -169,7 +168,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     if (first_change.is_append())
       queue_.front()->base_offset = reply->attributes.size - first_change.buffer.get_byte_count();
     for (size_t index = 0; index < change_count; ++index)
-      record_unsynced_ranges(*queue_[index], map, reply->attributes.data_generation);
+      record_unsynced_ranges(*queue_[index], reply->attributes.data_generation);
+    if (reply->is_intact) intact_time_ = send_time;
     const bool has_discarded_bytes = !unreported_writes_.empty() || !discarded_store_ranges_.empty();
     for (size_t index = 0; index < change_count && has_discarded_bytes; ++index)
       supersede_unreported_writes(queue_[index]->get_file_ranges(), reply->attributes.data_generation);
@@ -202,6 +202,7 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
     if (is_outcome_unknown && current.attributes.data_generation != attributes_.data_generation) {
       co_return add_context(error, "the append may or may not have been applied");
     }
+    if (have_mirrors_changed(*layout_, *current.layout)) first_change.attempt_count = 0;
     attributes_ = current.attributes;
     layout_ = std::make_shared<FileLayout>(std::move(*current.layout));
     if (first_change.is_append()) first_change.base_offset = attributes_.size;

@@ -66,10 +66,11 @@ Task<Result<InodeReply>> FileWriter::create_with_first_change() {
   request.contents.emplace();
   request.modification_time = change->write_time;
   sent_sequence_ = change->sequence;
-  if (layout_->sync_mode == SyncMode::kImmediate) unsynced_targets_.add_chunks(**change->stored_chunks, 0);
   Result<InodeReply> reply = co_await context_.write_path.commit(
       std::move(request), std::move(**change->stored_chunks), /*is_deferred=*/true);
-  if (reply) queue_.pop_front();
+  if (!reply) co_return reply;
+  record_unsynced_ranges(*change, reply->attributes.data_generation);
+  queue_.pop_front();
   co_return reply;
 }
 

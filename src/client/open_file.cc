@@ -1,7 +1,7 @@
 #include "client/open_file.h"
 
 #include "client/open_file_handle.h"
-#include "client/upload_check.h"
+#include "client/save_check.h"
 
 namespace ridge {
 namespace {
@@ -73,9 +73,9 @@ Status OpenFile::Handle::report_new_failure() const {
   return writer->has_unreported_failure(caller) ? writer->report_failure(caller) : Status();
 }
 
-Task<Status> OpenFile::Handle::sync(bool is_reported) const {
+Task<Status> OpenFile::Handle::sync(bool is_reported, SyncCall call) const {
   RIDGE_CO_TRY(require_access(0));
-  const Status status = co_await writer->sync(caller, is_reported);
+  const Status status = co_await writer->sync(caller, is_reported, call);
   if (!status) co_return co_await describe_error(status.error());
   co_return {};
 }
@@ -217,7 +217,7 @@ Task<> OpenFile::save_fenced_files() {
     // A caller id is valid only for its own writer.
     FileWriter::Caller caller = handle_->caller;
     caller.id = 0;
-    std::ignore = co_await writer->sync(caller, /*is_reported=*/false);
+    std::ignore = co_await writer->sync(caller, /*is_reported=*/false, {SyncKind::kUnlock});
     if (context.fenced_write_sequences[key] <= saved_sequence) context.fenced_write_sequences.erase(key);
   }
 }
@@ -304,9 +304,11 @@ void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller
 
 Status OpenFile::report_failure() { return handle_->writer->report_failure(handle_->caller); }
 
-Task<Status> OpenFile::sync() { return handle_->sync(/*is_reported=*/true); }
+Task<Status> OpenFile::sync(SyncCall call) { return handle_->sync(/*is_reported=*/true, call); }
 
-Task<Status> OpenFile::sync_without_report() { return handle_->sync(/*is_reported=*/false); }
+Task<Status> OpenFile::sync_without_report(SyncCall call) {
+  return handle_->sync(/*is_reported=*/false, call);
+}
 
 Task<Status> OpenFile::close() {
   RIDGE_CO_TRY(handle_->require_access(0));

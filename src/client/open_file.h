@@ -19,6 +19,19 @@ enum class WriteSource : uint8_t {
 Status check_file_range(uint64_t offset, uint64_t size);
 Status check_append_size(uint64_t size);
 
+// The call that a sync is for. Each covers the writes of all handles since the last one that succeeded.
+enum class SyncKind : uint8_t {
+  kSync,   // Also covers the handle's writes since its last successful kSync.
+  kClose,  // The same, but it leaves them to the next too: it may be for a child's copy of the descriptor.
+  kUnlock,
+};
+
+struct SyncCall {
+  SyncKind kind = SyncKind::kSync;
+  // Bytes that were stored before this time cost a request to the shard. Set it if the call flushes first.
+  TimePoint start_time = get_time();
+};
+
 // A handle of a regular file. It keeps the file alive after its last unlink.
 //
 // Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All
@@ -84,9 +97,9 @@ class OpenFile {
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.
-  Task<Status> sync();
+  Task<Status> sync(SyncCall call = {});
   // The same for a result that may not reach the application: a failed save still needs a report or a mark.
-  Task<Status> sync_without_report();
+  Task<Status> sync_without_report(SyncCall call = {SyncKind::kUnlock});
   // Returns the last failed save since the open, which then counts as reported.
   Status report_failure();
   // Waits until the buffered writes are committed or discarded. Returns true if bytes of this handle were

@@ -24,7 +24,7 @@ class OpenFile::Handle {
   Status require_access(AccessMask required_access) const;
   // Returns a failed save once, so that the application can still free space afterwards.
   Status report_new_failure() const;
-  Task<Status> sync(bool is_reported) const;
+  Task<Status> sync(bool is_reported, SyncCall call) const;
   // Adds the file's path or inode number to the message.
   Task<Error> describe_error(Error error) const;
 

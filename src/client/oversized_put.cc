@@ -1,7 +1,7 @@
 #include "client/oversized_put.h"
 
 #include "client/open_file_handle.h"
-#include "client/upload_check.h"
+#include "client/save_check.h"
 #include "protocol/replacement_messages.h"
 
 namespace ridge {
@@ -68,12 +68,16 @@ Task<Result<std::optional<Attributes>>> overwrite_with_oversized_source(ClientCo
                                                                         const FileSource& source,
                                                                         const PutOptions& options) {
   if (options.create_mode != CreateMode::kOpenExisting) co_return std::optional<Attributes>();
+  std::optional<FileLayout> previous_layout;
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<InodeReply> reply =
         co_await context.names.lookup(credentials, link.directory_id, link.name, {.access = kWriteAccess});
     if (reply.has_error_code(ErrorCode::kNotFound)) co_return std::optional<Attributes>();
     RIDGE_CO_TRY(reply);
     RIDGE_CO_TRY(require_regular_file(reply->attributes));
+    if (previous_layout && reply->layout && have_mirrors_changed(*previous_layout, *reply->layout))
+      --attempt_count;
+    previous_layout = reply->layout;
     const Result<Attributes> attributes =
         co_await replace_contents(context,
                                   {.header = {credentials},

@@ -2,23 +2,34 @@
 
 #include <absl/container/btree_map.h>
 
-#include <memory>
-
-#include "client/client_context.h"
+#include "layout/chunk.h"
+#include "runtime/runtime.h"
 
 namespace ridge {
 
-// The bytes that one handle has committed since its last successful sync. They may be lost before the next.
-struct UnsyncedRanges {
-  void add_ranges(const RangeList& file_ranges);
+// Committed bytes that no sync has confirmed. They may lose blobs before the next.
+class UnsyncedRanges {
+ public:
+  // The commit of `generation` has added `file_ranges`, whose store began at `store_time`.
+  void add_ranges(const RangeList& file_ranges, Generation generation, TimePoint store_time);
+  // Forgets the chunks without a commit after `generation`.
+  void record_sync(Generation generation);
 
-  std::shared_ptr<const ClusterMap> initial_map;        // From before the first commit.
-  Generation generation = 0;                            // Of the last commit.
-  absl::btree_map<ChunkIndex, RangeList> chunk_ranges;  // They have file offsets.
+  bool empty() const { return chunks_.empty(); }
+  RangeList get_ranges() const;
+  // These two are lower bounds for all ranges, and the maximum value if there are none.
+  TimePoint get_first_store_time() const;
+  Generation get_first_generation() const;
+
+ private:
+  struct ChunkRanges {
+    RangeList file_ranges;
+    Generation first_generation = 0;
+    Generation last_generation = 0;
+    TimePoint first_store_time = TimePoint::max();
+  };
+
+  absl::btree_map<ChunkIndex, ChunkRanges> chunks_;
 };
-
-// Returns kDataUnavailable if a byte of `ranges` is lost.
-Task<Status> check_ranges_are_intact(ClientContext& context, Credentials credentials, InodeId inode_id,
-                                     UnsyncedRanges ranges);
 
 }  // namespace ridge

@@ -1,5 +1,6 @@
 #include "client/write_path.h"
 
+#include "protocol/mirror_messages.h"
 #include "protocol/writer_resync_messages.h"
 
 namespace ridge {
@@ -66,6 +67,12 @@ size_t get_max_commit_chunk_count(const FileLayout& layout, size_t limit) {
   for (const Mirror& mirror : layout.mirrors)
     blob_count += 1 + mirror.geometry.data_unit_count + mirror.geometry.parity_unit_count;
   return std::min(limit, kMaxCommitBlobCount / blob_count);
+}
+
+bool have_mirrors_changed(const FileLayout& old_layout, const FileLayout& new_layout) {
+  return get_mirror_set(old_layout) != get_mirror_set(new_layout) ||
+         old_layout.sync_mode != new_layout.sync_mode ||
+         get_primary_mirror(old_layout).id != get_primary_mirror(new_layout).id;
 }
 
 bool should_store_again(ErrorCode code) { return code == ErrorCode::kConflict || is_grant_lost(code); }

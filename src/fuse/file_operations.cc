@@ -331,11 +331,12 @@ Task<> save_in_batch(const Request& request, FileHandle& handle) {
 
 Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   request.mark_as_repeatable();
+  const SyncCall sync_call{SyncKind::kSync};
   const auto handle = get_handle(request, handle_id);
   const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
   const Status status =
-      co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync()));
+      co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync(sync_call)));
   if (!status && !request.is_abandoned()) handle->file.accept_discarded_stores();
   co_return status;
 }
@@ -360,7 +361,7 @@ bool is_opener(const Request& request, const FileHandle& handle) {
 
 // A failed save counts as reported only by a close(2) of the process that opened the file or of one that
 // wrote it. Otherwise it stays for the other descriptors of the handle, and the RELEASE marks it.
-Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id) {
+Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id, SyncCall sync_call) {
   if (co_await handle.file.flush() && (is_writer(request, handle, owner_id) || is_opener(request, handle))) {
     ThreadPool& threads = request.get_context().notification_threads;
     CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
@@ -373,18 +374,20 @@ Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_
           });
       call = is_only_writer ? CloseCall::kExplicit : CloseCall::kImplicit;
     }
-    if (call == CloseCall::kExplicit) co_return co_await request.run_until_abandoned(handle.file.sync());
+    if (call == CloseCall::kExplicit)
+      co_return co_await request.run_until_abandoned(handle.file.sync(sync_call));
     // Nothing waits for the RELEASE, so a program that starts after this one could read before that mark.
     if (call == CloseCall::kImplicit &&
         !co_await may_have_writable_descriptor(request.get_thread_id(), handle.file.get_inode_id(), threads))
       co_await handle.file.mark_unsaved_bytes();
   }
-  co_return co_await handle.file.sync_without_report();
+  co_return co_await handle.file.sync_without_report(sync_call);
 }
 
 // Each close of a descriptor waits for this request, but only close(2) gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
+  const SyncCall sync_call{SyncKind::kClose};
   const auto handle = get_handle(request, handle_id);
   record_handle_use(request.get_context(), *handle, handle_id);
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
@@ -400,7 +403,8 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   // The kernel has just written the dirty pages back, through a writable handle.
   if (handle->file.is_writable() ||
       request.get_context().page_cache.has_written_pages(handle->leased_inode_id))
-    sync_status = co_await report_save(request, *handle, save_on_close(request, *handle, owner_id));
+    sync_status =
+        co_await report_save(request, *handle, save_on_close(request, *handle, owner_id, sync_call));
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))

@@ -80,8 +80,8 @@ uint32_t count_fatal_losses(std::span<const Extent* const> sources, const Cluste
 // Calls visitor(range, sources) for each range of current data that lies in one extent of each of its
 // sources.
 template <typename Visitor>
-void visit_source_extents(const Chunk& chunk, Visitor visitor) {
-  for (const SourceGroup& group : group_by_sources(chunk, {{0, kChunkSize}})) {
+void visit_source_extents(const Chunk& chunk, const RangeList& ranges, Visitor visitor) {
+  for (const SourceGroup& group : group_by_sources(chunk, ranges)) {
     std::vector<std::vector<Extent>> extent_lists;
     std::vector<const Extent*> sources;
     sources.reserve(group.copies.size());
@@ -105,11 +105,11 @@ void visit_source_extents(const Chunk& chunk, Visitor visitor) {
 // Returns the ranges of current data for whose sources `predicate` holds. It calls `predicate` once for each
 // combination of units, because a strided chunk has many ranges in each.
 template <typename Predicate>
-RangeList select_ranges(const Chunk& chunk, Predicate predicate) {
+RangeList select_ranges(const Chunk& chunk, const RangeList& candidate_ranges, Predicate predicate) {
   using UnitList = absl::InlinedVector<std::pair<const Layer*, uint32_t>, 2>;
   absl::flat_hash_map<UnitList, bool> results;
   RangeList unsorted_ranges;
-  visit_source_extents(chunk, [&](ByteRange range, std::span<const Extent* const> sources) {
+  visit_source_extents(chunk, candidate_ranges, [&](ByteRange range, std::span<const Extent* const> sources) {
     UnitList units;
     for (const Extent* source : sources) units.emplace_back(source->layer, source->unit_index);
     const auto [result, is_new] = results.try_emplace(std::move(units));
@@ -132,9 +132,10 @@ struct Survival {
 };
 
 template <typename Predicate>
-Survival assess_survival(const Chunk& chunk, const ClusterMap& map, Predicate is_usable) {
+Survival assess_survival(const Chunk& chunk, const RangeList& ranges, const ClusterMap& map,
+                         Predicate is_usable) {
   Survival survival;
-  survival.unreadable_ranges = select_ranges(chunk, [&](std::span<const Extent* const> sources) {
+  survival.unreadable_ranges = select_ranges(chunk, ranges, [&](std::span<const Extent* const> sources) {
     const uint32_t loss_count = count_fatal_losses(sources, map, is_usable);
     survival.fatal_loss_count = std::min(survival.fatal_loss_count, loss_count);
     return loss_count == 0;
@@ -144,12 +145,13 @@ Survival assess_survival(const Chunk& chunk, const ClusterMap& map, Predicate is
 
 }  // namespace
 
-ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
+ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                         const RangeList& ranges) {
   const auto is_available = [&](const BlobRef& blob) { return is_blob_available(blob, map); };
-  const Survival survival = assess_survival(chunk, map, is_available);
+  const Survival survival = assess_survival(chunk, ranges, map, is_available);
   ChunkHealth health{.fault_tolerance = std::max(survival.fatal_loss_count, 1U) - 1};
   if (!survival.unreadable_ranges.empty()) {
-    health.lost_ranges = find_lost_ranges(chunk, map);
+    health.lost_ranges = intersect_ranges(find_lost_ranges(chunk, map), ranges);
     health.unavailable_ranges = subtract_ranges(survival.unreadable_ranges, health.lost_ranges);
   }
   for (const Mirror& mirror : layout.mirrors) {
@@ -187,7 +189,7 @@ RangeList find_lost_ranges(const Chunk& chunk, const ClusterMap& map) {
     visit_blobs(*source->layer, [&](const BlobRef& blob) { intact_count += is_intact(blob); });
     return intact_count >= source->layer->units.size();
   };
-  return select_ranges(chunk, [&](std::span<const Extent* const> sources) {
+  return select_ranges(chunk, {{0, kChunkSize}}, [&](std::span<const Extent* const> sources) {
     return std::ranges::none_of(sources, is_readable);
   });
 }

@@ -19,8 +19,10 @@ struct ChunkHealth {
       degraded_mirror_ids;  // They have a blob that is missing or on a target that is not up.
 };
 
-// `chunk` is normalized. The ranges of the result are relative to the chunk.
-ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
+// `chunk` is normalized. The ranges of the result are relative to the chunk. So are `ranges`, the bytes that
+// count for all but `degraded_mirror_ids`.
+ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                         const RangeList& ranges = {{0, kChunkSize}});
 
 // Returns the fault tolerance of the in-sync mirrors on healthy servers. A file reports the minimum of this
 // and the fault tolerance of its chunks.

@@ -59,12 +59,14 @@ struct ChangeContentsReply {
   FileLayout layout;
   uint64_t append_offset = 0;            // The size of the file before the change.
   bool is_invalidation_pending = false;  // See RequestHeader::defers_invalidation_wait.
+  bool is_intact =
+      false;  // Only for a commit: by all damage that the shard knows, the file has no lost byte.
 };
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.
 // Errors: kGrantClosed and kConflict, after which the writer stores the bytes again with new blob ids.
 // After kConflict it first fetches the layout. kGrantClosed is also for a blob on a failed or draining
-// target.
+// target, and for one that its target does not confirm after a restart or damage.
 struct CommitWriteRequest {
   static constexpr MethodId kMethod = 502;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -159,10 +161,6 @@ struct ResyncFileRequest {
   InodeId inode_id{};
   std::vector<MirrorId> only_mirror_ids;  // As in ResyncScope.
   ChunkIndex first_chunk_index = 0;
-  // If set, the request covers only the chunks that changed after this generation and that an outage leaves
-  // without redundancy. It replaces their blobs on targets that are not up.
-  std::optional<Generation> exposed_base_generation;
-  uint64_t map_epoch = 0;  // Of a cluster map that shows the outage.
   // If nonzero, the pass outlives the request, and a repetition waits for the same pass. Choose it at random.
   uint64_t job_id = 0;
   // Chunks with lost bytes are skipped unless they changed after this generation.

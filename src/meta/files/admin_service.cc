@@ -75,7 +75,6 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
   ShardStatus status;
   if (request.should_count_outages) {
     const TimePoint deadline = get_time() + kOutageCountTime;
-    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
     const bool is_scanned = co_await wait_for_all_transfers(state_.transfers, deadline) &&
                             co_await state_.map_tracker.wait_for_passes(deadline);
     status.outage_counts = co_await outage_counter_.count_outages(request.unreachable_target_ids, deadline);
@@ -104,7 +103,6 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   ListDamagedFilesReply reply{.next_cursor = std::move(request.cursor)};
   if (reply.next_cursor.empty()) {
-    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
     const bool is_scanned = co_await state_.map_tracker.wait_for_passes(get_time() + kHealthScanWaitTime);
     reply.is_partial = !is_scanned && state_.map_tracker.has_unverified_up_target();
   }

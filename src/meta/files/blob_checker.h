@@ -16,8 +16,8 @@ struct BlobCheck {
 };
 
 // Asks all targets at once whether they have `blobs`. They verify the contents of those that are marked as
-// missing, and with `should_read` of all.
+// missing, and with `should_read` of all. `lookup_timeout` is for each request that reads nothing.
 Task<BlobCheck> check_blobs(ClusterConnection& connection, std::span<const BlobRef> blobs,
-                            bool should_read = false);
+                            bool should_read = false, Duration lookup_timeout = CallOptions().timeout);
 
 }  // namespace ridge

@@ -61,6 +61,15 @@ std::vector<BlobRef> list_new_blobs(const ResyncChunkRequest& request, const Res
   return blobs;
 }
 
+// Returns the new blobs that the result may attach.
+std::vector<BlobRef> list_result_blobs(const ResyncChunkRequest& request, const ResyncChunkReply& reply) {
+  uint64_t byte_count = 0;
+  std::vector<BlobRef> blobs = list_new_blobs(request, reply, byte_count);
+  std::erase_if(blobs,
+                [&](const BlobRef& blob) { return std::ranges::count(reply.abandoned_blobs, blob) > 0; });
+  return blobs;
+}
+
 bool is_whole_scope(const ResyncScope& scope) {
   return !scope.is_repair_only && scope.only_mirror_ids.empty();
 }
@@ -94,18 +103,16 @@ bool has_unknown_target(const ResyncResult& result, const ClusterMap& map) {
 }
 
 // The new blobs of a result replace readable ones, so their targets must be up too.
-Status check_destinations(std::span<const BlobRef> blobs, const ResyncChunkReply& reply,
-                          const MapTracker& tracker, const ClusterMap& map) {
+Status check_destinations(FileState& state, Transaction& transaction, std::span<const BlobRef> blobs) {
+  const ClusterMap& map = state.map_tracker.update_map(transaction);
   for (const BlobRef& blob : blobs) {
     const bool is_down = map.find_target(blob.target_id)->state == TargetState::kDown;
-    if ((!is_down && !tracker.refuses_new_blobs(blob.target_id)) ||
-        std::ranges::count(reply.abandoned_blobs, blob) > 0)
-      continue;
+    if (!is_down && !state.map_tracker.refuses_new_blobs(blob.target_id)) continue;
     RIDGE_RECORD_BRANCH("resync onto an unwritable target refused");
     return make_error(ErrorCode::kUnreachable, "new blob {} is on {}, which is down, failed or draining",
                       blob.blob_id, get_server_name(map, blob.target_id));
   }
-  return {};
+  return state.late_blobs.check_new_blobs(blobs);
 }
 
 // True if no byte of the chunk dates from `generation` or earlier.
@@ -204,16 +211,16 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
   }
   Attempt attempt{get_worker_failure(reply)};
   std::optional<Inode> inode = state_.find_file(*transaction, task.inode_id);
+  const Status destination_status =
+      check_destinations(state_, *transaction, list_result_blobs(request, reply));
   state_.claim_blobs(*transaction, blobs);
   if (!inode || (task.is_pausable && state_.is_resync_paused())) {
     state_.chunks.queue_dropped_blobs();
     return inode ? Attempt{make_pause_failure()} : Attempt();
   }
-  MapTracker& tracker = state_.map_tracker;
-  if (const Status status = check_destinations(blobs, reply, tracker, tracker.update_map(*transaction));
-      !status) {
+  if (!destination_status) {
     state_.chunks.queue_dropped_blobs();
-    return {make_retry(status.error())};
+    return {make_retry(destination_status.error())};
   }
 
   const uint64_t replaced_bytes = count_replaced_bytes(request.chunk, reply.result);
@@ -281,6 +288,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
       co_return Attempt{make_retry(status.error())};
     }
   }
+  const std::vector<BlobRef> result_blobs = list_result_blobs(request, *reply);
+  co_await state_.late_blobs.wait_for_answers(result_blobs);
   co_await state_.leadership.wait_for_capacity();
   const bool awaits_space = !reply->failure_reason.empty() && reply->failure_code == ErrorCode::kBusy &&
                             is_merge(request.chunk, request.plan);

@@ -16,6 +16,11 @@ struct ChunkSnapshot {
 
 // Why a chunk still needs work.
 struct ChunkFailure {
+  // A client would retry the codes of transport errors for a long time.
+  Error get_client_error() const {
+    return {section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable, error.message};
+  }
+
   QueueSection section = QueueSection::kRetrying;  // Where to park its file.
   Error error;
 };

@@ -7,7 +7,6 @@
 #include "base/simulation_hooks.h"
 #include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
-#include "meta/files/outage_counter.h"
 #include "meta/intent_locks.h"
 #include "meta/quota/quota_enforcer.h"
 
@@ -41,6 +40,12 @@ Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
   }
   std::ranges::sort(blobs, {}, &BlobRef::blob_id);
   return blobs;
+}
+
+uint64_t count_written_bytes(const FileWrite& write) {
+  uint64_t byte_count = 0;
+  for (const ChunkWrite& chunk : write.chunks) byte_count += count_bytes(chunk.layer.ranges);
+  return byte_count;
 }
 
 // Returns the ranges of the file that `write` changes, unless it appends.
@@ -202,6 +207,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
+  RIDGE_TRY(state_.late_blobs.check_new_blobs(blobs));
   RIDGE_TRY(check_writable(inode, options.should_keep_snapshot));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;
@@ -231,8 +237,13 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   const RangeList written_ranges = list_written_ranges(write, layout.size);
   const uint64_t initial_size = layout.size;
   const Generation initial_generation = layout.data_generation;
-  RIDGE_TRY(run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
-                           [&] { return editor.apply_write(std::move(write), std::cref(check_size)); }));
+  const uint64_t byte_count = count_written_bytes(write);
+  const Status status = run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{}, [&] {
+    return editor.apply_write(std::move(write), std::cref(check_size));
+  });
+  if (!is_append && options.new_file_policy == nullptr && !blobs.empty())
+    state_.layout_holds.record_result(inode.id, session_id, byte_count, status);
+  RIDGE_TRY(status);
   if (layout.data_generation != initial_generation) {
     record_saved_ranges(
         transaction, inode, session_id, initial_generation,
@@ -347,8 +358,7 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   const Generation old_generation = layout.data_generation;
   const bool is_append = request.write.assumed_append_offset.has_value();
   if (is_append) RIDGE_TRY(append_reservations_.check_append(inode.id, context.session_id));
-  uint64_t byte_count = 0;
-  for (const ChunkWrite& chunk : request.write.chunks) byte_count += count_bytes(chunk.layer.ranges);
+  const uint64_t byte_count = count_written_bytes(request.write);
   WriteClaimTable& claims = state_.shard.get_leases().get_write_claims();
   const RangeList ranges = is_append ? RangeList() : list_written_ranges(request.write, layout.size);
   if (request.is_claimed && is_valid_range_list(ranges) &&
@@ -370,8 +380,11 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
         select_modification_time(context.caller, inode, request.modification_time, times.modification_time);
   }
   state_.shard.get_inodes().store(context.transaction, inode);
-  return ChangeContentsReply{get_attributes(inode),
-                             redact_layout(context.caller, std::move(inode.contents.layout)), append_offset};
+  const bool is_intact = state_.is_known_intact(layout);
+  return ChangeContentsReply{.attributes = get_attributes(inode),
+                             .layout = redact_layout(context.caller, std::move(inode.contents.layout)),
+                             .append_offset = append_offset,
+                             .is_intact = is_intact};
 }
 
 Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& identity,
@@ -527,12 +540,6 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     co_await state_.shard.get_audit_log().commit_record(std::move(*audit_record));
   }
   RIDGE_CO_TRY(verdict);
-  if (request.exposed_base_generation) {
-    RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
-    const TargetSet target_ids = list_targets(state_.shard.get_map(), TargetState::kDown);
-    options.scope = {.is_repair_only = true, .evacuated_target_ids = {target_ids.begin(), target_ids.end()}};
-    options.exposed_base_generation = request.exposed_base_generation;
-  }
   const std::optional<PassResult> result =
       co_await requested_passes_.wait_for_pass(request.inode_id, request.job_id, options);
   if (!result) co_return ResyncFileReply{.is_pending = true};
@@ -542,11 +549,7 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
     edit.get_editor().advance_mirrors(options.scope);
     if (edit.has_changed_layout()) edit.finish_and_store();
     if (!result->failure) return ResyncFileReply{result->next_index};
-    // The client would retry the codes of transport errors for a long time.
-    const Error& error = result->failure->error;
-    return Error{
-        result->failure->section == QueueSection::kUnplaceable ? error.code : ErrorCode::kDataUnavailable,
-        error.message};
+    return result->failure->get_client_error();
   };
   co_return co_await state_.shard.run_read<ResyncFileReply>(identity, request.header, request.inode_id,
                                                             finish_request);

@@ -69,7 +69,6 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
 Task<Result<ReplaceContentsReply>> ContentService::replace_contents(const Identity& identity,
                                                                     ReplaceContentsRequest request) {
   if (!state_.shard.has_stored_result(request.header)) {
-    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
     if (!co_await state_.transfers.wait_for_transfer(request.inode_id) ||
         !co_await state_.map_tracker.wait_for_passes(get_time() + kTransferWaitTime))
       co_return ReplaceContentsReply{.is_pending = true};

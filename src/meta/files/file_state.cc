@@ -142,7 +142,7 @@ void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> b
   for (const BlobRef& blob : blobs) {
     grants.mark_live(blob.blob_id);
     chunks.add_unattached_blob(blob);
-    map_tracker.record_committed_blob(transaction, blob);
+    late_blobs.forget_blob(blob.blob_id);
   }
   if (!blobs.empty()) leadership.mark_transaction_as_write();
 }

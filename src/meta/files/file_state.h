@@ -9,6 +9,8 @@
 #include "meta/files/blob_recorder.h"
 #include "meta/files/chunk_table.h"
 #include "meta/files/grant_table.h"
+#include "meta/files/late_blob_checker.h"
+#include "meta/files/layout_holds.h"
 #include "meta/files/map_tracker.h"
 #include "meta/files/resync_claims.h"
 #include "meta/files/resync_pacer.h"
@@ -37,6 +39,10 @@ struct FileState {
   }
   // Returns once `map_tracker` has a map of at least `map_epoch`.
   Task<Status> adopt_map(uint64_t map_epoch);
+  // True if the file has no lost byte, and no damage to a target is still to be applied to the chunks.
+  bool is_known_intact(const FileLayout& layout) const {
+    return layout.chunk_counts.lost == 0 && map_tracker.count_unchecked_targets() == 0;
+  }
   // Returns nullopt if there is no such regular file.
   std::optional<Inode> find_file(Transaction& transaction, InodeId inode_id);
   // Returns the chunks with a blob on `target_ids` in the next few groups of the TargetIndex, and advances
@@ -66,11 +72,13 @@ struct FileState {
   ChunkTable chunks;
   TransferTable transfers;
   MapTracker map_tracker;
+  LateBlobChecker late_blobs{connection, map_tracker};
   ResyncQueue queue;
   ResyncClaims claims{options.claim_timeout, queue.get_work_condition()};
   ResyncPacer pacer{options, totals.get().counts};
   ResyncStatistics statistics;
   WriteHolds write_holds;
+  LayoutHolds layout_holds;
   BlobRecorder::Registry blob_recorders;
   // A background pass is expected to protect all of their present contents.
   absl::flat_hash_set<InodeId> resyncing_inode_ids;

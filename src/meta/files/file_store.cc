@@ -9,6 +9,7 @@
 #include "meta/files/health_scanner.h"
 #include "meta/files/mirror_service.h"
 #include "meta/files/move_log.h"
+#include "meta/files/save_check_service.h"
 #include "meta/files/space_reclaimer.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/target_report.h"
@@ -38,6 +39,7 @@ class FileStore::Implementation {
   SpaceReclaimer space_reclaimer{*state, space_reporter};
   ContentService content_service{*state, pass_runner, scheduler, space_reporter};
   WriterResyncService writer_resync_service{*state};
+  SaveCheckService save_check_service{*state, resyncer};
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
@@ -66,6 +68,7 @@ FileStore::~FileStore() = default;
 void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->content_service.add_handlers(service, inode_creator);
   implementation_->writer_resync_service.add_handlers(service);
+  implementation_->save_check_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
   implementation_->change_logger.add_handlers(service);

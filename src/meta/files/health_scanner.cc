@@ -6,7 +6,6 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kLatePassDelay = 10s;
 constexpr Duration kFailedPassDelay = 500ms;
 
 }  // namespace
@@ -21,7 +20,6 @@ struct HealthScanner::ChunkCheck {
 HealthScanner::HealthScanner(FileState& state) : state_(state) {
   tasks_.spawn(complete_target_index());
   tasks_.spawn(run_passes());
-  tasks_.spawn(schedule_late_passes());
 }
 
 Task<> HealthScanner::complete_target_index() {
@@ -29,14 +27,6 @@ Task<> HealthScanner::complete_target_index() {
     co_await state_.leadership.yield_to_requests();
     co_await state_.leadership.wait_for_capacity();
     state_.target_index.continue_build(*BackgroundTransaction(state_.leadership));
-  }
-}
-
-Task<> HealthScanner::schedule_late_passes() {
-  while (true) {
-    while (!state_.map_tracker.has_late_blobs()) co_await state_.map_tracker.get_change_condition().wait();
-    co_await sleep_for(kLatePassDelay);
-    state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
   }
 }
 

@@ -16,7 +16,6 @@ class HealthScanner {
 
   Task<> complete_target_index();
   Task<> run_passes();
-  Task<> schedule_late_passes();
   // Returns false if a target could not be asked.
   Task<bool> run_pass(MapTracker::Pass pass, std::string cursor);
   void recheck_chunks(Transaction& transaction, std::span<const ChunkCheck> checks);

@@ -23,11 +23,13 @@ MapTracker::MapTracker(Transaction& transaction, ClusterConnection& connection, 
     for (TargetMark& mark : record_.marks) mark.needs_recheck = true;
     store_record(transaction);
   }
+  for (TargetMark& mark : record_.marks) mark.needs_verification |= std::exchange(mark.has_late_blob, false);
   adopt_map(transaction);
 }
 
 void MapTracker::store_record(Transaction& transaction) {
   transaction.put(make_key(FileKey::kTargetMarks), encode(record_));
+  update_unchecked_count();
   changed_.notify_all();
 }
 
@@ -54,15 +56,16 @@ void MapTracker::adopt_map(Transaction& transaction) {
     if (index < record_.marks.size()) {
       is_changed |= update_mark(record_.marks[index], target);
     } else {
-      // The shard has no blob on a target that it has never seen.
-      record_.marks.push_back(
-          {target.state == TargetState::kFailed, target.is_draining, target.reconcile_sequence});
+      // The shard has no committed blob on a target that it has never seen.
+      record_.marks.push_back({target.state == TargetState::kFailed, target.is_draining,
+                               target.reconcile_sequence, grants_.get_next_grant_id()});
     }
     TargetMark& mark = record_.marks[index];
     const bool refuses_blobs =
         !is_target_usable(target) || (mark.refuses_blobs && map_->epoch < record_.map_epoch);
     is_changed |= std::exchange(mark.refuses_blobs, refuses_blobs) != refuses_blobs;
   }
+  update_unchecked_count();
   changed_.notify_all();
   if (!is_changed) return;
   record_.map_epoch = get_required_epoch();
@@ -74,22 +77,10 @@ bool MapTracker::refuses_new_blobs(TargetId target_id) const {
          !RIDGE_IS_BUG_PLANTED("commit-onto-removed-target");
 }
 
-void MapTracker::record_committed_blob(Transaction& transaction, const BlobRef& blob) {
-  TargetMark& mark = record_.marks.at(to_integer(blob.target_id) - 1);
-  if (get_grant_id(blob.blob_id) < mark.first_safe_grant_id && !std::exchange(mark.has_late_blob, true)) {
-    RIDGE_RECORD_BRANCH("blob committed after its target restarted");
-    store_record(transaction);
-  }
-}
-
-bool MapTracker::has_late_blobs() const {
-  return std::ranges::any_of(record_.marks, &TargetMark::has_late_blob);
-}
-
-void MapTracker::schedule_late_passes(Transaction& transaction) {
-  if (!has_late_blobs()) return;
-  for (TargetMark& mark : record_.marks) mark.needs_verification |= std::exchange(mark.has_late_blob, false);
-  store_record(transaction);
+bool MapTracker::is_late_blob(const BlobRef& blob) const {
+  const uint32_t index = to_integer(blob.target_id) - 1;
+  return index < record_.marks.size() &&
+         get_grant_id(blob.blob_id) < record_.marks[index].first_safe_grant_id;
 }
 
 void MapTracker::repeat_verification(Transaction& transaction, const TargetSet& target_ids) {
@@ -113,21 +104,21 @@ void MapTracker::schedule_full_verification(Transaction& transaction) {
 }
 
 bool MapTracker::can_verify(size_t target_index) const {
-  return record_.marks[target_index].needs_verification && target_index < map_->targets.size() &&
-         map_->targets[target_index].state == TargetState::kUp;
+  return record_.marks[target_index].needs_verification && map_ != nullptr &&
+         target_index < map_->targets.size() && map_->targets[target_index].state == TargetState::kUp;
 }
 
-uint64_t MapTracker::count_unchecked_targets() const {
+void MapTracker::update_unchecked_count() {
   uint64_t count = 0;
   for (size_t index = 0; index < record_.marks.size(); ++index) {
     count += record_.marks[index].is_in_pass || record_.marks[index].needs_recheck || can_verify(index);
   }
-  return count;
+  unchecked_target_count_ = count;
 }
 
 bool MapTracker::is_unverified(TargetId target_id) const {
   const TargetMark& mark = record_.marks.at(to_integer(target_id) - 1);
-  return mark.needs_verification || mark.is_verified_in_pass || mark.has_late_blob;
+  return mark.needs_verification || mark.is_verified_in_pass;
 }
 
 bool MapTracker::has_unverified_up_target() const {

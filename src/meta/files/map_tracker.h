@@ -38,12 +38,11 @@ class MapTracker {
   // True if the target is failed or draining in the newest map that any leader of the shard has adopted. No
   // new blob may be committed there, because the wait for its repair or drain may have ended.
   bool refuses_new_blobs(TargetId target_id) const;
-  // Notes a new blob. If it may have been stored before its target last lost blobs, then a pass may have come
-  // too early to see it, and another is due.
-  void record_committed_blob(Transaction& transaction, const BlobRef& blob);
-  bool has_late_blobs() const;
-  // Makes the passes for late blobs runnable.
-  void schedule_late_passes(Transaction& transaction);
+  // True if the uncommitted blob may have been stored before its target last restarted or found damage.
+  bool is_late_blob(const BlobRef& blob) const;
+  uint64_t get_reconcile_sequence(TargetId target_id) const {
+    return record_.marks.at(to_integer(target_id) - 1).reconcile_sequence;
+  }
   // Repeats the checks of the present pass for these targets.
   void repeat_verification(Transaction& transaction, const TargetSet& target_ids);
 
@@ -53,7 +52,7 @@ class MapTracker {
   static void schedule_full_verification(Transaction& transaction);
 
   // Counts the targets that are in the present pass, or ready for the next.
-  uint64_t count_unchecked_targets() const;
+  uint64_t count_unchecked_targets() const { return unchecked_target_count_; }
   // Returns false if targets are still unchecked at `deadline`.
   Task<bool> wait_for_passes(TimePoint deadline);
   // True if the target may lack blobs that no chunk marks as missing yet.
@@ -73,7 +72,7 @@ class MapTracker {
     GrantId first_safe_grant_id{};  // The first grant opened after `reconcile_sequence` was adopted.
     bool needs_recheck = false;
     bool needs_verification = false;
-    bool has_late_blob = false;
+    bool has_late_blob = false;  // Only up to format version 4. It is read as `needs_verification`.
     bool is_in_pass = false;
     bool is_verified_in_pass = false;
     bool refuses_blobs = false;  // Unlike the first two, a new leader's older map does not clear it.
@@ -88,6 +87,7 @@ class MapTracker {
   void adopt_map(Transaction& transaction);
   bool update_mark(TargetMark& mark, const TargetInfo& target) const;
   bool can_verify(size_t target_index) const;
+  void update_unchecked_count();
   void store_record(Transaction& transaction);
 
   ClusterConnection& connection_;
@@ -95,6 +95,7 @@ class MapTracker {
   Record record_;
   std::shared_ptr<const ClusterMap> map_;
   uint64_t placement_version_ = 0;
+  uint64_t unchecked_target_count_ = 0;
   Condition changed_;
 };
 

@@ -351,7 +351,8 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
                                                                ChangeMirrorsRequest request) {
   const MirrorChange& change = request.change;
   const AuditScope audit_scope(state_.shard, identity, request);
-  if (!co_await state_.transfers.wait_for_transfer(request.inode_id))
+  if (!co_await state_.layout_holds.wait_for_release(request.inode_id) ||
+      !co_await state_.transfers.wait_for_transfer(request.inode_id))
     co_return ChangeMirrorsReply{.is_pending = true};
   Confirmation confirmation;
   std::optional<WriteHolds::Hold> hold;

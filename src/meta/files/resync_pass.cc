@@ -4,7 +4,6 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
-#include "meta/files/outage_counter.h"
 
 namespace ridge {
 namespace {
@@ -57,10 +56,10 @@ std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const Pass
   const BackgroundTransaction transaction(state_.leadership);
   const std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
   if (!inode) return {};
-  if (options.scope.only_mirror_ids.empty() && !options.exposed_base_generation) {
+  if (options.scope.only_mirror_ids.empty()) {
     return ChunkTable::list_chunks_with_work(*transaction, *inode, first_index, kCandidatePageSize);
   }
-  // The flags of a chunk ignore mirrors with nosync, and targets that are down.
+  // The flags of a chunk ignore mirrors with nosync.
   std::vector<ChunkIndex> indexes;
   if (first_index == 0 && inode->contents.first_chunk) indexes.push_back(0);
   scan_key_suffixes(*transaction, make_key(FileKey::kChunk, inode_id), make_key(first_index),
@@ -73,10 +72,6 @@ std::vector<ChunkIndex> PassRunner::list_candidates(InodeId inode_id, const Pass
 
 bool PassRunner::is_selected(InodeId inode_id, const FileLayout& layout, const Chunk& chunk,
                              const PassOptions& options, PassResult& result) const {
-  if (options.exposed_base_generation) {
-    return chunk.generation > *options.exposed_base_generation && has_redundancy(layout) &&
-           is_exposed_by_outage(layout, chunk, state_.shard.get_map());
-  }
   if (chunk.flags.is_lost && chunk.generation <= options.lost_base_generation) return false;
   if (!options.scope.only_mirror_ids.empty()) return true;
   if (options.scope.is_repair_only ? !chunk.flags.needs_repair : !chunk.flags.needs_work()) return false;

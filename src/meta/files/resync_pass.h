@@ -19,9 +19,7 @@ struct PassOptions {
   std::optional<DeferralRule> deferral_rule;
   ChunkIndex first_index = 0;
   TimePoint deadline = TimePoint::max();  // No chunk is started after it.
-  // These are as in ResyncFileRequest.
-  std::optional<Generation> exposed_base_generation;
-  Generation lost_base_generation = 0;
+  Generation lost_base_generation = 0;    // As in ResyncFileRequest.
 };
 
 struct PassResult {

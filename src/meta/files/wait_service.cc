@@ -65,8 +65,6 @@ Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*id
   const TimePoint deadline = get_time() + kRequestTime;
   // A barrier of an earlier term is replaced by a later one, which covers more.
   if (state_.queue.find_barrier(request.barrier) == nullptr) {
-    if (request.barrier == 0)
-      state_.map_tracker.schedule_late_passes(*BackgroundTransaction(state_.leadership));
     if (!co_await state_.map_tracker.wait_for_passes(deadline)) {
       const FileCounts& counts = state_.totals.get().counts;
       co_return WaitForShardReply{

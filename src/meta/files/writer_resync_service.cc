@@ -25,9 +25,10 @@ void WriterResyncService::add_handlers(RpcService& service) {
 void WriterResyncService::attach_redundancy(RequestContext& context, Inode& inode, ChunkWrite write) {
   const std::vector<BlobRef> blobs = list_redundant_blobs(write);
   const ClusterMap& map = state_.map_tracker.update_map(context.transaction);
+  // A late blob is left to resync, so that no request for the other chunks waits for its target.
   const auto is_valid = [&](const BlobRef& blob) {
     return !blob.is_missing && map.find_target(blob.target_id) != nullptr &&
-           !state_.map_tracker.refuses_new_blobs(blob.target_id);
+           !state_.map_tracker.refuses_new_blobs(blob.target_id) && !state_.map_tracker.is_late_blob(blob);
   };
   if (blobs.empty() || !std::ranges::all_of(blobs, is_valid) ||
       !state_.grants.check_claim(context.session_id, blobs) || !verifier_.verify_write(inode.id, write))

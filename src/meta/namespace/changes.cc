@@ -39,6 +39,9 @@ Status check_new_hard_link(const Inode& inode) {
   if (inode.links.empty() && !inode.is_linkable) {
     return make_error(ErrorCode::kNotFound, "inode {} has been unlinked", inode.id);
   }
+  // An upload must not replace a file if it has lost bytes since its client checked it.
+  if (inode.is_linkable && inode.contents.layout.chunk_counts.lost > 0)
+    return make_error(ErrorCode::kDataUnavailable, "unnamed inode {} has lost bytes", inode.id);
   if (inode.links.size() >= kMaxLinkCount) {
     return make_error(ErrorCode::kTooManyLinks, "inode {} has the most hard links allowed, {}", inode.id,
                       kMaxLinkCount);

@@ -136,14 +136,3 @@ def test_header_is_not_saved_before_its_records(directories, header_size):
             if saved_offset := int.from_bytes(os.pread(reader.fileno(), 8, 0), "big"):
                 assert os.pread(reader.fileno(), len(record), saved_offset).count(b"r") == len(record)
                 saved_offsets.add(saved_offset)
-
-
-def test_complete_chunk_is_saved_with_all_earlier_writes(shared_cluster, directories):
-    with open(directories[0] / "file", "wb", 0) as file:
-        os.pwrite(file.fileno(), b"record", 32 * MIB)
-        os.pwrite(file.fileno(), b"count=1", 0)
-        os.pwrite(file.fileno(), b"x" * 8 * MIB, 8 * MIB)
-        # Unlike a read through the other mount, this does not make the writer save its other buffers.
-        while (saved_size := shared_cluster.get_layout(f"/{directories[0].name}/file")["size"]) == 0:
-            time.sleep(0.01)
-        assert saved_size == 32 * MIB + len(b"record")

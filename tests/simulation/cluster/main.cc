@@ -13,6 +13,7 @@
 #include "admin/cluster_view.h"
 #include "protocol/change_log.h"
 #include "simulation/cluster/backup_check.h"
+#include "simulation/cluster/damaged_save_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/lost_grant_check.h"
@@ -61,6 +62,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
   CO_ASSERT_ASSIGN(
       const auto client,
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
+  if (draw_boolean(0.1)) co_await check_damaged_saves(cluster, *client, scenario);
 
   FileWorkload files(scenario);
   const std::array others = {make_mirror_workload(scenario, files),

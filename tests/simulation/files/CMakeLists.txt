@@ -6,11 +6,6 @@ add_test(NAME known_issue_enospc_beside_slow_disk
 set_tests_properties(known_issue_enospc_beside_slow_disk PROPERTIES
                      PASS_REGULAR_EXPRESSION "ENOSPC beside free space")
 
-add_test(NAME known_issue_immediate_sync_beside_paused_server
-         COMMAND files_test --gtest_also_run_disabled_tests
-                 --gtest_filter=InterruptedUpload.DISABLED_ImmediateSyncIsProtectedJustAfterAServerPauses)
-set_tests_properties(known_issue_immediate_sync_beside_paused_server PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the sync returned unprotected")
 add_test(NAME known_issue_idle_handle_after_loss
          COMMAND files_test --gtest_also_run_disabled_tests
                  --gtest_filter=InterruptedUpload.DISABLED_IdleMappingIgnoresTheLossOfSyncedStores)

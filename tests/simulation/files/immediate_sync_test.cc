@@ -18,11 +18,40 @@ class ImmediateSync : public FileCluster {
     }
   }
 
+  Task<> convert_repeatedly(InodeId inode_id, int& conversion_count) {
+    for (;; ++conversion_count) {
+      const Geometry geometry{static_cast<uint32_t>(2 + conversion_count % 4),
+                              static_cast<uint32_t>(1 + conversion_count % 3)};
+      std::ignore = co_await admin->convert_mirrors(
+          inode_id, {.geometry = geometry, .sync_mode = SyncMode::kImmediate});
+    }
+  }
+
   Task<> restart_servers_later() {
     co_await sleep_for(20s);
     for (const char* name : {"storage-1", "storage-2"}) cluster->start_node(name);
   }
 };
+
+SIMULATION_TEST_F(ImmediateSync, SlowPutEndsBesideEndlessConversions) {
+  co_await start_cluster({.storage_count = 9});
+  TestFile file = co_await put_file("file", 1000, kImmediateParity);
+  file.contents = make_random_bytes(100'000);
+  int conversion_count = 0;
+  TaskGroup converter;
+  converter.spawn(convert_repeatedly(file.id, conversion_count));
+  int read_count = 0;
+  const auto read_slowly = [&](ByteRange /*range*/) -> Task<Result<ByteChain>> {
+    ++read_count;
+    co_await sleep_for(1s);
+    co_return Bytes::copy_from(file.contents);
+  };
+  EXPECT_OK(
+      co_await client->put_file({}, file.name, FileSource{file.contents.size(), std::ref(read_slowly)}));
+  EXPECT_GT(conversion_count, 1);
+  EXPECT_LE(read_count, 3);
+  co_await expect_contents(file);
+}
 
 SIMULATION_TEST_F(ImmediateSync, NoChangeLowersTheFaultTolerance) {
   co_await start_cluster({.storage_count = 7});

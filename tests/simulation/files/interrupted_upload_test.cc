@@ -133,7 +133,7 @@ SIMULATION_TEST_F(InterruptedUpload, ImmediateSyncProtectsItsBackgroundSaves) {
   co_await expect_contents(file);
 }
 
-SIMULATION_TEST_F(InterruptedUpload, DISABLED_ImmediateSyncIsProtectedJustAfterAServerPauses) {
+SIMULATION_TEST_F(InterruptedUpload, ImmediateSyncIsProtectedJustAfterAServerPauses) {
   co_await start_cluster({.meta = {.root = {.failure_delay = 10h}}});
   file = co_await put_file("file", 0, kImmediateMirrors);
   CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));

@@ -160,7 +160,7 @@ SIMULATION_TEST_F(Repair, AnOldDiskIsReconciled) {
   co_await expect_contents(files);
 }
 
-SIMULATION_TEST_F(Repair, ABlobThatIsCommittedAfterItsDiskLostItIsFound) {
+SIMULATION_TEST_F(Repair, CommitOfABlobThatItsDiskHasLostIsRefused) {
   co_await start_cluster({.storage_count = 1});
   const TestFile file = co_await put_file("file", 0, kOneMirror);
   ShardCaller& caller = client->get_shard_caller();
@@ -180,12 +180,10 @@ SIMULATION_TEST_F(Repair, ABlobThatIsCommittedAfterItsDiskLostItIsFound) {
 
   const ChunkWrite write{.layer = {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}},
                          .receipts = {reply.receipt}};
-  CO_ASSERT_OK(co_await caller.call_mutation(
-      get_shard_id(file.id), CommitWriteRequest{.inode_id = file.id, .write = {.chunks = {write}}}));
-  EXPECT_TRUE((co_await describe_layout(file)).is_lost);
-  co_await sleep_for(20s);
-  EXPECT_EQ((co_await get_status()).counts.lost_file_count, 1);
-  EXPECT_EQ((co_await list_lost_files()).size(), 1);
+  const CommitWriteRequest request{.inode_id = file.id, .write = {.chunks = {write}}};
+  EXPECT_ERROR(co_await caller.call_mutation(get_shard_id(file.id), request), ErrorCode::kGrantClosed);
+  co_await expect_contents(file);
+  EXPECT_THAT(co_await list_lost_files(), testing::IsEmpty());
 }
 
 SIMULATION_TEST_F(Repair, VerifyNamesACorruptUnitAndItIsRebuilt) {

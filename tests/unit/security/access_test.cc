@@ -7,6 +7,7 @@
 #include "protocol/relay_messages.h"
 #include "protocol/replacement_messages.h"
 #include "protocol/resync_messages.h"
+#include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
 #include "protocol/write_set_messages.h"
@@ -281,6 +282,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                MarkUnsavedRequest::kMethod,
                                                GetLayoutRequest::kMethod,
                                                ResyncFileRequest::kMethod,
+                                               CheckSavedRangesRequest::kMethod,
                                                ChangeMirrorsRequest::kMethod,
                                                PollRecallsRequest::kMethod,
                                                RenewLeasesRequest::kMethod,

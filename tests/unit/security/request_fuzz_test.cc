@@ -14,6 +14,7 @@
 #include "protocol/quota_messages.h"
 #include "protocol/replacement_messages.h"
 #include "protocol/root_messages.h"
+#include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/cluster/random.h"
@@ -46,6 +47,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<ChangeMirrorsRequest>,
                                 &RequestFuzzer::send_to_shard<CheckNamespaceRequest>,
                                 &RequestFuzzer::send_to_shard<CheckShardRequest>,
+                                &RequestFuzzer::send_to_shard<CheckSavedRangesRequest>,
                                 &RequestFuzzer::send_to_shard<CheckUsageRequest>,
                                 &RequestFuzzer::send_to_shard<SetQuotaRequest>,
                                 &RequestFuzzer::send_to_shard<GetQuotaRequest>,

@@ -1,0 +1,127 @@
+"""cp, fsync and close do not confirm lost bytes, nor unprotected ones with immediate sync."""
+
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from file_trees import MIB
+from harness import wait_until
+from mount_support import pause_processes, start_python
+
+# The test starts commands, and the close of an inherited descriptor by each would save the file.
+WRITER_SOURCE = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
+for line in sys.stdin:
+    try:
+        exec(line)
+        print("ok", flush=True)
+    except OSError as error:
+        print(os.strerror(error.errno), flush=True)
+"""
+
+
+def run_statement(writer, statement):
+    print(statement, file=writer.stdin, flush=True)
+    return writer.stdout.readline().strip()
+
+
+def list_servers(cluster, path):
+    return {server for mirror in cluster.get_layout(path)["mirrors"] for server in mirror["servers"]}
+
+
+def save_in_background(cluster, writer, size):
+    generation = cluster.get_layout("/file")["data_generation"]
+    assert run_statement(writer, f"os.pwrite(descriptor, b'x' * {size}, 0)") == "ok"
+    wait_until(lambda: cluster.get_layout("/file")["data_generation"] > generation, "the save ends")
+
+
+def test_complete_chunk_is_saved_with_all_earlier_writes(shared_cluster, directories):
+    path = f"/{directories[0].name}/file"
+    with start_python(WRITER_SOURCE, directories[0] / "file") as writer:
+        writes = [("b'record'", 32 * MIB), ("b'count=1'", 0), (f"b'x' * {8 * MIB}", 8 * MIB)]
+        statement = "; ".join(f"os.pwrite(descriptor, {data}, {offset})" for data, offset in writes)
+        assert run_statement(writer, statement) == "ok"
+        while (saved_size := shared_cluster.get_layout(path)["size"]) == 0:
+            time.sleep(0.01)
+        assert saved_size == 32 * MIB + len(b"record")
+
+
+def test_close_by_a_child_does_not_hide_a_later_loss(start_cluster):
+    cluster = start_cluster(storage_count=4)
+    cluster.run("resync", "pause")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        assert run_statement(writer, "os.write(descriptor, b'x' * 1000000); os.system('true')") == "ok"
+        wait_until(lambda: cluster.get_layout("/file")["size"] > 0, "the save ends")
+        [server] = list_servers(cluster, "/file")
+        cluster.run_local("wipe", server)
+        cluster.run_local("start", server)
+        wait_until(lambda: cluster.get_layout("/file")["lost"], "the file is lost")
+        assert run_statement(writer, "os.fsync(descriptor)") == "Input/output error"
+        assert run_statement(writer, "os.close(descriptor)") == "Input/output error"
+
+
+@pytest.mark.parametrize("call", ["fsync", "close"])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_immediate_sync_replaces_a_copy_on_a_silent_server(start_cluster, call, fault):
+    cluster = start_cluster(storage_count=8)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        assert run_statement(writer, "pass") == "ok"
+        # Resync then folds the two layers, so the bytes move.
+        for size in (1_000_000, 500_000):
+            save_in_background(cluster, writer, size)
+        cluster.wait_for_resync()
+        server = min(list_servers(cluster, "/file"))
+        cluster.run_local(fault, server)
+        assert run_statement(writer, f"os.{call}(descriptor)") == "ok"
+        assert server not in list_servers(cluster, "/file")
+        assert cluster.get_layout("/file")["fault_tolerance"] == 1
+
+
+@pytest.mark.parametrize("sync_mode", ["delayed", "immediate"])
+def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, sync_mode):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", sync_mode)
+    cluster.write_file("/file", b"old")
+    cluster.wait_for_resync()
+    contents = os.urandom(8 * MIB) * 40
+    (tmp_path / "source").write_bytes(contents)
+    disk = cluster.directory / "storage-0"
+    cluster.run_local("pause", "storage-0")
+    shutil.copytree(disk, tmp_path / "old")
+    cluster.run_local("resume", "storage-0")
+    upload = cluster.spawn("cp", tmp_path / "source", "ridge:/file")
+    while sum(path.stat().st_blocks for path in disk.glob("target-0/*segment*")) * 512 < 32 * MIB:
+        assert upload.poll() is None
+        time.sleep(0.001)
+    with pause_processes(upload.pid):
+        if cluster.get_layout("/file")["size"] != len(b"old"):
+            pytest.skip("the upload ended before the pause")
+        cluster.run_local("kill", "storage-0")
+        shutil.rmtree(disk)
+        shutil.move(tmp_path / "old", disk)
+        cluster.run_local("start", "storage-0")
+        cluster.run("repair", "wait")
+    assert upload.wait() == 0
+    if sync_mode == "immediate":
+        cluster.run_local("kill", "storage-1")
+    assert cluster.read_file("/file") == contents
+
+
+def test_immediate_copy_ends_beside_conversions(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=8)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    cluster.write_file("/file", b"old")
+    contents = os.urandom(8 * MIB) * 16
+    (tmp_path / "source").write_bytes(contents)
+    upload = cluster.spawn("cp", tmp_path / "source", "ridge:/file", stderr=subprocess.PIPE)
+    conversion_count = 0
+    while upload.poll() is None:
+        geometry = f"{2 + conversion_count // 2 % 5}+{1 + conversion_count % 2}"
+        cluster.run("mirror", "convert", "--ec", geometry, "ridge:/file", exit_code=None)
+        conversion_count += 1
+    assert (upload.communicate()[1], upload.returncode) == (b"", 0)
+    assert cluster.read_file("/file") == contents
