@@ -1,7 +1,9 @@
 import os
 import signal
 import stat
+import struct
 import subprocess
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 
@@ -185,3 +187,29 @@ def test_interrupted_stream_leaves_no_file(shared_cluster: Cluster, store_direct
     process.send_signal(signal.SIGINT)
     assert process.wait(120) == 1
     assert shared_cluster.run("ls", f"ridge:{store_directory}").stdout == b""
+
+
+ACL_OWNER, ACL_USER, ACL_OWNING_GROUP, ACL_GROUP, ACL_MASK, ACL_OTHER = 1, 2, 4, 8, 16, 32
+
+
+@pytest.mark.parametrize(("entries", "expected_mode"), [
+    ({ACL_USER: 6, ACL_OWNING_GROUP: 0, ACL_MASK: 6, ACL_OTHER: 0}, 0o700),
+    ({ACL_USER: 0, ACL_OWNING_GROUP: 4, ACL_MASK: 4, ACL_OTHER: 4}, 0o700),
+    ({ACL_OWNING_GROUP: 5, ACL_GROUP: 1, ACL_MASK: 7, ACL_OTHER: 5}, 0o751),
+    ({ACL_USER: 7, ACL_OWNING_GROUP: 7, ACL_MASK: 4, ACL_OTHER: 0}, 0o740),
+])
+@pytest.mark.parametrize("option", ["-a", "-r"])
+def test_copy_grants_no_more_than_the_acl(
+    shared_cluster: Cluster, tmp_path: Path, entries: dict[int, int], expected_mode: int, option: str
+) -> None:
+    source = tmp_path / "source"
+    source.mkdir()
+    (source / "file").touch()
+    acl = struct.pack("<I", 2) + b"".join(
+        struct.pack("<HHI", tag, permissions, 1234) for tag, permissions in {ACL_OWNER: 7, **entries}.items())
+    for path in (source, source / "file"):
+        os.setxattr(path, "system.posix_acl_access", acl)
+    destination = f"ridge:/acl-{uuid.uuid4()}"
+    shared_cluster.run("cp", option, source, destination)
+    rows = shared_cluster.run_json("stat", destination, f"{destination}/file")
+    assert [int(row["mode"], 8) for row in rows] == [expected_mode] * 2

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "cli/copy/endpoint.h"
+#include "cli/copy/local_acl.h"
 #include "cli/copy/local_source.h"
 #include "cli/copy/local_target.h"
 #include "cli/operands.h"
@@ -30,10 +31,14 @@ Result<CopyNode> read_local_node(int directory, const char* name, const std::str
   struct stat status{};
   if (::fstatat(directory, name, &status, flags) != 0)
     return make_system_error(errno, "cannot access " + path);
+  uint32_t mode = status.st_mode & 07777;
+  if (!S_ISLNK(status.st_mode) && (mode & (S_IRWXG | S_IRWXO)) != 0) {
+    RIDGE_ASSIGN(mode, restrict_mode_to_acl(path, mode));
+  }
   return CopyNode{{path},
                   {.inode_id = InodeId{status.st_ino},
                    .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
-                   .mode = status.st_mode & 07777,
+                   .mode = mode,
                    .size = static_cast<uint64_t>(status.st_size),
                    .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
                    .device_number = status.st_rdev},

@@ -10,6 +10,8 @@
 #include <array>
 #include <filesystem>
 
+#include "cli/copy/local_acl.h"
+
 namespace ridge {
 namespace {
 
