@@ -1,5 +1,6 @@
 #include "monitoring/http_server.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <boost/asio/ip/address.hpp>
@@ -39,12 +40,14 @@ std::string decode_percent_escapes(std::string_view text) {
 }
 
 // `host` is the value of the Host header.
-bool is_literal_host(std::string_view host) {
+bool is_expected_host(std::string_view host, const std::string& listen_host) {
+  boost::system::error_code error;
+  // A wildcard address serves the network, where every name is accepted.
+  if (boost::asio::ip::make_address(listen_host, error).is_unspecified() && !error) return true;
   if (host.starts_with('[')) return true;
   const std::string name(host.substr(0, host.find(':')));
-  boost::system::error_code error;
   boost::asio::ip::make_address(name, error);
-  return !error || name.empty() || name == "localhost";
+  return !error || name.empty() || name == "localhost" || absl::EqualsIgnoreCase(name, listen_host);
 }
 
 Task<Result<RequestMessage>> read_request(Stream& stream) {
@@ -64,12 +67,13 @@ Task<Result<RequestMessage>> read_request(Stream& stream) {
 }
 
 Task<HttpResponse> answer_request(const RequestMessage& message, bool is_loopback,
-                                  const HttpHandler& handler) {
+                                  const std::string& listen_host, const HttpHandler& handler) {
   if (message.method() != http::verb::get)
     co_return HttpResponse{.status = 405, .body = "only GET is supported\n"};
-  if (is_loopback && !is_literal_host(message[http::field::host])) {
-    co_return HttpResponse{.status = 403,
-                           .body = "on loopback, the Host header must be localhost or an IP address\n"};
+  if (is_loopback && !is_expected_host(message[http::field::host], listen_host)) {
+    co_return HttpResponse{
+        .status = 403,
+        .body = "on loopback, the Host header must be localhost, http_address or an IP address\n"};
   }
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
@@ -90,12 +94,14 @@ ByteChain encode_response(HttpResponse response) {
   return bytes;
 }
 
-Task<> serve_connection(std::unique_ptr<RawStream> stream, const HttpHandler& handler) {
+Task<> serve_connection(std::unique_ptr<RawStream> stream, const std::string& listen_host,
+                        const HttpHandler& handler) {
   const std::optional<Result<RequestMessage>> request =
       co_await with_timeout(kTransferTimeout, read_request(*stream));
   if (!request) co_return;
-  HttpResponse response = *request ? co_await answer_request(**request, stream->is_loopback(), handler)
-                                   : HttpResponse{.status = 400, .body = request->error().message + '\n'};
+  HttpResponse response =
+      *request ? co_await answer_request(**request, stream->is_loopback(), listen_host, handler)
+               : HttpResponse{.status = 400, .body = request->error().message + '\n'};
   // Nothing can be done for a client that has gone.
   co_await with_timeout(kTransferTimeout, stream->write_all(encode_response(std::move(response))));
 }
@@ -110,12 +116,12 @@ std::string HttpRequest::get_parameter(std::string_view name) const {
   return {};
 }
 
-Task<> serve_http(Listener& listener, HttpHandler handler) {
+Task<> serve_http(Listener& listener, std::string listen_host, HttpHandler handler) {
   TaskGroup connections;
   for (;; co_await connections.join(kMaxConnectionCount - 1)) {
     Result<std::unique_ptr<RawStream>> stream = co_await listener.accept();
     if (stream) {
-      connections.spawn(serve_connection(std::move(*stream), handler));
+      connections.spawn(serve_connection(std::move(*stream), listen_host, handler));
     } else {
       co_await sleep_for(kAcceptRetryDelay);
     }

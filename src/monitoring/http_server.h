@@ -24,9 +24,9 @@ struct HttpResponse {
 using HttpHandler = std::function<Task<HttpResponse>(const HttpRequest&)>;
 
 // Answers one GET request on each connection, on the calling runtime, until it is cancelled. The number of
-// connections, the size of a request and the time for each step are bounded. On loopback it refuses requests
-// for a DNS name other than "localhost", so that a web site cannot reach it by pointing its own name at
-// 127.0.0.1.
-Task<> serve_http(Listener& listener, HttpHandler handler);
+// connections, the size of a request and the time for each step are bounded. If the configured `listen_host`
+// is a loopback address, it refuses requests for other DNS names than that and "localhost", so that a web
+// site cannot reach it by pointing its own name at 127.0.0.1.
+Task<> serve_http(Listener& listener, std::string listen_host, HttpHandler handler);
 
 }  // namespace ridge

@@ -30,7 +30,7 @@ class NodeMonitor {
     spdlog::info("serving http://{}/", format_address((*listener)->get_local_address()));
     TaskGroup tasks;
     if (is_meta_node()) tasks.spawn(start_cluster_monitor((*listener)->get_local_address().port));
-    co_await serve_http(**listener, std::bind_front(&NodeMonitor::handle_request, this));
+    co_await serve_http(**listener, address.host, std::bind_front(&NodeMonitor::handle_request, this));
   }
 
  private:

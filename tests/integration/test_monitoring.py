@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from file_trees import MIB, UNUSUAL_NAMES, make_bytes
-from harness import COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster, wait_until
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 ALERTS_PATH = SOURCE_DIRECTORY / "monitoring/alerts.yml"
@@ -175,6 +175,28 @@ def test_server_is_read_only_and_bounded(shared_cluster: Cluster) -> None:
             assert connection.recv(100).startswith(b"HTTP/1.1 400")
         # The idle connections time out, which admits this one.
         assert scrape_metrics(address)["ridge_node_serving"] == 1
+
+
+@pytest.mark.parametrize(("listen_host", "other_name_status"), [("0.0.0.0", 200), ("meta-a", 403)])
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs its own network namespace")
+def test_own_host_name_is_accepted(tmp_path: Path, listen_host: str, other_name_status: int) -> None:
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 meta-a other\n")
+    script = f"""
+        ip link set lo up
+        mount --bind hosts /etc/hosts
+        ridge init cluster --meta meta-a --domains 1 >&2
+        meta='ridge meta --config cluster/node.toml --name meta-0 --address meta-a --data meta'
+        $meta --format >&2
+        $meta --http {listen_host} >&2 &
+        ridge --config cluster/ridge.toml metadata wait --timeout 2m >&2
+        for name in meta-a other; do
+          python3 -c "import http.client as h; c = h.HTTPConnection('$name', 9600); c.request('GET', '/metrics')
+print(c.getresponse().status)"
+        done"""
+    output = subprocess.check_output(
+        ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "sh", "-ec", script],
+        cwd=tmp_path, env={"PATH": f"{BUILD_DIRECTORY}:/usr/sbin:/usr/bin"}, timeout=COMMAND_TIMEOUT_S)
+    assert output.split() == [b"200", str(other_name_status).encode()]
 
 
 def render_page(url: str, profile_directory: Path, duration_ms: int = 3000) -> str:
