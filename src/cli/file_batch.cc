@@ -104,6 +104,8 @@ Task<Result<ExitCode>> FileBatch::create_and_run(const GlobalOptions& global, co
 
 Task<Status> FileBatch::connect_and_run(const Body& body) {
   RIDGE_CO_ASSIGN(const std::optional<Operand> first_operand, co_await operands_.peek_operand());
+  if (!first_operand && options_.requires_operand)
+    co_return make_error(ErrorCode::kInvalidArgument, "--files-from {} has no PATH", arguments_.list_path);
   if (!first_operand) co_return {};
   const std::string config_path = select_config_path(global_, *first_operand);
   if (options_.works_without_key && global_.config_path.empty() &&
@@ -283,6 +285,15 @@ Task<> FileBatch::visit_operand(Operand operand, const Selection& selection, con
     co_await visit_tree(*entry, selection, visitor);
 }
 
+bool FileBatch::record_visit(const Selection& selection, InodeId inode_id) {
+  if (!selection.should_visit_inode_once) return true;
+  auto& is_visited = visited_inodes_[to_integer(inode_id) / kInodeGroupSize];
+  const size_t index = to_integer(inode_id) % kInodeGroupSize;
+  if (is_visited[index]) return false;
+  is_visited[index] = true;
+  return true;
+}
+
 Task<> FileBatch::visit_entry(StoreEntry entry, const EntryVisitor& visitor) {
   co_await run_job(get_file_name(entry), visitor(entry));
 }
@@ -308,6 +319,7 @@ Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection,
         !status)
       co_return co_await report_failure(get_file_name(root), status.error());
   }
+  if (should_visit_root && !record_visit(selection, root.attributes.inode_id)) co_return;
   if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
   if (should_walk) co_await walk_directory(root, selection, visitor);
   if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);
@@ -326,11 +338,7 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
     const DirectoryEntry& entry = found.entry;
     const Attributes attributes =
         entry.attributes.value_or(Attributes{.inode_id = entry.inode_id, .type = entry.type});
-    const bool is_tracked = selection.should_visit_inode_once && attributes.link_count > 1;
-    if (!is_selected(selection, entry.type) ||
-        (is_tracked && !visited_hard_link_ids_.insert(entry.inode_id).second)) {
-      return skip_entry();
-    }
+    if (!is_selected(selection, entry.type) || !record_visit(selection, entry.inode_id)) return skip_entry();
     return visit_entry({found.path, get_text(found.path), {found.directory_id, entry.name}, attributes},
                        listed_entry_visitor);
   };

@@ -3,8 +3,9 @@
 // The shared implementation of commands on files: streaming operands, concurrency, per-file results,
 // progress, interruption and exit codes.
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <functional>
 #include <optional>
 
@@ -23,6 +24,7 @@ struct FileCommandOptions {
   std::optional<Duration> timeout;
   // If no configuration is readable and the first PATH is inside a mount, the body runs without a Session.
   bool works_without_key = false;
+  bool requires_operand = false;  // An empty --files-from is an error.
 };
 
 // Which entries a command visits.
@@ -37,7 +39,7 @@ struct Selection {
   Types types = Types::kRegularFiles;
   bool is_recursive = false;
   bool needs_attributes = false;
-  bool should_visit_inode_once = false;  // Skips further hard links below directories.
+  bool should_visit_inode_once = false;  // Skips repeated and overlapping PATHs, and further hard links.
   bool is_postorder = false;             // A directory is visited after its contents.
 };
 
@@ -116,6 +118,8 @@ class FileBatch {
   Task<> enforce_timeout(Duration timeout);
   Task<ExitCode> finish();
   Task<> visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor);
+  // Returns false if the inode must be skipped.
+  bool record_visit(const Selection& selection, InodeId inode_id);
   Task<> visit_entry(StoreEntry entry, const EntryVisitor& visitor);
   // Like a listing, a walk omits an entry that is removed during it.
   Task<Status> visit_listed_entry(const EntryVisitor& visitor, const StoreEntry& entry);
@@ -133,7 +137,9 @@ class FileBatch {
   std::unique_ptr<Session> session_;
   std::optional<PathResolver> resolver_;
 
-  absl::flat_hash_set<InodeId> visited_hard_link_ids_;
+  // Inode numbers are dense, so this takes a few bits for each file.
+  static constexpr size_t kInodeGroupSize = 128;
+  absl::flat_hash_map<uint64_t, std::bitset<kInodeGroupSize>> visited_inodes_;
   Semaphore job_permits_{kMaxConcurrentFileCount};
   Semaphore walk_permits_{16};
   size_t job_count_ = 0;

@@ -27,6 +27,12 @@ Status FileListParser::parse_block(std::string_view block, std::vector<std::stri
                         "line {} has a NUL byte; pass -0 for NUL separators, or convert UTF-16 to UTF-8",
                         entry_number_);
     }
+    if (separator_ == '\n' && entry_.find_first_not_of('\r', entry_.find('\r')) != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {} has a carriage return inside; convert CR line ends to LF, or pass -0 with "
+                        "NUL separators for a name that has one",
+                        entry_number_);
+    }
     if (entry_.size() > kMaxEntryLength) {
       return make_error(ErrorCode::kNameTooLong,
                         "entry {} is longer than {} bytes; expected paths separated by {}", entry_number_,

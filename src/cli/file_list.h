@@ -18,7 +18,7 @@ class FileListParser {
         requires_final_nul_(is_nul_separated && requires_final_nul) {}
 
   // Appends the entries that `block` completes to `paths`. An empty block marks the end of the input. Fails
-  // if an entry is longer than any path, or the separator is evidently the other one.
+  // if an entry is longer than any path, or the separator is evidently another one.
   Status parse_block(std::string_view block, std::vector<std::string>& paths);
 
  private:
