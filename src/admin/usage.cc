@@ -1,6 +1,50 @@
 #include "admin/usage.h"
 
+#include "layout/writable_space.h"
+#include "runtime/task_group.h"
+
 namespace ridge {
+namespace {
+
+constexpr Duration kSpaceQueryTimeout = 2s;
+
+Task<> fetch_space_limits(ClusterConnection& connection, GetSpaceLimitsRequest request,
+                          GetSpaceLimitsRequest::Reply& limits) {
+  if (auto reply = co_await connection.call_shard(get_shard_id(request.inode_id), request))
+    limits = std::move(*reply);
+  std::ignore = co_await connection.refresh_map();
+}
+
+// Reports the limit that leaves the least, so that df(1) shows the usage of that tree.
+void apply_limit(SpaceReport& report, const TreeReport& tree, uint64_t Usage::* member) {
+  const uint64_t limit = tree.limit.value_or(Usage()).*member;
+  const uint64_t available = limit - std::min(limit, tree.usage.*member);
+  if (limit == 0 || (report.capacity.*member != 0 && report.available.*member < available)) return;
+  report.capacity.*member = limit;
+  report.available.*member = available;
+}
+
+}  // namespace
+
+Task<SpaceReport> measure_space(ClusterConnection& connection, Credentials credentials, InodeId inode_id) {
+  GetSpaceLimitsRequest::Reply limits{make_file_layout(connection.get_settings().default_policy)};
+  co_await with_timeout(kSpaceQueryTimeout,
+                        fetch_space_limits(connection, {{std::move(credentials)}, inode_id}, limits));
+  uint64_t capacity_bytes = 0;
+  BytesByDomain available_bytes;
+  for (const TargetInfo& target : connection.get_map()->targets) {
+    if (target.state != TargetState::kFailed) capacity_bytes += target.capacity_bytes;
+    if (is_target_writable(target)) available_bytes[target.domain_id] += target.available_bytes;
+  }
+  const FileLayout& layout = limits.layout;
+  SpaceReport report{{std::max<uint64_t>(get_logical_bytes(layout, capacity_bytes), 1)},
+                     {get_logical_bytes(layout, count_placeable_bytes(available_bytes, layout))}};
+  for (const TreeReport& tree : limits.trees) {
+    apply_limit(report, tree, &Usage::byte_count);
+    apply_limit(report, tree, &Usage::file_count);
+  }
+  co_return report;
+}
 
 Task<Result<TreeReport>> get_tree_report(ClusterConnection& connection, Credentials credentials,
                                          InodeId directory_id) {

@@ -13,4 +13,14 @@ Task<Result<TreeReport>> get_tree_report(ClusterConnection& connection, Credenti
 // Returns the usage of the whole cluster, by uid.
 Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnection& connection);
 
+// In logical bytes. The file counts are zero unless a quota limits them.
+struct SpaceReport {
+  Usage capacity;
+  Usage available;
+};
+
+// Returns what can be written to a file, or below a directory, under its layout and quotas. umount(8) calls
+// statfs(2), so after 2 s without an answer this uses the last known map, the default policy and no quota.
+Task<SpaceReport> measure_space(ClusterConnection& connection, Credentials credentials, InodeId inode_id);
+
 }  // namespace ridge

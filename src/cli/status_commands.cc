@@ -103,7 +103,7 @@ Task<Result<ExitCode>> run_df(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
-  Json object = describe_space(cluster, status.counts);
+  Json object = co_await describe_space(connection, cluster, status.counts);
   object["file_count"] = status.counts.file_count;
   context.output.write(format_rows({object}, context.is_json));
   co_return ExitCode::kSuccess;
@@ -133,9 +133,10 @@ Result<ExitCode> run_resync_wait(const GlobalOptions& global, const WaitArgument
   if (arguments.paths.empty() && arguments.list_path.empty()) {
     return run_cluster_command(global, std::bind_front(run_cluster_wait, wait_for_resync), arguments.timeout);
   }
-  return FileBatch::run(global, arguments,
-                        {.is_quiet = true, .timeout = arguments.timeout, .works_without_key = true},
-                        wait_for_files);
+  return FileBatch::run(
+      global, arguments,
+      {.is_quiet = true, .timeout = arguments.timeout, .works_without_key = true, .requires_operand = true},
+      wait_for_files);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "client/space_checker.h"
 
-#include <absl/container/flat_hash_map.h>
-
+#include "layout/writable_space.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -19,19 +18,14 @@ Task<Status> SpaceChecker::check_space(FileLayout layout, uint64_t byte_count) {
     std::ignore = co_await with_timeout(kMapRefreshTimeout, connection_.refresh_map());
     next_refresh_time_ = get_time() + kMaxMapAge;
   }
-  absl::flat_hash_map<DomainId, uint64_t> available_bytes_by_domain;
+  BytesByDomain available_bytes_by_domain;
   for (const TargetInfo& target : connection_.get_map()->targets) {
     if (is_target_usable(target)) available_bytes_by_domain[target.domain_id] += target.available_bytes;
   }
   // The bound keeps the sum for the widest layout below 2^64.
   byte_count = std::min(byte_count, kMaxFileSize / 64);
   const uint64_t required_bytes = byte_count + get_redundancy_bytes(layout, byte_count);
-  // Each chunk is spread over this many domains, so no domain can take more than that share.
-  const uint64_t domain_count =
-      std::clamp<uint64_t>(available_bytes_by_domain.size(), 1, get_required_domain_count(layout));
-  uint64_t usable_bytes = 0;
-  for (const auto& [domain_id, available_bytes] : available_bytes_by_domain)
-    usable_bytes += std::min(available_bytes, divide_rounding_up(required_bytes, domain_count));
+  const uint64_t usable_bytes = count_placeable_bytes(available_bytes_by_domain, layout);
   if (usable_bytes >= required_bytes) co_return {};
   co_return make_error(ErrorCode::kNoSpace,
                        "{} bytes need {} with their mirrors and parity, but only {} of those can be placed",

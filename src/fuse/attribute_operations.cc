@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include "admin/usage.h"
 #include "fuse/linux_capabilities.h"
 #include "fuse/operations.h"
 #include "fuse/queries.h"
@@ -11,8 +12,6 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kStatfsBlockSize = 4096;
-// df(1) gets the last known figures if the root group does not answer in this time.
-constexpr Duration kMapRefreshTimeout = 2s;
 
 bool reply_with_attributes(Request& request, const Attributes& attributes) {
   request.get_context().refresher.record_reported_size(attributes);
@@ -199,18 +198,17 @@ Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access
   co_return {};
 }
 
-Task<Status> handle_statfs(Request& request) {
-  ClusterConnection& connection = request.get_client().get_connection();
-  std::ignore = co_await with_timeout(kMapRefreshTimeout, connection.refresh_map());
-  struct statvfs space{};
-  space.f_bsize = space.f_frsize = kStatfsBlockSize;
-  space.f_namemax = kMaxNameLength;
-  for (const TargetInfo& target : connection.get_map()->targets) {
-    if (target.state == TargetState::kFailed) continue;
-    space.f_blocks += target.capacity_bytes / kStatfsBlockSize;
-    space.f_bfree += target.available_bytes / kStatfsBlockSize;
-    if (is_target_writable(target)) space.f_bavail += target.available_bytes / kStatfsBlockSize;
-  }
+Task<Status> handle_statfs(Request& request, InodeId inode_id) {
+  const SpaceReport report =
+      co_await measure_space(request.get_client().get_connection(), request.get_credentials(), inode_id);
+  const struct statvfs space{.f_bsize = kStatfsBlockSize,
+                             .f_frsize = kStatfsBlockSize,
+                             .f_blocks = report.capacity.byte_count / kStatfsBlockSize,
+                             .f_bfree = report.available.byte_count / kStatfsBlockSize,
+                             .f_bavail = report.available.byte_count / kStatfsBlockSize,
+                             .f_files = report.capacity.file_count,
+                             .f_ffree = report.available.file_count,
+                             .f_namemax = kMaxNameLength};
   request.reply(fuse_reply_statfs, &space);
   co_return {};
 }
@@ -344,7 +342,9 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
     start_request(request, handle_access, to_inode_id(request, node), mask);
   };
-  operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { start_request(request, handle_statfs); };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t node) {
+    start_request(request, handle_statfs, to_inode_id(request, node));
+  };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
     start_request(request, handle_getxattr, to_inode_id(request, node), name, capacity);
   };

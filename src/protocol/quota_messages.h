@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "layout/file_layout.h"
 #include "protocol/session_messages.h"
 
 namespace ridge {
@@ -79,6 +80,19 @@ struct GetQuotaRequest {
 
   RequestHeader header;
   InodeId tree_id{};
+};
+
+// Returns what limits new data in a directory, or in a file. To the inode's shard. Safe to retry.
+struct GetSpaceLimitsRequest {
+  static constexpr MethodId kMethod = 481;
+  static constexpr Role kMinimumRole = Role::kUser;
+  struct Reply {
+    FileLayout layout;              // Only its mirrors are set.
+    std::vector<TreeReport> trees;  // Those with a quota.
+  };
+
+  RequestHeader header;
+  InodeId inode_id{};
 };
 
 // To any shard. It may list directories that were removed. Safe to retry.

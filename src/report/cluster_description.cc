@@ -4,10 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "layout/writable_space.h"
+#include "protocol/namespace_messages.h"
 #include "report/server_summary.h"
 
 namespace ridge {
 namespace {
+
+// `ridge status` also works while the root directory's shard has no leader.
+constexpr Duration kRootPolicyTimeout = 1s;
 
 // The time between the two samples of the resync rate, which are only taken while there is a backlog.
 constexpr Duration kRateSampleInterval = 200ms;
@@ -137,13 +142,27 @@ Task<Status> describe_resync(ClusterConnection& connection, const PartialFileSta
   co_return {};
 }
 
-Json describe_space(const GetClusterStatusReply& cluster, const FileCounts& counts) {
+Task<Json> describe_space(ClusterConnection& connection, const GetClusterStatusReply& cluster,
+                          const FileCounts& counts) {
+  const auto root = co_await with_timeout(
+      kRootPolicyTimeout,
+      connection.call_shard(get_shard_id(kRootInode), GetInodeRequest{.inode_id = kRootInode}));
+  const std::optional<Policy> policy = root && *root ? (*root)->attributes.policy : std::nullopt;
+  const FileLayout layout = make_file_layout(policy.value_or(cluster.settings.default_policy));
+  BytesByDomain available_bytes;
+  for (const TargetInfo& target : cluster.map.targets) {
+    if (is_target_writable(target))
+      available_bytes[target.domain_id] +=
+          cluster.targets.at(to_integer(target.id) - 1).status.available_bytes;
+  }
+  const uint64_t placeable_bytes = count_placeable_bytes(available_bytes, layout);
   const StorageSummary total = summarize_cluster(cluster);
-  return {{"logical_bytes", counts.logical_bytes},
-          {"stored_bytes", total.stored_bytes},
-          {"referenced_bytes", counts.stored_bytes},
-          {"available_bytes", total.available_bytes},
-          {"capacity_bytes", total.capacity_bytes}};
+  co_return {{"logical_bytes", counts.logical_bytes},
+             {"stored_bytes", total.stored_bytes},
+             {"referenced_bytes", counts.stored_bytes},
+             {"available_bytes", placeable_bytes},
+             {"writable_bytes", get_logical_bytes(layout, placeable_bytes)},
+             {"capacity_bytes", total.capacity_bytes}};
 }
 
 Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& cluster, Json& object) {
@@ -162,7 +181,7 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
             {"unavailable_shards", files.unavailable_shard_ids},
             {"resync_paused", cluster.settings.is_resync_paused}};
   RIDGE_CO_TRY(co_await describe_resync(connection, files, object));
-  object.update(describe_space(cluster, counts));
+  object.update(co_await describe_space(connection, cluster, counts));
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
   object["summary"] = summarize_safety(object);

@@ -20,6 +20,7 @@ QuotaService::QuotaService(Shard& shard) : shard_(shard) {
 void QuotaService::add_handlers(RpcService& service) {
   service.add_handler(this, &QuotaService::set_quota);
   service.add_handler(this, &QuotaService::get_quota);
+  service.add_handler(this, &QuotaService::get_space_limits);
   service.add_handler(this, &QuotaService::list_quotas);
   service.add_handler(this, &QuotaService::list_owners);
   service.add_handler(this, &QuotaService::get_table);
@@ -131,6 +132,40 @@ Task<Result<TreeReport>> QuotaService::get_quota(const Identity& identity, GetQu
   RIDGE_CO_TRY(co_await tracker_.refresh_table());
   RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees({request.tree_id}));
   co_return reports.front();
+}
+
+Task<Result<std::vector<TreeReport>>> QuotaService::describe_trees_once(std::vector<InodeId> tree_ids) {
+  const uint64_t earlier_count = description_count_;
+  const Semaphore::Permit permit = co_await description_mutex_.acquire();
+  if (last_description_number_ <= earlier_count ||
+      !std::ranges::equal(tree_ids, last_description_, {}, {}, &TreeReport::tree_id)) {
+    const uint64_t number = ++description_count_;
+    RIDGE_CO_ASSIGN(last_description_, co_await describe_trees(std::move(tree_ids)));
+    last_description_number_ = number;
+  }
+  co_return last_description_;
+}
+
+Task<Result<GetSpaceLimitsRequest::Reply>> QuotaService::get_space_limits(const Identity& identity,
+                                                                          GetSpaceLimitsRequest request) {
+  InodeId directory_id{};
+  const auto read_layout = [&](RequestContext& context) -> Result<GetSpaceLimitsRequest::Reply> {
+    RIDGE_TRY(shard_.get_intent_locks().check_inode(request.inode_id));
+    RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
+    directory_id = inode.directory ? inode.id : get_charge(inode).directory_id;
+    if (inode.type == FileType::kRegular)
+      return GetSpaceLimitsRequest::Reply{{.mirrors = inode.contents.layout.mirrors}};
+    return GetSpaceLimitsRequest::Reply{
+        make_file_layout(inode.directory ? inode.directory->policy : Policy())};
+  };
+  RIDGE_CO_ASSIGN(auto reply, co_await shard_.run_read<GetSpaceLimitsRequest::Reply>(
+                                  identity, request.header, request.inode_id, read_layout));
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  if (tracker_.get_table().quotas.empty()) co_return reply;
+  RIDGE_CO_ASSIGN(const TreeList tree_ids, co_await tracker_.list_trees(directory_id));
+  if (tree_ids.empty()) co_return reply;
+  RIDGE_CO_ASSIGN(reply.trees, co_await describe_trees_once({tree_ids.begin(), tree_ids.end()}));
+  co_return reply;
 }
 
 Task<Result<ListQuotasRequest::Reply>> QuotaService::list_quotas(const Identity& /*identity*/,

@@ -26,6 +26,8 @@ class QuotaService {
  private:
   Task<Result<EmptyReply>> set_quota(const Identity& identity, SetQuotaRequest request);
   Task<Result<TreeReport>> get_quota(const Identity& identity, GetQuotaRequest request);
+  Task<Result<GetSpaceLimitsRequest::Reply>> get_space_limits(const Identity& identity,
+                                                              GetSpaceLimitsRequest request);
   Task<Result<ListQuotasRequest::Reply>> list_quotas(const Identity& identity, ListQuotasRequest request);
   Task<Result<ListOwnerUsageRequest::Reply>> list_owners(const Identity& identity,
                                                          ListOwnerUsageRequest request);
@@ -38,6 +40,8 @@ class QuotaService {
   Result<EmptyReply> apply_quota(Transaction& transaction, const SetQuotaRequest& request,
                                  std::span<const InodeId> removed_tree_ids);
   Task<Result<std::vector<TreeReport>>> describe_trees(std::vector<InodeId> tree_ids);
+  // Concurrent calls for the same trees share one call of describe_trees() that began after them.
+  Task<Result<std::vector<TreeReport>>> describe_trees_once(std::vector<InodeId> tree_ids);
   void commit_table(Transaction& transaction, QuotaTable table, bool changes_trees, uint64_t move_id = 0);
   Task<> publish_changes();
 
@@ -45,6 +49,11 @@ class QuotaService {
   TreeTracker& tracker_ = shard_.get_quotas().get_tracker();
   UsageChecker checker_{shard_, tracker_};
   MoveAnnouncer move_announcer_{shard_, tracker_};
+  // A job's ranks call statfs(2) at once, and each description asks all shards.
+  Semaphore description_mutex_{1};
+  uint64_t description_count_ = 0;
+  uint64_t last_description_number_ = 0;
+  std::vector<TreeReport> last_description_;
   Condition table_changed_;
   TaskGroup tasks_;
 };

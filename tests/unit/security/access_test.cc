@@ -296,6 +296,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                WaitForInvalidationRequest::kMethod,
                                                ClaimRangeRequest::kMethod,
                                                GetQuotaRequest::kMethod,
+                                               GetSpaceLimitsRequest::kMethod,
                                                ReportLoadRequest::kMethod,
                                                GetLoadRequest::kMethod,
                                                RelayRequest::kMethod,

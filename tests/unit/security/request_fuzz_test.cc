@@ -51,6 +51,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<CheckUsageRequest>,
                                 &RequestFuzzer::send_to_shard<SetQuotaRequest>,
                                 &RequestFuzzer::send_to_shard<GetQuotaRequest>,
+                                &RequestFuzzer::send_to_shard<GetSpaceLimitsRequest>,
                                 &RequestFuzzer::send_to_shard<ListQuotasRequest>,
                                 &RequestFuzzer::send_to_shard<ListOwnerUsageRequest>,
                                 &RequestFuzzer::send_to_shard<CommitWriteRequest>,
