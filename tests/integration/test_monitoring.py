@@ -190,7 +190,8 @@ def test_own_host_name_is_accepted(tmp_path: Path, listen_host: str, other_name_
         $meta --http {listen_host} >&2 &
         ridge --config cluster/ridge.toml metadata wait --timeout 2m >&2
         for name in meta-a other; do
-          python3 -c "import http.client as h; c = h.HTTPConnection('$name', 9600); c.request('GET', '/metrics')
+          python3 -c "import http.client; c = http.client.HTTPConnection('$name', 9600)
+c.request('GET', '/metrics')
 print(c.getresponse().status)"
         done"""
     output = subprocess.check_output(
