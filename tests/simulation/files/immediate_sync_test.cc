@@ -7,6 +7,12 @@ namespace {
 constexpr Policy kImmediateMirrors{.data_mirror_count = 3, .sync_mode = SyncMode::kImmediate};
 constexpr Policy kImmediateParity{.geometry = {4, 2}, .sync_mode = SyncMode::kImmediate};
 
+Task<Result<ByteChain>> read_slowly(std::string contents, int& read_count, ByteRange /*range*/) {
+  ++read_count;
+  co_await sleep_for(1s);
+  co_return Bytes::copy_from(contents);
+}
+
 class ImmediateSync : public FileCluster {
  protected:
   Task<> change_file(TestFile& file) {
@@ -41,13 +47,9 @@ SIMULATION_TEST_F(ImmediateSync, SlowPutEndsBesideEndlessConversions) {
   TaskGroup converter;
   converter.spawn(convert_repeatedly(file.id, conversion_count));
   int read_count = 0;
-  const auto read_slowly = [&](ByteRange /*range*/) -> Task<Result<ByteChain>> {
-    ++read_count;
-    co_await sleep_for(1s);
-    co_return Bytes::copy_from(file.contents);
-  };
-  EXPECT_OK(
-      co_await client->put_file({}, file.name, FileSource{file.contents.size(), std::ref(read_slowly)}));
+  const FileSource source{file.contents.size(),
+                          std::bind_front(read_slowly, file.contents, std::ref(read_count))};
+  EXPECT_OK(co_await client->put_file({}, file.name, source));
   EXPECT_GT(conversion_count, 1);
   EXPECT_LE(read_count, 3);
   co_await expect_contents(file);
